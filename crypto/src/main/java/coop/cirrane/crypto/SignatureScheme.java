@@ -1,0 +1,30 @@
+package coop.cirrane.crypto;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Verifies and aggregates signatures. Implementations are thread-safe. Malformed keys and
+ * signatures produce a negative result, never an exception.
+ */
+public interface SignatureScheme {
+  boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature);
+
+  /** Returns whether {@code key} is canonically encoded and has prime order. */
+  boolean isValidKey(Ed25519PublicKey key);
+
+  /**
+   * Returns whether {@code signature} is the aggregate of signatures over {@code message} by all
+   * of {@code keys}. Each key must have passed {@link #verifyPossession}.
+   */
+  boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature);
+
+  /** Returns whether {@code key} is a non-identity subgroup element that {@code proof} covers. */
+  boolean verifyPossession(BlsPublicKey key, BlsSignature proof);
+
+  /**
+   * Returns the compressed sum of {@code signatures}, or empty if one is not a curve point. The sum
+   * is not verified.
+   */
+  Optional<BlsSignature> aggregate(List<BlsSignature> signatures);
+}
