@@ -14,8 +14,8 @@ public interface SignatureScheme {
   boolean isValidKey(Ed25519PublicKey key);
 
   /**
-   * Returns whether {@code signature} is the aggregate of signatures over {@code message} by all
-   * of {@code keys}. Each key must have passed {@link #verifyPossession}.
+   * Returns whether {@code signature} is the aggregate of signatures over {@code message} by all of
+   * {@code keys}. Each key must have passed {@link #verifyPossession}.
    */
   boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature);
 

@@ -1,0 +1,21 @@
+package coop.cirrane.crypto;
+
+import java.util.HexFormat;
+
+/** A BLS12-381 public key: a compressed G2 point. */
+public final class BlsPublicKey extends EncodedValue {
+  public static final int LENGTH = 96;
+
+  private BlsPublicKey(byte[] bytes) {
+    super(bytes);
+  }
+
+  /** Checks only the length; {@link SignatureScheme} checks the contents. */
+  public static BlsPublicKey fromBytes(byte[] bytes) {
+    return new BlsPublicKey(copyWithLength("BLS public key", bytes, LENGTH));
+  }
+
+  public static BlsPublicKey fromHex(String hex) {
+    return fromBytes(HexFormat.of().parseHex(hex));
+  }
+}
