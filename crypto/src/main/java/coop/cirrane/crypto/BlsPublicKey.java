@@ -1,10 +1,13 @@
 package coop.cirrane.crypto;
 
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A BLS12-381 public key: a compressed G2 point. */
 public final class BlsPublicKey extends EncodedValue {
   public static final int LENGTH = 96;
+
+  private volatile byte @Nullable [] point;
 
   private BlsPublicKey(byte[] bytes) {
     super(bytes);
@@ -17,5 +20,15 @@ public final class BlsPublicKey extends EncodedValue {
 
   public static BlsPublicKey fromHex(String hex) {
     return fromBytes(HexFormat.of().parseHex(hex));
+  }
+
+  /** Returns the affine point, or null if the encoding is invalid or denotes the identity. */
+  byte @Nullable [] getPoint() {
+    byte[] result = point;
+    if (result == null) {
+      result = Bls12381.parsePublicKey(bytes);
+      point = result;
+    }
+    return result;
   }
 }

@@ -1,0 +1,44 @@
+package coop.cirrane.crypto;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The production scheme. docs/cryptography.md states its acceptance rules, which every verifier of
+ * the ledger must share.
+ */
+public enum NativeSignatureScheme implements SignatureScheme {
+  INSTANCE;
+
+  /**
+   * Accepts (R, S) exactly if {@link #isValidKey} holds for A, S is less than the group order, and
+   * the canonical encoding of [S]B - [k]A equals the bytes of R. The equation has no cofactor.
+   */
+  @Override
+  public boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature) {
+    return Ed25519Provider.verify(key, message, signature);
+  }
+
+  @Override
+  public boolean isValidKey(Ed25519PublicKey key) {
+    return Ed25519Provider.isValidKey(key);
+  }
+
+  /** Rejects an empty list, keys that sum to the identity, and the identity signature. */
+  @Override
+  public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
+    return !keys.isEmpty() && Bls12381.verify(keys, message, Bls12381.SIGNATURE_DOMAIN, signature);
+  }
+
+  @Override
+  public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
+    return Bls12381.isInSubgroup(key)
+        && Bls12381.verify(List.of(key), key.bytes, Bls12381.POSSESSION_DOMAIN, proof);
+  }
+
+  /** Also returns empty for an empty list. */
+  @Override
+  public Optional<BlsSignature> aggregate(List<BlsSignature> signatures) {
+    return signatures.isEmpty() ? Optional.empty() : Bls12381.aggregate(signatures);
+  }
+}
