@@ -26,7 +26,8 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
     <native.classifier>linux-x86_64</native.classifier>
-    <epoll.classifier>linux-x86_64</epoll.classifier>
+    <blst.architecture>amd64</blst.architecture>
+    <rocksdb.platform>linux64</rocksdb.platform>
     <!-- Array components are deliberate in wire records; the other checks concern style only. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ByteBufferBackingArray:OFF</errorprone.options>
   </properties>
@@ -100,6 +101,10 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <!-- Modules resolve each other's test jars even under -Dmaven.test.skip. -->
+            <skip>false</skip>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
@@ -207,31 +212,8 @@
       </activation>
       <properties>
         <native.classifier>linux-aarch_64</native.classifier>
-        <epoll.classifier>linux-aarch_64</epoll.classifier>
-      </properties>
-    </profile>
-    <profile>
-      <id>mac-intel</id>
-      <activation>
-        <os>
-          <family>mac</family>
-          <arch>x86_64</arch>
-        </os>
-      </activation>
-      <properties>
-        <native.classifier>osx-x86_64</native.classifier>
-      </properties>
-    </profile>
-    <profile>
-      <id>mac-arm</id>
-      <activation>
-        <os>
-          <family>mac</family>
-          <arch>aarch64</arch>
-        </os>
-      </activation>
-      <properties>
-        <native.classifier>osx-aarch_64</native.classifier>
+        <blst.architecture>aarch64</blst.architecture>
+        <rocksdb.platform>linux-aarch64</rocksdb.platform>
       </properties>
     </profile>
   </profiles>

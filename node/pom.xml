@@ -34,7 +34,7 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>${epoll.classifier}</classifier>
+      <classifier>${native.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
