@@ -14,9 +14,12 @@ public final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
-    ClassPath.from(StartupTraining.class.getClassLoader())
-        .getTopLevelClassesRecursive("coop.cirrane")
-        .forEach(ClassPath.ClassInfo::load);
+    var _ =
+        ClassPath.from(StartupTraining.class.getClassLoader())
+            .getTopLevelClassesRecursive("coop.cirrane")
+            .stream()
+            .map(ClassPath.ClassInfo::load)
+            .toList();
     exerciseSignatures();
   }
 
