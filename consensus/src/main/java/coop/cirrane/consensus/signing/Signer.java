@@ -1,0 +1,129 @@
+package coop.cirrane.consensus.signing;
+
+import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
+import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
+import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
+import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
+import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
+import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
+import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSigner;
+import coop.cirrane.crypto.Ed25519Signer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The only user of a node's signing keys. It checks the signing rules, and syncs its journal before
+ * a signature leaves. One thread owns it, and must not use it again after the journal has thrown.
+ */
+public final class Signer {
+  private static final SigningResult DONE =
+      new SigningResult(Optional.empty(), Optional.empty(), Optional.empty());
+
+  private final Ed25519Signer ed25519Key;
+  private final BlsSigner blsKey;
+  private final SigningJournal journal;
+  private final SigningHistory history;
+  private final List<JournalRecord> unsyncedRecords = new ArrayList<>();
+
+  public Signer(Ed25519Signer ed25519Key, BlsSigner blsKey, SigningJournal journal) {
+    this.ed25519Key = ed25519Key;
+    this.blsKey = blsKey;
+    this.journal = journal;
+    history = new SigningHistory(journal.load());
+  }
+
+  /** Returns the journal's content, which a starting replica needs. */
+  public List<JournalRecord> getRecords() {
+    return history.toRecords();
+  }
+
+  /** Returns one result per request. The requests share one sync. */
+  public List<SigningResult> process(List<SigningRequest> requests) {
+    List<SigningResult> results = new ArrayList<>();
+    for (SigningRequest request : requests) {
+      results.add(
+          switch (request) {
+            case SignVote vote -> signVote(vote);
+            case SignSheet sheet -> signSheet(sheet);
+            case SignRejoin rejoin ->
+                signEd25519(Rejoin.toSignedBytes(rejoin.epochId(), rejoin.nonce()));
+            case RaiseFloor raise -> raiseFloor(raise);
+            case MarkStale _ -> markStale();
+          });
+    }
+    if (!unsyncedRecords.isEmpty()) {
+      journal.append(List.copyOf(unsyncedRecords));
+      unsyncedRecords.clear();
+    }
+    return results;
+  }
+
+  private SigningResult signVote(SignVote request) {
+    Statement statement = request.statement();
+    SignedVote vote = new SignedVote(request.epochId().epoch(), statement, request.notarization());
+    Optional<String> refusal = history.check(vote);
+    if (refusal.isPresent()) {
+      return new SigningResult(Optional.empty(), Optional.empty(), refusal);
+    }
+    if (!history.contains(vote.epoch(), statement)) {
+      addRecord(vote);
+    }
+    byte[] message = statement.toSignedBytes(request.epochId());
+    return statement.kind() == VoteKind.PROPOSE
+        ? signEd25519(message)
+        : new SigningResult(Optional.empty(), Optional.of(blsKey.sign(message)), Optional.empty());
+  }
+
+  private SigningResult signSheet(SignSheet request) {
+    BlockHeader opening = request.opening();
+    Sheet sheet = new Sheet(opening.computeHash(), request.choices());
+    SignedSheet signed = new SignedSheet(opening.epochView(), sheet);
+    Optional<String> refusal =
+        opening.epoch() == request.epochId().epoch()
+                && opening.batchSize() == sheet.choices().size()
+            ? history.check(signed)
+            : Optional.of(
+                "the sheet does not match the epoch and batch size of its opening header");
+    if (refusal.isPresent()) {
+      return new SigningResult(Optional.empty(), Optional.empty(), refusal);
+    }
+    if (!history.contains(sheet)) {
+      addRecord(signed);
+    }
+    byte[] message = sheet.toSignedBytes(request.epochId());
+    return new SigningResult(
+        Optional.of(ed25519Key.sign(message)), Optional.of(blsKey.sign(message)), Optional.empty());
+  }
+
+  private SigningResult raiseFloor(RaiseFloor request) {
+    history.raiseFloor(request.floor(), Set.copyOf(request.retainedOpeningHashes()));
+    journal.replace(history.toRecords());
+    unsyncedRecords.clear();
+    return DONE;
+  }
+
+  private SigningResult markStale() {
+    if (history.isUsable()) {
+      addRecord(new JournalRecord.Stale());
+    }
+    return DONE;
+  }
+
+  private SigningResult signEd25519(byte[] message) {
+    return new SigningResult(
+        Optional.of(ed25519Key.sign(message)), Optional.empty(), Optional.empty());
+  }
+
+  private void addRecord(JournalRecord record) {
+    history.add(record);
+    unsyncedRecords.add(record);
+  }
+}

@@ -1,0 +1,161 @@
+package coop.cirrane.consensus.signing;
+
+import coop.cirrane.consensus.signing.JournalRecord.Floor;
+import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
+import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
+import coop.cirrane.consensus.signing.JournalRecord.Stale;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a node has signed, and therefore what it may still sign. */
+public final class SigningHistory {
+  private @Nullable EpochView floor;
+  private boolean isStale;
+  private final NavigableMap<EpochView, List<SignedVote>> votes = new TreeMap<>();
+  private final Map<Digest, SignedSheet> sheets = new LinkedHashMap<>();
+
+  public SigningHistory(List<JournalRecord> records) {
+    records.forEach(this::add);
+  }
+
+  /** Returns whether the journal exists and is not known to be stale. */
+  public boolean isUsable() {
+    return floor != null && !isStale;
+  }
+
+  /** Returns why the node must not sign {@code vote}, if there is a reason. */
+  Optional<String> check(SignedVote vote) {
+    Statement statement = vote.statement();
+    if (!covers(vote.epochView())) {
+      return Optional.of("the journal does not cover " + vote.epochView());
+    }
+    if (statement.kind() == VoteKind.FINALIZE
+        && vote.notarization()
+            .map(Certificate::statement)
+            .filter(
+                new Statement(VoteKind.NOTARIZE, statement.view(), statement.blockHash())::equals)
+            .isEmpty()) {
+      return Optional.of(statement + " lacks the notarization of its block");
+    }
+    return getVotes(vote.epoch(), statement.window()).stream()
+        .filter(earlier -> earlier.statement().conflictsWith(statement))
+        .findFirst()
+        .map(earlier -> statement + " conflicts with " + earlier.statement());
+  }
+
+  /** Returns why the node must not sign {@code signed}, if there is a reason. */
+  Optional<String> check(SignedSheet signed) {
+    Sheet sheet = signed.sheet();
+    if (!covers(signed.opening(), sheet.openingHash())) {
+      return Optional.of("the journal does not cover the batch opened at " + signed.opening());
+    }
+    return findChoices(sheet.openingHash())
+        .filter(sheet.choices()::conflictsWith)
+        .map(_ -> "the sheet conflicts with an earlier one for batch " + sheet.openingHash());
+  }
+
+  /** Returns whether the journal holds all of the node's votes at {@code epochView}. */
+  public boolean covers(EpochView epochView) {
+    return floor != null && !isStale && !epochView.isBefore(floor);
+  }
+
+  /** Returns whether the journal holds all of the node's ballots for a batch. */
+  public boolean covers(EpochView opening, Digest openingHash) {
+    return covers(opening) || (isUsable() && sheets.containsKey(openingHash));
+  }
+
+  public boolean contains(long epoch, Statement statement) {
+    return votes.getOrDefault(new EpochView(epoch, statement.view()), List.of()).stream()
+        .anyMatch(vote -> vote.statement().equals(statement));
+  }
+
+  public boolean contains(Sheet sheet) {
+    return findChoices(sheet.openingHash())
+        .filter(
+            choices ->
+                choices.size() == sheet.choices().size()
+                    && sheet.choices().fillBlanks(choices).equals(choices))
+        .isPresent();
+  }
+
+  public Optional<ChoiceVector> findChoices(Digest openingHash) {
+    return Optional.ofNullable(sheets.get(openingHash)).map(signed -> signed.sheet().choices());
+  }
+
+  /** Returns the votes of one epoch, ordered by view. */
+  public List<SignedVote> getVotes(long epoch) {
+    return getVotes(new EpochView(epoch, 0), new EpochView(epoch + 1, 0));
+  }
+
+  private List<SignedVote> getVotes(long epoch, long window) {
+    return getVotes(
+        new EpochView(epoch, Views.getFirstView(window)),
+        new EpochView(epoch, Views.getFirstView(window + 1)));
+  }
+
+  private List<SignedVote> getVotes(EpochView start, EpochView end) {
+    return votes.subMap(start, end).values().stream().flatMap(List::stream).toList();
+  }
+
+  public void add(JournalRecord record) {
+    switch (record) {
+      case Floor newFloor -> floor = newFloor.floor();
+      case Stale _ -> isStale = true;
+      case SignedVote vote ->
+          votes.computeIfAbsent(vote.epochView(), _ -> new ArrayList<>()).add(vote);
+      case SignedSheet signed ->
+          sheets.merge(signed.sheet().openingHash(), signed, SigningHistory::mergeSheets);
+    }
+  }
+
+  private static SignedSheet mergeSheets(SignedSheet earlier, SignedSheet later) {
+    ChoiceVector choices = earlier.sheet().choices().fillBlanks(later.sheet().choices());
+    return new SignedSheet(earlier.opening(), new Sheet(earlier.sheet().openingHash(), choices));
+  }
+
+  /** Raises the floor to a window start, since a nullify vote constrains the rest of its window. */
+  void raiseFloor(EpochView requestedFloor, Set<Digest> retainedOpeningHashes) {
+    EpochView aligned =
+        new EpochView(
+            requestedFloor.epoch(), Views.getFirstView(Views.getWindow(requestedFloor.view())));
+    EpochView newFloor = floor == null || floor.isBefore(aligned) ? aligned : floor;
+    votes.headMap(newFloor).clear();
+    sheets
+        .values()
+        .removeIf(
+            signed ->
+                signed.opening().isBefore(newFloor)
+                    && (isStale || !retainedOpeningHashes.contains(signed.sheet().openingHash())));
+    floor = newFloor;
+    isStale = false;
+  }
+
+  /** Returns records that rebuild this history. */
+  public List<JournalRecord> toRecords() {
+    List<JournalRecord> records = new ArrayList<>();
+    if (floor != null) {
+      records.add(new Floor(floor));
+      votes.values().forEach(records::addAll);
+      records.addAll(sheets.values());
+      if (isStale) {
+        records.add(new Stale());
+      }
+    }
+    return records;
+  }
+}

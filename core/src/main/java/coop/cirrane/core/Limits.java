@@ -1,0 +1,47 @@
+package coop.cirrane.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.regex.Pattern;
+
+/** Size limits that are part of the ledger format. */
+public final class Limits {
+  public static final int MIN_NODE_COUNT = 4;
+  public static final int MAX_NODE_COUNT = 2_048;
+  public static final int MAX_MEMBER_COUNT = 2_048;
+  public static final int MAX_TYPE_COUNT = 64;
+  public static final int MAX_WEIGHT = 10_000;
+  public static final int MAX_IDENTIFIER_LENGTH = 64;
+  public static final int MAX_ADDRESS_LENGTH = 261;
+  public static final int MAX_KEY_BYTES = 256;
+  public static final int MAX_VALUE_BYTES = 16_384;
+
+  /** Proposals that one member signature may cover. */
+  public static final int MAX_PROPOSAL_SET_SIZE = 4_096;
+
+  /** Proposals that one block may open. */
+  public static final int MAX_BATCH_SIZE = 4_096;
+
+  public static final int MAX_BODY_BYTES = 4 << 20;
+  public static final int MAX_BALLOT_RECORDS_PER_BLOCK = 4_096;
+  public static final int MAX_WITHDRAWALS_PER_BLOCK = 256;
+  public static final int MAX_EVIDENCE_PER_BLOCK = 8;
+  public static final int MAX_REJOINS_PER_BLOCK = 256;
+
+  /** The longest interval from the time of a proposal's opening block to its deadline. */
+  public static final long MAX_DEADLINE_INTERVAL_MS = (30 * 24 + 1) * 3_600_000L;
+
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+  private Limits() {}
+
+  /** Checks a node ID, member ID, region or type name. */
+  public static void checkIdentifier(String parameterName, String value) {
+    checkArgument(
+        value.length() <= MAX_IDENTIFIER_LENGTH && IDENTIFIER.matcher(value).matches(),
+        "%s must be 1 to %s ASCII letters, digits, '.', '_' or '-' and start with a letter or digit, got \"%s\"",
+        parameterName,
+        MAX_IDENTIFIER_LENGTH,
+        value);
+  }
+}

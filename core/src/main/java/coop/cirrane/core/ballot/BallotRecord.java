@@ -1,0 +1,26 @@
+package coop.cirrane.core.ballot;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.crypto.SignatureScheme;
+
+/** One sheet as the chain records it: signed by a single node or by a group. */
+public record BallotRecord(ChoiceVector choices, Attestation attestation) implements Encodable {
+  public static BallotRecord read(ByteReader reader) {
+    return new BallotRecord(ChoiceVector.read(reader), Attestation.read(reader));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(choices).write(attestation);
+  }
+
+  public boolean verify(SignatureScheme scheme, Epoch epoch, Digest openingHash) {
+    return attestation.verify(
+        scheme, epoch, new Sheet(openingHash, choices).toSignedBytes(epoch.id()));
+  }
+}

@@ -1,0 +1,118 @@
+package coop.cirrane.core.ballot;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable sequence of choices. Choice i is the two bits at 2 * (i % 4) of byte i / 4. */
+@SuppressWarnings("EnumOrdinal")
+public final class ChoiceVector implements Encodable {
+  private static final Choice[] CHOICES = Choice.values();
+
+  private final int size;
+  private final byte[] packed;
+
+  private ChoiceVector(int size, byte[] packed) {
+    this.size = size;
+    this.packed = packed;
+  }
+
+  public static ChoiceVector create(int size, IntFunction<Choice> getChoice) {
+    byte[] packed = new byte[Math.ceilDiv(size, 4)];
+    for (int index = 0; index < size; index++) {
+      packed[index >> 2] |= (byte) (getChoice.apply(index).ordinal() << ((index & 3) << 1));
+    }
+    return new ChoiceVector(size, packed);
+  }
+
+  public static ChoiceVector createBlank(int size) {
+    return new ChoiceVector(size, new byte[Math.ceilDiv(size, 4)]);
+  }
+
+  public static ChoiceVector read(ByteReader reader) {
+    int size = reader.readCount(Limits.MAX_BATCH_SIZE);
+    byte[] packed = reader.readFixed(Math.ceilDiv(size, 4));
+    checkArgument(
+        size % 4 == 0 || Byte.toUnsignedInt(packed[size / 4]) >>> (size % 4 * 2) == 0,
+        "vector of %s choices has a bit set past its end",
+        size);
+    return new ChoiceVector(size, packed);
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeCount(size).writeFixed(packed);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public Choice get(int index) {
+    return CHOICES[(packed[Objects.checkIndex(index, size) >> 2] >> ((index & 3) << 1)) & 3];
+  }
+
+  /** Returns the number of positions that are not blank. */
+  public int countBallots() {
+    int count = 0;
+    for (byte choices : packed) {
+      count += Integer.bitCount(maskBallots(choices));
+    }
+    return count / 2;
+  }
+
+  /** Returns this vector with its blank positions filled from {@code later}, of the same size. */
+  public ChoiceVector fillBlanks(ChoiceVector later) {
+    checkArgument(size == later.size, "vector sizes differ: %s and %s", size, later.size);
+    byte[] merged = new byte[packed.length];
+    for (int index = 0; index < merged.length; index++) {
+      merged[index] = (byte) (packed[index] | (later.packed[index] & ~maskBallots(packed[index])));
+    }
+    return new ChoiceVector(size, merged);
+  }
+
+  /** Returns whether some position holds two different choices, neither of them blank. */
+  public boolean conflictsWith(ChoiceVector other) {
+    for (int index = 0; index < Math.min(packed.length, other.packed.length); index++) {
+      byte first = packed[index];
+      byte second = other.packed[index];
+      if (((first ^ second) & maskBallots(first) & maskBallots(second)) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a mask with both bits set for each of the four choices that is not blank. */
+  private static int maskBallots(byte choices) {
+    return ((choices | (choices >> 1)) & 0x55) * 3;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ChoiceVector vector
+        && size == vector.size
+        && Arrays.equals(packed, vector.packed);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * size + Arrays.hashCode(packed);
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder(size);
+    for (int index = 0; index < size; index++) {
+      text.append("-yna".charAt(get(index).ordinal()));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,96 @@
+package coop.cirrane.core.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.codec.Encodable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A header with the body bytes that it commits to. The body is decoded on first use, so that a
+ * relay forwards a block without decoding it. Instances are thread-safe.
+ */
+public final class Block implements Encodable {
+  private final BlockHeader header;
+  private final Digest hash;
+  private final byte[] bodyBytes;
+  private volatile @Nullable BlockBody body;
+
+  private Block(BlockHeader header, byte[] bodyBytes, @Nullable BlockBody body) {
+    this.header = header;
+    this.hash = header.computeHash();
+    this.bodyBytes = bodyBytes;
+    this.body = body;
+  }
+
+  /** Encodes {@code body} once, and passes its hash to {@code createHeader}. */
+  public static Block create(BlockBody body, Function<Digest, BlockHeader> createHeader) {
+    byte[] bodyBytes = body.encode();
+    return new Block(createHeader.apply(hashBody(bodyBytes)), bodyBytes, body);
+  }
+
+  public static Block read(ByteReader reader) {
+    BlockHeader header = BlockHeader.read(reader);
+    byte[] bodyBytes = reader.readBytes(Limits.MAX_BODY_BYTES);
+    checkArgument(
+        hashBody(bodyBytes).equals(header.bodyHash()),
+        "body of the block at view %s does not match bodyHash",
+        header.view());
+    return new Block(header, bodyBytes, null);
+  }
+
+  private static Digest hashBody(byte[] bodyBytes) {
+    return Domain.BODY.hash(Digest.hash(bodyBytes));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(header).writeBytes(bodyBytes);
+  }
+
+  public BlockHeader header() {
+    return header;
+  }
+
+  public Digest hash() {
+    return hash;
+  }
+
+  public long view() {
+    return header.view();
+  }
+
+  public int getBodyByteCount() {
+    return bodyBytes.length;
+  }
+
+  /** Returns the body, or throws {@link DecodingException} if the leader signed malformed bytes. */
+  public BlockBody getBody() {
+    BlockBody decoded = body;
+    if (decoded == null) {
+      decoded = ByteReader.decode(bodyBytes, BlockBody::read);
+      body = decoded;
+    }
+    return decoded;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Block block && hash.equals(block.hash);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "Block[" + header.epochView() + ", " + hash + "]";
+  }
+}

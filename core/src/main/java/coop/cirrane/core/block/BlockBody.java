@@ -1,0 +1,58 @@
+package coop.cirrane.core.block;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import java.util.List;
+
+/**
+ * The inputs of one block.
+ *
+ * @param carryOverCount the number of proposals, voided by an epoch boundary, that this block opens
+ *     again; they precede {@code proposals} in its batch
+ */
+public record BlockBody(
+    int carryOverCount,
+    List<SignedProposal> proposals,
+    List<BatchBallots> ballots,
+    List<Withdrawal> withdrawals,
+    List<Evidence> evidence,
+    List<Rejoin> rejoins)
+    implements Encodable {
+  public static final BlockBody EMPTY =
+      new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of());
+
+  public BlockBody {
+    proposals = List.copyOf(proposals);
+    ballots = List.copyOf(ballots);
+    withdrawals = List.copyOf(withdrawals);
+    evidence = List.copyOf(evidence);
+    rejoins = List.copyOf(rejoins);
+  }
+
+  public static BlockBody read(ByteReader reader) {
+    return new BlockBody(
+        reader.readCount(Limits.MAX_BATCH_SIZE),
+        reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
+        reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BatchBallots::read),
+        reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, Withdrawal::read),
+        reader.readList(Limits.MAX_EVIDENCE_PER_BLOCK, Evidence::read),
+        reader.readList(Limits.MAX_REJOINS_PER_BLOCK, Rejoin::read));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeCount(carryOverCount)
+        .writeList(proposals)
+        .writeList(ballots)
+        .writeList(withdrawals)
+        .writeList(evidence)
+        .writeList(rejoins);
+  }
+}

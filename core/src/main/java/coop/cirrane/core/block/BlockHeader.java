@@ -1,0 +1,135 @@
+package coop.cirrane.core.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Views;
+
+/**
+ * A block's position in the chain and the result of executing it.
+ *
+ * <p>A boundary block has a non-zero {@code nextSnapshotHash}. Its descendants in the same epoch
+ * are tail blocks: they have an empty body and batch, hold the boundary block's hash in {@code
+ * boundaryHash}, and repeat its height, time, ledger size, ledger root, state hash and next
+ * snapshot hash. The next epoch builds on the boundary block.
+ *
+ * @param height the number of blocks since genesis, tail blocks excluded; the first block has 1
+ * @param parentView {@link Views#BASE_VIEW} for the first block of an epoch
+ * @param parentHash the ledger ID for the block at height 1
+ * @param batchRoot the Merkle root of the IDs of the proposals that this block opens
+ * @param ledgerSize the number of entries after this block
+ * @param stateHash the commitment that checkpoints are verified against
+ */
+public record BlockHeader(
+    long epoch,
+    Digest snapshotHash,
+    long view,
+    long height,
+    long parentView,
+    Digest parentHash,
+    int leaderIndex,
+    long timestampMs,
+    Digest bodyHash,
+    int batchSize,
+    Digest batchRoot,
+    long ledgerSize,
+    Digest ledgerRoot,
+    Digest stateHash,
+    Digest nextSnapshotHash,
+    Digest boundaryHash)
+    implements Encodable {
+  public BlockHeader {
+    Views.checkView(view);
+    checkArgument(
+        parentView >= Views.BASE_VIEW
+            && parentView < view
+            && (Views.isWindowStart(view) || parentView == view - 1),
+        "parentView %s is invalid for view %s",
+        parentView,
+        view);
+    checkArgument(
+        epoch >= 0 && height >= 1 && leaderIndex >= 0 && timestampMs >= 0 && ledgerSize >= 0,
+        "header field out of range: epoch %s, height %s, leaderIndex %s, timestampMs %s, ledgerSize %s",
+        epoch,
+        height,
+        leaderIndex,
+        timestampMs,
+        ledgerSize);
+    checkArgument(
+        batchSize >= 0 && batchSize <= Limits.MAX_BATCH_SIZE,
+        "batchSize must be in 0..%s, got %s",
+        Limits.MAX_BATCH_SIZE,
+        batchSize);
+  }
+
+  public static BlockHeader read(ByteReader reader) {
+    return new BlockHeader(
+        reader.readLong(),
+        Digest.read(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        Digest.read(reader),
+        reader.readInt(),
+        reader.readLong(),
+        Digest.read(reader),
+        reader.readInt(),
+        Digest.read(reader),
+        reader.readLong(),
+        Digest.read(reader),
+        Digest.read(reader),
+        Digest.read(reader),
+        Digest.read(reader));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeLong(epoch)
+        .write(snapshotHash)
+        .writeLong(view)
+        .writeLong(height)
+        .writeLong(parentView)
+        .write(parentHash)
+        .writeInt(leaderIndex)
+        .writeLong(timestampMs)
+        .write(bodyHash)
+        .writeInt(batchSize)
+        .write(batchRoot)
+        .writeLong(ledgerSize)
+        .write(ledgerRoot)
+        .write(stateHash)
+        .write(nextSnapshotHash)
+        .write(boundaryHash);
+  }
+
+  public Digest computeHash() {
+    return Domain.HEADER.hash(this);
+  }
+
+  /**
+   * Returns the hash of the chain's block at this height: the boundary block's for a tail block.
+   */
+  public Digest computeChainHash() {
+    return isTail() ? boundaryHash : computeHash();
+  }
+
+  public EpochView epochView() {
+    return new EpochView(epoch, view);
+  }
+
+  /** Returns whether a finalization of this block closes its epoch. */
+  public boolean closesEpoch() {
+    return !nextSnapshotHash.isZero();
+  }
+
+  public boolean isTail() {
+    return !boundaryHash.isZero();
+  }
+}

@@ -1,0 +1,64 @@
+package coop.cirrane.core.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Consecutive finalized blocks of one epoch, with the proof that they are final.
+ *
+ * @param laterHeaders the headers that link the last block to {@code head}, up to and including the
+ *     chain's header at the head's height; empty if the last block is at that height
+ */
+public record ChainSegment(List<Block> blocks, List<BlockHeader> laterHeaders, Head head)
+    implements Encodable {
+  public static final int MAX_BLOCK_COUNT = 1_024;
+  public static final int MAX_HEADER_COUNT = 8_192;
+
+  public ChainSegment {
+    checkArgument(!blocks.isEmpty(), "blocks must not be empty");
+    blocks = List.copyOf(blocks);
+    laterHeaders = List.copyOf(laterHeaders);
+  }
+
+  public static ChainSegment read(ByteReader reader) {
+    return new ChainSegment(
+        reader.readList(MAX_BLOCK_COUNT, Block::read),
+        reader.readList(MAX_HEADER_COUNT, BlockHeader::read),
+        Head.read(reader));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeList(blocks).writeList(laterHeaders).write(head);
+  }
+
+  /** Returns whether the blocks are linked by hashes to a head that {@code epoch} finalized. */
+  public boolean verify(SignatureScheme scheme, Epoch epoch) {
+    Digest parentHash = blocks.getFirst().header().parentHash();
+    for (BlockHeader header :
+        Iterables.concat(Lists.transform(blocks, Block::header), laterHeaders)) {
+      if (!header.parentHash().equals(parentHash)
+          || header.epoch() != epoch.number()
+          || header.isTail()) {
+        return false;
+      }
+      parentHash = header.computeHash();
+    }
+    return parentHash.equals(head.header().computeChainHash()) && head.verify(scheme, epoch);
+  }
+
+  /** Returns the head if it is at the height of {@code block}. */
+  public Optional<Head> findHead(Block block) {
+    return block.header().height() == head.header().height() ? Optional.of(head) : Optional.empty();
+  }
+}

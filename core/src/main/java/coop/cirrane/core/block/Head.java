@@ -1,0 +1,52 @@
+package coop.cirrane.core.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.SignatureScheme;
+
+/** A header with the finalization that names it. */
+public record Head(BlockHeader header, NodeSet signers, BlsSignature signature)
+    implements Encodable {
+  public Head {
+    checkArgument(signature.isCompressed(), "a head's signature must be compressed");
+  }
+
+  public static Head create(BlockHeader header, Certificate finalization) {
+    Head head = new Head(header, finalization.signers(), finalization.signature());
+    checkArgument(
+        head.toCertificate().equals(finalization),
+        "%s does not finalize the header",
+        finalization.statement());
+    return head;
+  }
+
+  public static Head read(ByteReader reader) {
+    return new Head(
+        BlockHeader.read(reader), NodeSet.read(reader), reader.readCompressedBlsSignature());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(header).write(signers).writeFixed(signature.toBytes());
+  }
+
+  public Certificate toCertificate() {
+    return new Certificate(
+        new Statement(VoteKind.FINALIZE, header.view(), header.computeHash()), signers, signature);
+  }
+
+  public boolean verify(SignatureScheme scheme, Epoch epoch) {
+    return header.epoch() == epoch.number()
+        && header.snapshotHash().equals(epoch.snapshot().hash())
+        && toCertificate().verify(scheme, epoch);
+  }
+}

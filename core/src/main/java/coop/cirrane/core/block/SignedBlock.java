@@ -1,0 +1,28 @@
+package coop.cirrane.core.block;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.Ed25519Signature;
+
+/** A block with its leader's signature over the PROPOSE statement. */
+public record SignedBlock(Block block, Ed25519Signature signature) implements Encodable {
+  public static SignedBlock read(ByteReader reader) {
+    return new SignedBlock(Block.read(reader), reader.readEd25519Signature());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(block).writeFixed(signature.toBytes());
+  }
+
+  public SignedClaim.OfVote toClaim() {
+    return new SignedClaim.OfVote(
+        new Statement(VoteKind.PROPOSE, block.view(), block.hash()),
+        new Attestation.Single(block.header().leaderIndex(), signature));
+  }
+}

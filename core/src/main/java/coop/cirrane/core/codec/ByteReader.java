@@ -1,0 +1,160 @@
+package coop.cirrane.core.codec;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableList;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.Ed25519Signature;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Reads what {@link ByteWriter} writes, and throws {@link DecodingException} for anything else. */
+public final class ByteReader {
+  private final ByteBuffer buffer;
+
+  public ByteReader(byte[] bytes) {
+    buffer = ByteBuffer.wrap(bytes);
+  }
+
+  /** Decodes all of {@code bytes}. A value that a constructor refuses is a decoding error. */
+  public static <T> T decode(byte[] bytes, Function<ByteReader, T> readValue) {
+    ByteReader reader = new ByteReader(bytes);
+    T value;
+    try {
+      value = readValue.apply(reader);
+    } catch (DecodingException e) {
+      throw e;
+    } catch (IllegalArgumentException e) {
+      throw new DecodingException(String.valueOf(e.getMessage()), e);
+    }
+    if (reader.hasRemaining()) {
+      throw new DecodingException(reader.buffer.remaining() + " bytes follow the encoded value");
+    }
+    return value;
+  }
+
+  public boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
+  public int getOffset() {
+    return buffer.position();
+  }
+
+  /** Returns a copy of the bytes read since {@code startOffset}. */
+  public byte[] copySince(int startOffset) {
+    return Arrays.copyOfRange(buffer.array(), startOffset, buffer.position());
+  }
+
+  public int readByte() {
+    return Byte.toUnsignedInt(require(1).get());
+  }
+
+  public boolean readBoolean() {
+    return readTag(2) == 1;
+  }
+
+  /** Reads one byte that must be less than {@code tagCount}. */
+  public int readTag(int tagCount) {
+    int tag = readByte();
+    if (tag >= tagCount) {
+      throw new DecodingException("tag must be < " + tagCount + ", got " + tag);
+    }
+    return tag;
+  }
+
+  public <E extends Enum<E>> E readEnum(E[] values) {
+    return values[readTag(values.length)];
+  }
+
+  public int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  public long readLong() {
+    return require(Long.BYTES).getLong();
+  }
+
+  public int readCount(int maxCount) {
+    long count = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      int group = readByte();
+      count |= (long) (group & 0x7f) << shift;
+      if (count > maxCount) {
+        throw new DecodingException("count must be <= " + maxCount + ", got " + count);
+      }
+      if (group == 0 && shift > 0) {
+        break;
+      }
+      if (group < 0x80) {
+        return (int) count;
+      }
+    }
+    throw new DecodingException("count before offset " + getOffset() + " is not minimal LEB128");
+  }
+
+  public byte[] readFixed(int length) {
+    require(length);
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+
+  public byte[] readBytes(int maxLength) {
+    return readFixed(readCount(maxLength));
+  }
+
+  public String readString(int maxByteCount) {
+    byte[] bytes = readBytes(maxByteCount);
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new DecodingException("string before offset " + getOffset() + " is not valid UTF-8");
+    }
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  public Ed25519PublicKey readEd25519PublicKey() {
+    return Ed25519PublicKey.fromBytes(readFixed(Ed25519PublicKey.LENGTH));
+  }
+
+  public Ed25519Signature readEd25519Signature() {
+    return Ed25519Signature.fromBytes(readFixed(Ed25519Signature.LENGTH));
+  }
+
+  public BlsSignature readCompressedBlsSignature() {
+    return BlsSignature.fromBytes(readFixed(BlsSignature.COMPRESSED_LENGTH));
+  }
+
+  public BlsSignature readUncompressedBlsSignature() {
+    return BlsSignature.fromBytes(readFixed(BlsSignature.UNCOMPRESSED_LENGTH));
+  }
+
+  public <T> List<T> readList(int maxCount, Function<ByteReader, T> readElement) {
+    int count = readCount(maxCount);
+    ImmutableList.Builder<T> elements = ImmutableList.builder();
+    for (int index = 0; index < count; index++) {
+      elements.add(readElement.apply(this));
+    }
+    return elements.build();
+  }
+
+  public <T> Optional<T> readOptional(Function<ByteReader, T> readValue) {
+    return readBoolean() ? Optional.of(readValue.apply(this)) : Optional.empty();
+  }
+
+  private ByteBuffer require(int byteCount) {
+    if (buffer.remaining() < byteCount) {
+      throw new DecodingException(
+          "expected "
+              + byteCount
+              + " bytes at offset "
+              + getOffset()
+              + ", got "
+              + buffer.remaining());
+    }
+    return buffer;
+  }
+}

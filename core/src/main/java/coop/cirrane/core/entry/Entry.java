@@ -1,0 +1,129 @@
+package coop.cirrane.core.entry;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.merkle.MerkleHashes;
+
+/** One slot of the ledger. Its hash is its RFC 9162 leaf hash; entry 0 follows the ledger ID. */
+public record Entry(long index, Digest previousHash, long epoch, long timestampMs, Content content)
+    implements Encodable {
+  public static final int MAX_REASON_BYTES = 512;
+
+  public static Entry read(ByteReader reader) {
+    return new Entry(
+        reader.readLong(),
+        Digest.read(reader),
+        reader.readLong(),
+        reader.readLong(),
+        Content.read(reader));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeLong(index)
+        .write(previousHash)
+        .writeLong(epoch)
+        .writeLong(timestampMs)
+        .write(content);
+  }
+
+  public Digest computeHash() {
+    return MerkleHashes.hashLeaf(this);
+  }
+
+  /** What an entry records. */
+  public sealed interface Content extends Encodable {
+    static Content read(ByteReader reader) {
+      return switch (reader.readTag(3)) {
+        case 0 ->
+            new Decision(
+                Digest.read(reader),
+                reader.readEnum(Outcome.values()),
+                reader.readString(MAX_REASON_BYTES),
+                Digest.read(reader),
+                reader.readInt(),
+                Digest.read(reader),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong());
+        case 1 ->
+            new Offense(
+                reader.readString(Limits.MAX_IDENTIFIER_LENGTH), reader.readLong(),
+                reader.readEnum(OffenseKind.values()), Digest.read(reader));
+        default -> new EpochChange(Digest.read(reader));
+      };
+    }
+  }
+
+  /**
+   * The outcome of a proposal.
+   *
+   * @param reason why the proposal is superseded; empty for the other outcomes
+   * @param position the proposal's index in the batch that {@code openingHash} opened
+   * @param ballotsHash see {@link #hashBallots}
+   * @param keyVersion the version that a passed proposal gave its key; 0 for the other outcomes
+   */
+  public record Decision(
+      Digest proposalId,
+      Outcome outcome,
+      String reason,
+      Digest openingHash,
+      int position,
+      Digest ballotsHash,
+      long yesWeight,
+      long noWeight,
+      long abstainWeight,
+      long keyVersion)
+      implements Content {
+    /** Hashes the counted ballots of one proposal, given as one choice per node index. */
+    public static Digest hashBallots(ChoiceVector choicesByNode) {
+      return Domain.BALLOTS.hash(choicesByNode);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(0)
+          .write(proposalId)
+          .writeEnum(outcome)
+          .writeString(reason)
+          .write(openingHash)
+          .writeInt(position)
+          .write(ballotsHash)
+          .writeLong(yesWeight)
+          .writeLong(noWeight)
+          .writeLong(abstainWeight)
+          .writeLong(keyVersion);
+    }
+  }
+
+  /** A proven breach of a signing rule. The block that adds this entry holds the evidence. */
+  public record Offense(String nodeId, long offenseEpoch, OffenseKind kind, Digest evidenceHash)
+      implements Content {
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(1)
+          .writeString(nodeId)
+          .writeLong(offenseEpoch)
+          .writeEnum(kind)
+          .write(evidenceHash);
+    }
+  }
+
+  /** The last entry of an epoch. */
+  public record EpochChange(Digest nextSnapshotHash) implements Content {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(2).write(nextSnapshotHash);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package coop.cirrane.core.epoch;
+
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.crypto.SignatureScheme;
+
+/**
+ * A snapshot together with the genesis rules, which is all that checking a node signature needs.
+ */
+public record Epoch(Genesis genesis, Snapshot snapshot) {
+  public static Epoch createFirst(Genesis genesis) {
+    return new Epoch(genesis, genesis.snapshot());
+  }
+
+  public long number() {
+    return snapshot.epoch();
+  }
+
+  public EpochId id() {
+    return new EpochId(genesis.ledgerId(), snapshot.epoch(), snapshot.hash());
+  }
+
+  public long getCommitQuorum() {
+    return Quorums.computeCommitQuorum(snapshot.totalWeight(), genesis.commitQuorumPercent());
+  }
+
+  public long getRequiredWeight(ProposalType type) {
+    return Quorums.computeRequiredWeight(snapshot.totalWeight(), type.thresholdPercent());
+  }
+
+  /** Returns whether {@code signature} aggregates one signature of each of {@code signers}. */
+  public boolean verifyAggregate(
+      SignatureScheme scheme, NodeSet signers, byte[] message, BlsSignature signature) {
+    return signers.nodeCount() == snapshot.nodeCount()
+        && signers.size() > 0
+        && scheme.verifyBls(
+            signers.stream().mapToObj(index -> snapshot.getNode(index).blsKey()).toList(),
+            message,
+            signature);
+  }
+
+  public boolean verifySingle(
+      SignatureScheme scheme, int signerIndex, byte[] message, Ed25519Signature signature) {
+    return signerIndex >= 0
+        && signerIndex < snapshot.nodeCount()
+        && scheme.verifyEd25519(snapshot.getNode(signerIndex).ed25519Key(), message, signature);
+  }
+}

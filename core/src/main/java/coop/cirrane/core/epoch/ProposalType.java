@@ -1,0 +1,44 @@
+package coop.cirrane.core.epoch;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+
+/** A kind of proposal and the share of the total weight that passes it. */
+public record ProposalType(String name, int thresholdPercent) implements Encodable {
+  public static final String DISPATCH_RULE = "dispatch_rule";
+  public static final String TARIFF_PARAMETER = "tariff_parameter";
+  public static final String NODE_BAN = "node_ban";
+  public static final String WEIGHT_CHANGE = "weight_change";
+  public static final String MEMBERSHIP_CHANGE = "membership_change";
+
+  public static final ImmutableList<ProposalType> DEFAULTS =
+      ImmutableList.of(
+          new ProposalType(DISPATCH_RULE, 67),
+          new ProposalType(TARIFF_PARAMETER, 75),
+          new ProposalType(NODE_BAN, 75),
+          new ProposalType(WEIGHT_CHANGE, 80),
+          new ProposalType(MEMBERSHIP_CHANGE, 80));
+
+  public ProposalType {
+    Limits.checkIdentifier("type", name);
+    checkArgument(
+        thresholdPercent >= 67 && thresholdPercent <= 100,
+        "threshold_percent of type %s must be above two-thirds (67..100), got %s",
+        name,
+        thresholdPercent);
+  }
+
+  public static ProposalType read(ByteReader reader) {
+    return new ProposalType(reader.readString(Limits.MAX_IDENTIFIER_LENGTH), reader.readByte());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeString(name).writeByte(thresholdPercent);
+  }
+}

@@ -1,0 +1,169 @@
+package coop.cirrane.core.epoch;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes, members, keys and weights of one epoch. Both lists are sorted by ID, and a node's
+ * index is its position in the list. The constructor checks every rule that needs no cryptography.
+ */
+public final class Snapshot implements Encodable {
+  private final long epoch;
+  private final List<MemberInfo> members;
+  private final List<NodeInfo> nodes;
+  private final Map<String, MemberInfo> membersById = new HashMap<>();
+  private final Map<String, Integer> nodeIndexesById = new HashMap<>();
+  private final int[] weights;
+  private final long totalWeight;
+  private final Digest hash;
+
+  public Snapshot(long epoch, Collection<MemberInfo> members, Collection<NodeInfo> nodes) {
+    checkArgument(epoch >= 0, "epoch must be >= 0, got %s", epoch);
+    checkArgument(
+        nodes.size() >= Limits.MIN_NODE_COUNT && nodes.size() <= Limits.MAX_NODE_COUNT,
+        "node count must be in %s..%s, got %s",
+        Limits.MIN_NODE_COUNT,
+        Limits.MAX_NODE_COUNT,
+        nodes.size());
+    checkArgument(
+        members.size() <= Limits.MAX_MEMBER_COUNT,
+        "member count must be <= %s, got %s",
+        Limits.MAX_MEMBER_COUNT,
+        members.size());
+    this.epoch = epoch;
+    this.members = ImmutableList.sortedCopyOf(Comparator.comparing(MemberInfo::memberId), members);
+    this.nodes = ImmutableList.sortedCopyOf(Comparator.comparing(NodeInfo::nodeId), nodes);
+    weights = this.nodes.stream().mapToInt(NodeInfo::weight).toArray();
+    totalWeight = Arrays.stream(weights).asLongStream().sum();
+    buildIndexes();
+    hash = Domain.SNAPSHOT.hash(this);
+  }
+
+  private void buildIndexes() {
+    Set<Object> keys = new HashSet<>();
+    for (MemberInfo member : members) {
+      String memberId = member.memberId();
+      checkArgument(membersById.put(memberId, member) == null, "duplicate member_id %s", memberId);
+      checkArgument(keys.add(member.key()), "member %s has a duplicate key", memberId);
+    }
+    for (NodeInfo node : nodes) {
+      String nodeId = node.nodeId();
+      checkArgument(
+          nodeIndexesById.put(nodeId, nodeIndexesById.size()) == null,
+          "duplicate node_id %s",
+          nodeId);
+      checkArgument(
+          membersById.containsKey(node.memberId()),
+          "node %s has unknown member_id %s",
+          nodeId,
+          node.memberId());
+      checkArgument(
+          keys.add(node.blsKey()) && keys.add(node.ed25519Key()) && keys.add(node.tlsKeyHash()),
+          "node %s has a duplicate key",
+          nodeId);
+      checkArgument(
+          3L * node.weight() < totalWeight,
+          "node %s must hold less than a third of the total weight %s, got %s",
+          nodeId,
+          totalWeight,
+          node.weight());
+    }
+  }
+
+  public static Snapshot read(ByteReader reader) {
+    long epoch = reader.readLong();
+    List<MemberInfo> members = reader.readList(Limits.MAX_MEMBER_COUNT, MemberInfo::read);
+    List<NodeInfo> nodes = reader.readList(Limits.MAX_NODE_COUNT, NodeInfo::read);
+    Snapshot snapshot = new Snapshot(epoch, members, nodes);
+    checkArgument(
+        members.equals(snapshot.members) && nodes.equals(snapshot.nodes),
+        "members and nodes must be sorted by ID");
+    return snapshot;
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeLong(epoch).writeList(members).writeList(nodes);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for an unusable key. Costs one pairing check per node.
+   */
+  public void verifyKeys(SignatureScheme scheme) {
+    members.forEach(member -> member.verifyKey(scheme));
+    nodes.forEach(node -> node.verifyKeys(scheme));
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public Digest hash() {
+    return hash;
+  }
+
+  public List<MemberInfo> members() {
+    return members;
+  }
+
+  public List<NodeInfo> nodes() {
+    return nodes;
+  }
+
+  public int nodeCount() {
+    return weights.length;
+  }
+
+  public long totalWeight() {
+    return totalWeight;
+  }
+
+  public NodeInfo getNode(int nodeIndex) {
+    return nodes.get(nodeIndex);
+  }
+
+  public int getWeight(int nodeIndex) {
+    return weights[nodeIndex];
+  }
+
+  public long sumWeight(NodeSet nodeSet) {
+    return nodeSet.stream().mapToLong(this::getWeight).sum();
+  }
+
+  /** Returns the index of {@code nodeId}, or -1 if the node is not in this snapshot. */
+  public int indexOf(String nodeId) {
+    return nodeIndexesById.getOrDefault(nodeId, -1);
+  }
+
+  public Optional<MemberInfo> findMember(String memberId) {
+    return Optional.ofNullable(membersById.get(memberId));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Snapshot snapshot && hash.equals(snapshot.hash);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash.hashCode();
+  }
+}

@@ -1,0 +1,46 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Epoch;
+import java.util.Optional;
+
+/**
+ * The deterministic state machine over a store. Only the replica thread calls it, except where
+ * noted.
+ */
+public interface Ledger {
+  LedgerState getFinalizedState();
+
+  /** Returns the newest stored head. During catch-up it can be below the finalized state. */
+  Optional<Head> findLatestHead();
+
+  /** Returns the current epoch or an earlier one. Thread-safe. */
+  Optional<Epoch> findEpoch(long epochNumber);
+
+  /**
+   * Applies {@code block} to {@code parent} and checks every header field that follows from them.
+   * It does not check the leader, the wall clock, or the signatures that {@link #verifySignatures}
+   * checks.
+   */
+  ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException;
+
+  /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
+  boolean verifySignatures(Epoch epoch, Block block);
+
+  /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
+  BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs);
+
+  /**
+   * Writes a child of the finalized state to the store, atomically and without a sync. A boundary
+   * block always comes with {@code head}, which may be that of a tail block.
+   */
+  void commit(ExecutedBlock block, Optional<Head> head);
+
+  /**
+   * Returns at least one block from {@code fromHeight} on, and more until their bodies exceed
+   * {@code maxByteCount}; empty if no stored head covers that height. Thread-safe.
+   */
+  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount);
+}

@@ -1,0 +1,64 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import java.util.Collection;
+import java.util.Optional;
+
+/**
+ * The state after one block, which need not be final. It is valid on the replica thread while the
+ * block is the finalized tip or a descendant of it.
+ */
+public interface LedgerState {
+  /** Returns the epoch of the next block: after a boundary block, the next epoch. */
+  Epoch epoch();
+
+  long height();
+
+  /** Returns the block's hash, or the ledger ID at height 0. */
+  Digest blockHash();
+
+  /** Returns the block's view, or {@link Views#BASE_VIEW} if {@link #epoch} has no block yet. */
+  long view();
+
+  long timestampMs();
+
+  long ledgerSize();
+
+  /**
+   * Returns why a block with time {@code timestampMs} cannot open the proposal. Checks no
+   * signature.
+   */
+  Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs);
+
+  /** Returns why the next block cannot hold the withdrawal. Checks no signature. */
+  Optional<Rejection> checkWithdrawal(Withdrawal withdrawal);
+
+  /** Returns whether the chain holds the proposal, provided that its deadline has not passed. */
+  boolean containsProposal(SignedProposal proposal);
+
+  /** Returns whether the evidence names an offender, epoch and kind that the ledger lacks. */
+  boolean isNewEvidence(Evidence evidence);
+
+  /** Returns whether the ledger holds evidence against the node, of any epoch and kind. */
+  boolean hasOffense(String nodeId);
+
+  Optional<Batch> findBatch(Digest openingHash);
+
+  /** Returns the batches that accept ballots, oldest first. */
+  Collection<Batch> getBatches();
+
+  Optional<KeyValue> findValue(String type, String key);
+
+  /** Returns whether carry-over proposals or an epoch boundary wait for a block. */
+  boolean hasQueuedWork();
+
+  /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
+  boolean hasDueExpiry(long timestampMs);
+
+  /** Returns whether a block of this leader at this time brings some proposal closer to expiry. */
+  boolean advancesExpiry(int leaderIndex, long timestampMs);
+}
