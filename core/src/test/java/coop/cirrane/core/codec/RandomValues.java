@@ -1,0 +1,267 @@
+package coop.cirrane.core.codec;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.proposal.MemberSignature;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsPublicKey;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.Ed25519Signature;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates well-formed values for codec tests. Their keys and signatures are random bytes. */
+public record RandomValues(Random random) {
+  private static final List<String> TEXT_PIECES = List.of("a", "\"", "\0", "\n", "é", "€", "😀");
+
+  public <T> List<T> nextList(int minSize, int maxSize, Supplier<T> nextElement) {
+    return Stream.generate(nextElement).limit(random.nextInt(minSize, maxSize + 1)).toList();
+  }
+
+  public <T> T nextElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  public byte[] nextBytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  public long nextCounter() {
+    return random.nextLong(1L << random.nextInt(1, 50));
+  }
+
+  public String nextIdentifier() {
+    return Long.toHexString(random.nextLong());
+  }
+
+  public String nextText() {
+    return String.join("", nextList(1, 60, () -> nextElement(TEXT_PIECES)));
+  }
+
+  public Digest nextDigest() {
+    return Digest.fromBytes(nextBytes(Digest.LENGTH));
+  }
+
+  public Ed25519PublicKey nextEd25519Key() {
+    return Ed25519PublicKey.fromBytes(nextBytes(Ed25519PublicKey.LENGTH));
+  }
+
+  public Ed25519Signature nextEd25519Signature() {
+    return Ed25519Signature.fromBytes(nextBytes(Ed25519Signature.LENGTH));
+  }
+
+  public BlsSignature nextCompressedSignature() {
+    return BlsSignature.fromBytes(nextBytes(BlsSignature.COMPRESSED_LENGTH));
+  }
+
+  /** Always contains index 0. */
+  public NodeSet nextNodeSet() {
+    int nodeCount = random.nextInt(4, 200);
+    return NodeSet.of(
+        nodeCount,
+        IntStream.range(0, nodeCount).filter(index -> index == 0 || random.nextBoolean()));
+  }
+
+  public ChoiceVector nextChoices(int size) {
+    return ChoiceVector.create(size, _ -> nextElement(List.of(Choice.values())));
+  }
+
+  public Sheet nextSheet() {
+    return new Sheet(nextDigest(), nextChoices(random.nextInt(200)));
+  }
+
+  public Attestation nextAttestation() {
+    return random.nextBoolean()
+        ? new Attestation.Single(random.nextInt(600), nextEd25519Signature())
+        : new Attestation.Aggregate(nextNodeSet(), nextCompressedSignature());
+  }
+
+  public BatchBallots nextBatchBallots() {
+    return new BatchBallots(
+        nextDigest(),
+        nextList(1, 3, () -> new BallotRecord(nextSheet().choices(), nextAttestation())));
+  }
+
+  public Certificate nextCertificate() {
+    VoteKind kind = nextElement(List.of(VoteKind.NOTARIZE, VoteKind.FINALIZE, VoteKind.NULLIFY));
+    return new Certificate(
+        new Statement(kind, nextCounter(), kind == VoteKind.NULLIFY ? Digest.ZERO : nextDigest()),
+        nextNodeSet(),
+        nextCompressedSignature());
+  }
+
+  public SignedProposal nextProposal() {
+    int setSize = random.nextInt(1, 300);
+    return new SignedProposal(
+        new Proposal(
+            nextIdentifier(),
+            nextEd25519Key(),
+            nextIdentifier(),
+            nextText(),
+            nextText(),
+            nextCounter() + 1,
+            nextCounter() - 1,
+            random.nextLong()),
+        new MemberSignature(
+            random.nextInt(setSize),
+            setSize,
+            nextList(0, 3, this::nextDigest),
+            nextEd25519Signature()));
+  }
+
+  public Withdrawal nextWithdrawal() {
+    return new Withdrawal(nextDigest(), nextEd25519Key(), nextEd25519Signature());
+  }
+
+  public Rejoin nextRejoin() {
+    return new Rejoin(random.nextInt(600), nextDigest(), nextEd25519Signature());
+  }
+
+  public Evidence nextEvidence() {
+    var single = new Attestation.Single(0, nextEd25519Signature());
+    var group = new Attestation.Aggregate(nextNodeSet(), nextCompressedSignature());
+    if (random.nextBoolean()) {
+      Digest openingHash = nextDigest();
+      return Evidence.create(
+          nextCounter(),
+          new SignedClaim.OfSheet(
+              new Sheet(openingHash, ChoiceVector.create(5, _ -> Choice.YES)), single),
+          new SignedClaim.OfSheet(
+              new Sheet(openingHash, ChoiceVector.create(5, _ -> Choice.NO)), group));
+    }
+    long view = nextCounter();
+    return Evidence.create(
+        nextCounter(),
+        new SignedClaim.OfVote(new Statement(VoteKind.PROPOSE, view, nextDigest()), single),
+        new SignedClaim.OfVote(new Statement(VoteKind.PROPOSE, view, nextDigest()), single));
+  }
+
+  public BlockBody nextBody() {
+    return new BlockBody(
+        random.nextInt(200),
+        nextList(0, 2, this::nextProposal),
+        nextList(0, 2, this::nextBatchBallots),
+        nextList(0, 1, this::nextWithdrawal),
+        nextList(0, 1, this::nextEvidence),
+        nextList(0, 1, this::nextRejoin));
+  }
+
+  public BlockHeader nextHeader(Digest bodyHash) {
+    long view = nextCounter();
+    long parentView = Views.isWindowStart(view) ? random.nextLong(Views.BASE_VIEW, view) : view - 1;
+    return new BlockHeader(
+        nextCounter(),
+        nextDigest(),
+        view,
+        nextCounter() + 1,
+        parentView,
+        nextDigest(),
+        random.nextInt(600),
+        nextCounter(),
+        bodyHash,
+        random.nextInt(300),
+        nextDigest(),
+        nextCounter(),
+        nextDigest(),
+        nextDigest(),
+        nextDigest(),
+        nextDigest());
+  }
+
+  public Block nextBlock() {
+    return Block.create(nextBody(), this::nextHeader);
+  }
+
+  public SignedBlock nextSignedBlock() {
+    return new SignedBlock(nextBlock(), nextEd25519Signature());
+  }
+
+  public Head nextHead() {
+    return new Head(nextHeader(nextDigest()), nextNodeSet(), nextCompressedSignature());
+  }
+
+  public ChainSegment nextSegment() {
+    return new ChainSegment(
+        nextList(1, 2, this::nextBlock),
+        nextList(0, 2, () -> nextHeader(nextDigest())),
+        nextHead());
+  }
+
+  public Entry nextEntry() {
+    Entry.Content content =
+        switch (random.nextInt(3)) {
+          case 0 ->
+              new Entry.Decision(
+                  nextDigest(),
+                  nextElement(List.of(Outcome.values())),
+                  nextText(),
+                  nextDigest(),
+                  random.nextInt(300),
+                  nextDigest(),
+                  nextCounter(),
+                  nextCounter(),
+                  nextCounter(),
+                  nextCounter());
+          case 1 ->
+              new Entry.Offense(
+                  nextIdentifier(),
+                  nextCounter(),
+                  nextElement(List.of(OffenseKind.values())),
+                  nextDigest());
+          default -> new Entry.EpochChange(nextDigest());
+        };
+    return new Entry(nextCounter(), nextDigest(), nextCounter(), nextCounter(), content);
+  }
+
+  public Snapshot nextSnapshot() {
+    List<MemberInfo> members =
+        nextList(1, 3, () -> new MemberInfo(nextIdentifier(), nextEd25519Key()));
+    return new Snapshot(
+        nextCounter(), members, nextList(4, 6, () -> nextNode(nextElement(members).memberId())));
+  }
+
+  private NodeInfo nextNode(String memberId) {
+    return new NodeInfo(
+        nextIdentifier(),
+        memberId,
+        random.nextInt(100, 120),
+        nextIdentifier(),
+        "node.example:" + random.nextInt(1, 65_536),
+        BlsPublicKey.fromBytes(nextBytes(BlsPublicKey.LENGTH)),
+        nextCompressedSignature(),
+        nextEd25519Key(),
+        nextDigest());
+  }
+}
