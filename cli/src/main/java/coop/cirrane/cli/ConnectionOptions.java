@@ -1,0 +1,54 @@
+package coop.cirrane.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** A mixin with the options of the commands that contact a node. */
+public final class ConnectionOptions {
+  @Option(
+      names = "--node",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "The API URL of a node. Further URLs are used for failover.")
+  private List<URI> nodeUrls;
+
+  @Option(
+      names = "--genesis",
+      required = true,
+      paramLabel = "FILE",
+      description = "The genesis file that every answer is verified against.")
+  private Path genesisFile;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description = "The time limit of the command (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
+  public List<URI> getNodeUrls() {
+    for (URI url : nodeUrls) {
+      checkArgument(
+          url.getHost() != null
+              && ("http".equals(url.getScheme()) || "https".equals(url.getScheme())),
+          "--node must be a URL such as http://127.0.0.1:7001, got \"%s\"",
+          url);
+    }
+    return nodeUrls;
+  }
+
+  public Path getGenesisFile() {
+    return genesisFile;
+  }
+
+  public Duration getTimeout() {
+    checkArgument(timeout.isPositive(), "--timeout must be > 0");
+    return timeout;
+  }
+}

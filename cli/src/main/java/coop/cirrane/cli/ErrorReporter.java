@@ -1,0 +1,77 @@
+package coop.cirrane.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.IExecutionExceptionHandler;
+import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Maps a command's exception to an exit code and a message. Only a bug prints a stack trace. */
+record ErrorReporter(boolean isJson)
+    implements IParameterExceptionHandler, IExecutionExceptionHandler {
+  @Override
+  public int handleParseException(ParameterException exception, String[] arguments) {
+    CommandLine command = exception.getCommandLine();
+    reportError(command, ExitCode.BAD_INPUT, getMessage(exception));
+    if (!UnmatchedArgumentException.printSuggestions(exception, command.getErr())) {
+      command.usage(command.getErr());
+    }
+    return ExitCode.BAD_INPUT;
+  }
+
+  @Override
+  public int handleExecutionException(
+      Exception exception, CommandLine command, ParseResult parseResult) {
+    Throwable cause = exception;
+    while ((cause instanceof ExecutionException
+            || cause instanceof CompletionException
+            || cause instanceof UncheckedIOException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    int exitCode =
+        switch (cause) {
+          case CommandException e -> e.getExitCode();
+          case IllegalArgumentException _, FileSystemException _, JsonProcessingException _ ->
+              ExitCode.BAD_INPUT;
+          case IOException _, TimeoutException _, InterruptedException _ -> ExitCode.UNAVAILABLE;
+          default -> {
+            cause.printStackTrace(command.getErr());
+            yield ExitCode.UNAVAILABLE;
+          }
+        };
+    reportError(command, exitCode, getMessage(cause));
+    return exitCode;
+  }
+
+  private static String getMessage(Throwable cause) {
+    return switch (cause) {
+      case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": file exists";
+      case JsonProcessingException e -> "invalid JSON: " + e.getOriginalMessage();
+      default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    };
+  }
+
+  private void reportError(CommandLine command, int exitCode, String message) {
+    command.getErr().println("cirrane: " + Output.escapeControlCharacters(message));
+    if (isJson) {
+      command
+          .getOut()
+          .println(Output.createObject().put("error", message).put("exit_code", exitCode));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package coop.cirrane.cli;
+
+import com.google.common.collect.ImmutableMap;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code cirrane} command. */
+@Command(
+    name = "cirrane",
+    description = "A weighted Byzantine fault tolerant decision ledger.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nExit codes: 0 success, 1 negative result, 2 bad input, 3 unavailable or timed out.")
+public final class Main {
+  /**
+   * The subcommands in the order of the help text, as class names relative to this package. Picocli
+   * inspects a command by reflection, so only the invoked one is loaded.
+   */
+  private static final ImmutableMap<String, String> SUBCOMMAND_CLASS_NAMES =
+      ImmutableMap.<String, String>builder()
+          // .put("name", "subpackage.NameCommand")
+          .buildOrThrow();
+
+  @Option(
+      names = "--json",
+      scope = ScopeType.INHERIT,
+      description = "Print the result as one JSON value.")
+  boolean isJson;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help text.")
+  boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Print the version.")
+  boolean isVersionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        execute(
+            new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+            arguments));
+  }
+
+  /** Runs one command in this process and returns its exit code. */
+  public static int execute(PrintWriter stdout, PrintWriter stderr, String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    String invokedName =
+        Arrays.stream(arguments).filter(word -> !word.startsWith("-")).findFirst().orElse("");
+    boolean isKnown = SUBCOMMAND_CLASS_NAMES.containsKey(invokedName);
+    SUBCOMMAND_CLASS_NAMES.forEach(
+        (name, className) -> {
+          if (!isKnown || name.equals(invokedName)) {
+            commandLine.addSubcommand(name, loadClass(className));
+          }
+        });
+    commandLine
+        .getCommandSpec()
+        .version(
+            "cirrane "
+                + Objects.requireNonNullElse(
+                    Main.class.getPackage().getImplementationVersion(), "(unpackaged)"));
+    ErrorReporter errorReporter = new ErrorReporter(List.of(arguments).contains("--json"));
+    int exitCode =
+        commandLine
+            .setOut(stdout)
+            .setErr(stderr)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, DurationConverter::parseDuration)
+            .setParameterExceptionHandler(errorReporter)
+            .setExecutionExceptionHandler(errorReporter)
+            .execute(arguments);
+    stdout.flush();
+    stderr.flush();
+    return exitCode;
+  }
+
+  private static Class<?> loadClass(String relativeName) {
+    try {
+      return Class.forName(Main.class.getPackageName() + "." + relativeName);
+    } catch (ClassNotFoundException e) {
+      throw new AssertionError("subcommand class " + relativeName + " is missing", e);
+    }
+  }
+}

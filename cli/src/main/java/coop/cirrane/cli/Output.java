@@ -1,0 +1,114 @@
+package coop.cirrane.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A mixin that prints a command's result to stdout, as text or JSON, and progress to stderr. */
+public final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  public static ObjectNode createObject() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+
+  public static ArrayNode createArray() {
+    return JsonNodeFactory.instance.arrayNode();
+  }
+
+  public boolean isJson() {
+    return ((Main) command.root().userObject()).isJson;
+  }
+
+  public PrintWriter getStdout() {
+    return command.commandLine().getOut();
+  }
+
+  /**
+   * Prints the result; call it once. As text, an object prints as "name: value" lines and an array
+   * of objects as a table.
+   */
+  public void printResult(JsonNode result) {
+    if (isJson()) {
+      getStdout().println(result.toPrettyString());
+    } else {
+      printText(result, "");
+    }
+  }
+
+  public void printProgress(String message) {
+    command.commandLine().getErr().println(escapeControlCharacters(message));
+  }
+
+  /** Keeps users' text from moving the cursor or forging an output line. */
+  public static String escapeControlCharacters(String text) {
+    StringBuilder escaped = new StringBuilder();
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (Character.isISOControl(character)) {
+        escaped.append(String.format("\\x%02x", (int) character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.toString();
+  }
+
+  private void printText(JsonNode value, String indent) {
+    if (isTable(value)) {
+      printTable(value, indent);
+    } else if (value.isObject()) {
+      for (Map.Entry<String, JsonNode> field : value.properties()) {
+        String label = indent + escapeControlCharacters(field.getKey()) + ":";
+        if (field.getValue().isObject() || isTable(field.getValue())) {
+          getStdout().println(label);
+          printText(field.getValue(), indent + "  ");
+        } else {
+          getStdout().println(label + " " + formatCell(field.getValue()));
+        }
+      }
+    } else {
+      getStdout().println(indent + formatCell(value));
+    }
+  }
+
+  private static boolean isTable(JsonNode value) {
+    return value.isArray() && !value.isEmpty() && value.valueStream().allMatch(JsonNode::isObject);
+  }
+
+  private void printTable(JsonNode rows, String indent) {
+    Map<String, Integer> columnWidths = new LinkedHashMap<>();
+    for (JsonNode row : rows) {
+      row.forEachEntry(
+          (name, cell) ->
+              columnWidths.merge(
+                  name, Math.max(name.length(), formatCell(cell).length()), Math::max));
+    }
+    printRow(indent, columnWidths, name -> name);
+    rows.forEach(row -> printRow(indent, columnWidths, name -> formatCell(row.path(name))));
+  }
+
+  private void printRow(
+      String indent, Map<String, Integer> columnWidths, Function<String, String> getCell) {
+    StringBuilder line = new StringBuilder(indent);
+    columnWidths.forEach(
+        (name, width) -> line.append(Strings.padEnd(getCell.apply(name), width + 2, ' ')));
+    getStdout().println(line.toString().stripTrailing());
+  }
+
+  private static String formatCell(JsonNode value) {
+    if (value.isNull() || value.isMissingNode()) {
+      return "-";
+    }
+    return escapeControlCharacters(value.isValueNode() ? value.asText() : value.toString());
+  }
+}
