@@ -7,19 +7,25 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
 
-/** An immutable view of a batch that still accepts ballots in the current epoch. */
+/**
+ * An immutable view of a batch that accepts ballots. It is valid as long as its {@link
+ * LedgerState}.
+ */
 public interface Batch {
   Digest openingHash();
 
   BlockHeader openingHeader();
 
-  /** Returns the proposals by position, the decided ones included. */
+  /** Returns the number of positions. */
+  int size();
+
+  /** Returns the proposals by position, the decided ones included. May read the store. */
   List<SignedProposal> proposals();
 
   /** Returns the choices that the chain has recorded for a node; blank where it has none. */
   ChoiceVector getRecordedChoices(int nodeIndex);
 
-  /** Returns the records of this batch in chain order. */
+  /** Returns the records of this batch in chain order. Reads the store. */
   List<BallotRecord> getRecords();
 
   boolean isDecided(int position);

@@ -2,6 +2,8 @@ package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.SnapshotChange;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,11 +11,26 @@ import java.util.Optional;
 public interface ExecutedBlock {
   Block block();
 
+  /** Returns the epoch of the block itself, whose weights decided its outcomes. */
+  Epoch epoch();
+
   LedgerState state();
 
-  /** Returns the entries that the block appends. */
+  /** Returns the entries that the block appends: decisions, offenses, then an epoch change. */
   List<Entry> entries();
+
+  /** Returns the decisions among {@link #entries}, ordered by opening height and position. */
+  List<DecidedProposal> decisions();
 
   /** Returns the batch that the block opens. It is empty for a boundary block, which opens none. */
   Optional<Batch> openedBatch();
+
+  /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
+  List<MerkleNode> merkleNodes();
+
+  /** Returns the edits that produce the next snapshot; empty unless this is a boundary block. */
+  List<SnapshotChange> snapshotChanges();
+
+  /** Returns the block's writes to the state table, in order. */
+  List<StateChange> stateChanges();
 }

@@ -28,6 +28,12 @@ public interface LedgerState {
 
   long ledgerSize();
 
+  /** Returns the height of the oldest block that a batch still reads, or else {@link #height}. */
+  long getOldestReferencedHeight();
+
+  /** Returns the number of proposals without an outcome. */
+  int getOpenProposalCount();
+
   /**
    * Returns why a block with time {@code timestampMs} cannot open the proposal. Checks no
    * signature.

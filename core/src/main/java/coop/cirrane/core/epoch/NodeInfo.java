@@ -83,6 +83,19 @@ public record NodeInfo(
         .write(tlsKeyHash);
   }
 
+  public NodeInfo withWeight(int newWeight) {
+    return new NodeInfo(
+        nodeId,
+        memberId,
+        newWeight,
+        region,
+        address,
+        blsKey,
+        proofOfPossession,
+        ed25519Key,
+        tlsKeyHash);
+  }
+
   /** Throws {@link IllegalArgumentException} unless both signing keys are usable. */
   public void verifyKeys(SignatureScheme scheme) {
     checkArgument(

@@ -1,0 +1,14 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.EpochTransition;
+import java.util.List;
+
+/**
+ * What a store needs to continue the chain from a checkpoint.
+ *
+ * @param transitions the transitions of all closed epochs, from epoch 0
+ * @param frontier the complete subtrees that cover the ledger at {@code head}, largest first
+ */
+public record CheckpointBase(
+    Head head, List<EpochTransition> transitions, List<MerkleNode> frontier) {}

@@ -1,0 +1,47 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.EpochTransition;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The storage under a {@link StateMachine}. One thread writes and any thread reads. A write is
+ * atomic and visible on return, but not synced: a power loss keeps a prefix of the writes.
+ */
+public interface LedgerStore extends StateReader {
+  /**
+   * Appends the next block with its entries and {@link ExecutedBlock#stateChanges}. A boundary
+   * block comes with {@code head}, which with {@link ExecutedBlock#snapshotChanges} forms the
+   * epoch's transition.
+   */
+  void append(ExecutedBlock block, Optional<Head> head);
+
+  /**
+   * Returns a stored block. Open batches read their proposals from here, so pruning must keep the
+   * stored blocks from {@link LedgerState#getOldestReferencedHeight} on.
+   */
+  Optional<Block> findBlock(long height);
+
+  Optional<Head> findLatestHead();
+
+  /** Returns the transition that closed the epoch. */
+  Optional<EpochTransition> findTransition(long epochNumber);
+
+  /** See {@link Ledger#readChain}. Also empty if the block at {@code fromHeight} is not stored. */
+  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount);
+
+  /** Returns a consistent view for exporting a checkpoint. Callable from any thread. */
+  StateSnapshot openSnapshot();
+
+  /** Writes state rows outside a block, to stage a checkpoint. */
+  void writeState(List<StateChange> changes);
+
+  /**
+   * Moves the tip forward to a verified checkpoint, atomically, and syncs. The next appended block
+   * is the child of its head. Stored history stays; the blocks in between are missing.
+   */
+  void installCheckpoint(CheckpointBase base, List<StateChange> changes);
+}
