@@ -26,6 +26,7 @@ public final class Main {
   private static final ImmutableMap<String, String> SUBCOMMAND_CLASS_NAMES =
       ImmutableMap.<String, String>builder()
           // .put("name", "subpackage.NameCommand")
+          .put("policy", "policy.PolicyCommand")
           .buildOrThrow();
 
   @Option(

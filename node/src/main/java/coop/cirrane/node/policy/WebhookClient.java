@@ -1,0 +1,74 @@
+package coop.cirrane.node.policy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import coop.cirrane.core.codec.Digest;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Performs one blocking webhook request. It follows no redirects. */
+final class WebhookClient {
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  // Most nodes have no webhook, and need not pay for the client's threads and TLS setup.
+  private final Supplier<HttpClient> httpClient =
+      Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+
+  /** Returns the answers by proposal ID. A response with any invalid part is refused as a whole. */
+  Map<Digest, Action> requestVotes(WebhookEndpoint endpoint, JsonNode body)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(endpoint.url())
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofByteArray(PolicyJson.MAPPER.writeValueAsBytes(body)));
+    if (endpoint.tokenFile().isPresent()) {
+      String token = Files.readString(endpoint.tokenFile().get()).strip();
+      // The HTTP client's own check would quote the token in its message.
+      checkArgument(
+          token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
+      request.header("Authorization", "Bearer " + token);
+    }
+    // HttpRequest.timeout would not cover the response body.
+    Future<HttpResponse<byte[]>> future =
+        httpClient
+            .get()
+            .sendAsync(
+                request.build(),
+                BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+    try {
+      return parseVotes(future.get(endpoint.timeoutMs(), TimeUnit.MILLISECONDS));
+    } catch (TimeoutException e) {
+      throw new IOException("no complete response within " + endpoint.timeoutMs() + " ms", e);
+    } catch (ExecutionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    } finally {
+      future.cancel(true);
+    }
+  }
+
+  private static Map<Digest, Action> parseVotes(HttpResponse<byte[]> response) throws IOException {
+    checkArgument(
+        response.statusCode() == 200, "expected HTTP status 200, got %s", response.statusCode());
+    JsonNode votes = PolicyJson.MAPPER.readTree(response.body()).path("votes");
+    checkArgument(votes.isObject(), "the response must have an object named votes");
+    Map<Digest, Action> actions = new HashMap<>();
+    votes.forEachEntry(
+        (id, vote) ->
+            actions.put(Digest.fromHex(id), Action.parse("a vote", vote.asText(), Action.MANUAL)));
+    return actions;
+  }
+}
