@@ -31,6 +31,9 @@ public final class Limits {
   /** The longest interval from the time of a proposal's opening block to its deadline. */
   public static final long MAX_DEADLINE_INTERVAL_MS = (30 * 24 + 1) * 3_600_000L;
 
+  /** The largest integer that every JSON parser represents exactly. */
+  public static final long MAX_JSON_INTEGER = (1L << 53) - 1;
+
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
 
   private Limits() {}

@@ -37,9 +37,11 @@ public final class NodeSet implements Encodable {
 
   @Override
   public void write(ByteWriter writer) {
-    writer
-        .writeCount(nodeCount)
-        .writeFixed(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(nodeCount, 8)));
+    writer.writeCount(nodeCount).writeFixed(toBitmap());
+  }
+
+  public byte[] toBitmap() {
+    return Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(nodeCount, 8));
   }
 
   /** Returns the length of the bitmap. */

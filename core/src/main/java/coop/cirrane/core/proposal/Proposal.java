@@ -37,10 +37,13 @@ public record Proposal(
     Limits.checkIdentifier("type", type);
     checkByteCount("key", key, Limits.MAX_KEY_BYTES);
     checkByteCount("value", value, Limits.MAX_VALUE_BYTES);
-    checkArgument(deadlineMs > 0, "deadline_ms must be > 0, got %s", deadlineMs);
     checkArgument(
-        expectedVersion >= ANY_VERSION,
-        "expected_version must be >= 0 or absent, got %s",
+        deadlineMs > 0 && deadlineMs <= Limits.MAX_JSON_INTEGER,
+        "deadline_ms must be > 0 and < 2^53, got %s",
+        deadlineMs);
+    checkArgument(
+        expectedVersion >= ANY_VERSION && expectedVersion <= Limits.MAX_JSON_INTEGER,
+        "expected_version must be >= 0 and < 2^53, or absent, got %s",
         expectedVersion);
   }
 

@@ -1,0 +1,139 @@
+package coop.cirrane.core.json;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.crypto.BlsPublicKey;
+
+/** The JSON forms of the genesis, snapshots and epoch transitions. */
+final class EpochForms {
+  private enum ChangeKind {
+    SET_WEIGHT,
+    PUT_NODE,
+    REMOVE_NODE,
+    PUT_MEMBER,
+    REMOVE_MEMBER
+  }
+
+  private EpochForms() {}
+
+  static void writeGenesis(FieldWriter out, Genesis genesis) {
+    out.putVersion().put("name", genesis.name());
+    if (genesis.commitQuorumPercent() != 0) {
+      out.put("commit_quorum_percent", genesis.commitQuorumPercent());
+    }
+    out.putObjects(
+        "types",
+        genesis.types(),
+        (typeOut, type) ->
+            typeOut.put("name", type.name()).put("threshold_percent", type.thresholdPercent()));
+    writeMembership(out, genesis.snapshot());
+  }
+
+  static Genesis readGenesis(FieldReader in) {
+    in.checkVersion();
+    return new Genesis(
+        in.getText("name"),
+        in.has("commit_quorum_percent") ? (int) in.getInteger("commit_quorum_percent", 67, 100) : 0,
+        in.getObjects(
+            "types",
+            Limits.MAX_TYPE_COUNT,
+            type -> new ProposalType(type.getText("name"), type.getInt("threshold_percent"))),
+        readMembership(in, 0));
+  }
+
+  static void writeSnapshot(FieldWriter out, Snapshot snapshot) {
+    writeMembership(out.putVersion().put("epoch", snapshot.epoch()), snapshot);
+  }
+
+  static Snapshot readSnapshot(FieldReader in) {
+    in.checkVersion();
+    return readMembership(in, in.getLong("epoch"));
+  }
+
+  private static void writeMembership(FieldWriter out, Snapshot snapshot) {
+    out.putObjects("members", snapshot.members(), EpochForms::writeMember)
+        .putObjects("nodes", snapshot.nodes(), EpochForms::writeNode);
+  }
+
+  private static Snapshot readMembership(FieldReader in, long epoch) {
+    return new Snapshot(
+        epoch,
+        in.getObjects("members", Limits.MAX_MEMBER_COUNT, EpochForms::readMember),
+        in.getObjects("nodes", Limits.MAX_NODE_COUNT, EpochForms::readNode));
+  }
+
+  static void writeMember(FieldWriter out, MemberInfo member) {
+    out.put("member_id", member.memberId()).put("key", member.key());
+  }
+
+  static MemberInfo readMember(FieldReader in) {
+    return new MemberInfo(in.getText("member_id"), ProposalForms.readKey(in, "key"));
+  }
+
+  static void writeNode(FieldWriter out, NodeInfo node) {
+    out.put("node_id", node.nodeId())
+        .put("member_id", node.memberId())
+        .put("weight", node.weight())
+        .put("region", node.region())
+        .put("address", node.address())
+        .put("bls_key", node.blsKey())
+        .put("proof_of_possession", node.proofOfPossession())
+        .put("ed25519_key", node.ed25519Key())
+        .put("tls_key_hash", node.tlsKeyHash());
+  }
+
+  static NodeInfo readNode(FieldReader in) {
+    return new NodeInfo(
+        in.getText("node_id"),
+        in.getText("member_id"),
+        in.getInt("weight"),
+        in.getText("region"),
+        in.getText("address"),
+        BlsPublicKey.fromBytes(in.getBytes("bls_key", BlsPublicKey.LENGTH)),
+        VoteForms.readBlsSignature(in, "proof_of_possession"),
+        ProposalForms.readKey(in, "ed25519_key"),
+        in.getDigest("tls_key_hash"));
+  }
+
+  static void writeTransition(FieldWriter out, EpochTransition transition) {
+    out.putObject("closing_head", transition.closingHead(), VoteForms::writeHead)
+        .putObjects("changes", transition.changes(), EpochForms::writeChange);
+  }
+
+  static EpochTransition readTransition(FieldReader in) {
+    return new EpochTransition(
+        in.getObject("closing_head", VoteForms::readHead),
+        in.getObjects("changes", EpochTransition.MAX_CHANGE_COUNT, EpochForms::readChange));
+  }
+
+  static void writeChange(FieldWriter out, SnapshotChange change) {
+    switch (change) {
+      case SnapshotChange.SetWeight(String nodeId, int weight) ->
+          out.put("kind", ChangeKind.SET_WEIGHT).put("node_id", nodeId).put("weight", weight);
+      case SnapshotChange.PutNode(NodeInfo node) ->
+          writeNode(out.put("kind", ChangeKind.PUT_NODE), node);
+      case SnapshotChange.RemoveNode(String nodeId) ->
+          out.put("kind", ChangeKind.REMOVE_NODE).put("node_id", nodeId);
+      case SnapshotChange.PutMember(MemberInfo member) ->
+          writeMember(out.put("kind", ChangeKind.PUT_MEMBER), member);
+      case SnapshotChange.RemoveMember(String memberId) ->
+          out.put("kind", ChangeKind.REMOVE_MEMBER).put("member_id", memberId);
+    }
+  }
+
+  static SnapshotChange readChange(FieldReader in) {
+    return switch (in.getEnum("kind", ChangeKind.values())) {
+      case SET_WEIGHT -> new SnapshotChange.SetWeight(in.getText("node_id"), in.getInt("weight"));
+      case PUT_NODE -> new SnapshotChange.PutNode(readNode(in));
+      case REMOVE_NODE -> new SnapshotChange.RemoveNode(in.getText("node_id"));
+      case PUT_MEMBER -> new SnapshotChange.PutMember(readMember(in));
+      case REMOVE_MEMBER -> new SnapshotChange.RemoveMember(in.getText("member_id"));
+    };
+  }
+}

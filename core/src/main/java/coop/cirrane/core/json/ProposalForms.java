@@ -1,0 +1,81 @@
+package coop.cirrane.core.json;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.proposal.MemberSignature;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.Ed25519Signature;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+
+/** The JSON forms of what members sign. */
+final class ProposalForms {
+  private ProposalForms() {}
+
+  static void writeProposal(FieldWriter out, Proposal proposal) {
+    out.put("member_id", proposal.memberId())
+        .put("member_key", proposal.memberKey())
+        .put("type", proposal.type())
+        .put("key", proposal.key())
+        .put("value", proposal.value())
+        .put("deadline_ms", proposal.deadlineMs());
+    if (proposal.expectedVersion() != Proposal.ANY_VERSION) {
+      out.put("expected_version", proposal.expectedVersion());
+    }
+    out.put("nonce", HexFormat.of().toHexDigits(proposal.nonce()));
+  }
+
+  static Proposal readProposal(FieldReader in) {
+    return new Proposal(
+        in.getText("member_id"),
+        readKey(in, "member_key"),
+        in.getText("type"),
+        in.getText("key"),
+        in.getText("value"),
+        in.getLong("deadline_ms"),
+        in.has("expected_version")
+            ? in.getInteger("expected_version", 0, Limits.MAX_JSON_INTEGER)
+            : Proposal.ANY_VERSION,
+        ByteBuffer.wrap(in.getBytes("nonce", Long.BYTES)).getLong());
+  }
+
+  static void writeSignedProposal(FieldWriter out, SignedProposal signed) {
+    writeProposal(out, signed.proposal());
+    MemberSignature signature = signed.signature();
+    out.put("set_index", signature.setIndex())
+        .put("set_size", signature.setSize())
+        .putDigests("set_path", signature.path())
+        .put("signature", signature.signature());
+  }
+
+  static SignedProposal readSignedProposal(FieldReader in) {
+    return new SignedProposal(
+        readProposal(in),
+        new MemberSignature(
+            in.getInt("set_index"),
+            in.getInt("set_size"),
+            in.getDigests("set_path"),
+            readSignature(in)));
+  }
+
+  static void writeWithdrawal(FieldWriter out, Withdrawal withdrawal) {
+    out.put("proposal_id", withdrawal.proposalId())
+        .put("member_key", withdrawal.memberKey())
+        .put("signature", withdrawal.signature());
+  }
+
+  static Withdrawal readWithdrawal(FieldReader in) {
+    return new Withdrawal(
+        in.getDigest("proposal_id"), readKey(in, "member_key"), readSignature(in));
+  }
+
+  static Ed25519PublicKey readKey(FieldReader in, String name) {
+    return Ed25519PublicKey.fromBytes(in.getBytes(name, Ed25519PublicKey.LENGTH));
+  }
+
+  static Ed25519Signature readSignature(FieldReader in) {
+    return Ed25519Signature.fromBytes(in.getBytes("signature", Ed25519Signature.LENGTH));
+  }
+}

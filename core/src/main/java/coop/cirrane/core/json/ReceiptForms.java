@@ -1,0 +1,106 @@
+package coop.cirrane.core.json;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptBundle;
+
+/** The JSON forms of entries and receipts. */
+final class ReceiptForms {
+  private enum EntryKind {
+    DECISION,
+    OFFENSE,
+    EPOCH_CHANGE
+  }
+
+  private ReceiptForms() {}
+
+  static void writeEntry(FieldWriter out, Entry entry) {
+    out.put("index", entry.index())
+        .put("previous_hash", entry.previousHash())
+        .put("epoch", entry.epoch())
+        .put("timestamp_ms", entry.timestampMs());
+    switch (entry.content()) {
+      case Entry.Decision decision ->
+          out.put("kind", EntryKind.DECISION)
+              .put("proposal_id", decision.proposalId())
+              .put("outcome", decision.outcome())
+              .put("reason", decision.reason())
+              .put("opening_hash", decision.openingHash())
+              .put("position", decision.position())
+              .put("ballots_hash", decision.ballotsHash())
+              .put("yes_weight", decision.yesWeight())
+              .put("no_weight", decision.noWeight())
+              .put("abstain_weight", decision.abstainWeight())
+              .put("key_version", decision.keyVersion());
+      case Entry.Offense offense ->
+          out.put("kind", EntryKind.OFFENSE)
+              .put("node_id", offense.nodeId())
+              .put("offense_epoch", offense.offenseEpoch())
+              .put("offense_kind", offense.kind())
+              .put("evidence_hash", offense.evidenceHash());
+      case Entry.EpochChange change ->
+          out.put("kind", EntryKind.EPOCH_CHANGE)
+              .put("next_snapshot_hash", change.nextSnapshotHash());
+    }
+  }
+
+  static Entry readEntry(FieldReader in) {
+    Entry.Content content =
+        switch (in.getEnum("kind", EntryKind.values())) {
+          case DECISION ->
+              new Entry.Decision(
+                  in.getDigest("proposal_id"),
+                  in.getEnum("outcome", Outcome.values()),
+                  in.getText("reason"),
+                  in.getDigest("opening_hash"),
+                  in.getInt("position"),
+                  in.getDigest("ballots_hash"),
+                  in.getLong("yes_weight"),
+                  in.getLong("no_weight"),
+                  in.getLong("abstain_weight"),
+                  in.getLong("key_version"));
+          case OFFENSE ->
+              new Entry.Offense(
+                  in.getText("node_id"),
+                  in.getLong("offense_epoch"),
+                  in.getEnum("offense_kind", OffenseKind.values()),
+                  in.getDigest("evidence_hash"));
+          case EPOCH_CHANGE -> new Entry.EpochChange(in.getDigest("next_snapshot_hash"));
+        };
+    return new Entry(
+        in.getLong("index"),
+        in.getDigest("previous_hash"),
+        in.getLong("epoch"),
+        in.getLong("timestamp_ms"),
+        content);
+  }
+
+  static void writeReceipt(FieldWriter out, Receipt receipt) {
+    out.putVersion()
+        .putObject("proposal", receipt.proposal(), ProposalForms::writeSignedProposal)
+        .putObject("entry", receipt.entry(), ReceiptForms::writeEntry)
+        .putObject("opening_header", receipt.openingHeader(), VoteForms::writeHeader)
+        .putDigests("batch_path", receipt.batchPath())
+        .putObjects("ballots", receipt.ballots(), VoteForms::writeBallotRecord)
+        .putDigests("inclusion_path", receipt.inclusionPath())
+        .putObject("head", receipt.head(), VoteForms::writeHead)
+        .putObjects("transitions", receipt.transitions(), EpochForms::writeTransition);
+  }
+
+  static Receipt readReceipt(FieldReader in) {
+    in.checkVersion();
+    return new Receipt(
+        in.getObject("proposal", ProposalForms::readSignedProposal),
+        in.getObject("opening_header", VoteForms::readHeader),
+        in.getDigests("batch_path"),
+        in.getObjects("ballots", Limits.MAX_NODE_COUNT, VoteForms::readBallotRecord),
+        in.getObject("entry", ReceiptForms::readEntry),
+        in.getDigests("inclusion_path"),
+        in.getObject("head", VoteForms::readHead),
+        in.getObjects(
+            "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition));
+  }
+}

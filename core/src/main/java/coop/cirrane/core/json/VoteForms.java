@@ -1,0 +1,170 @@
+package coop.cirrane.core.json;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import java.util.BitSet;
+import java.util.HexFormat;
+
+/** The JSON forms of what nodes sign: headers, heads, ballots and evidence. */
+final class VoteForms {
+  /**
+   * The character of each {@link Choice}, by ordinal, as {@link ChoiceVector#toString} prints it.
+   */
+  private static final String CHOICE_CHARACTERS = "-yna";
+
+  private VoteForms() {}
+
+  static void writeHeader(FieldWriter out, BlockHeader header) {
+    out.put("epoch", header.epoch())
+        .put("snapshot_hash", header.snapshotHash())
+        .put("view", header.view())
+        .put("height", header.height())
+        .put("parent_view", header.parentView())
+        .put("parent_hash", header.parentHash())
+        .put("leader_index", header.leaderIndex())
+        .put("timestamp_ms", header.timestampMs())
+        .put("body_hash", header.bodyHash())
+        .put("batch_size", header.batchSize())
+        .put("batch_root", header.batchRoot())
+        .put("ledger_size", header.ledgerSize())
+        .put("ledger_root", header.ledgerRoot())
+        .put("state_hash", header.stateHash())
+        .put("next_snapshot_hash", header.nextSnapshotHash())
+        .put("boundary_hash", header.boundaryHash());
+  }
+
+  static BlockHeader readHeader(FieldReader in) {
+    return new BlockHeader(
+        in.getLong("epoch"),
+        in.getDigest("snapshot_hash"),
+        in.getLong("view"),
+        in.getLong("height"),
+        in.getLong("parent_view"),
+        in.getDigest("parent_hash"),
+        in.getInt("leader_index"),
+        in.getLong("timestamp_ms"),
+        in.getDigest("body_hash"),
+        in.getInt("batch_size"),
+        in.getDigest("batch_root"),
+        in.getLong("ledger_size"),
+        in.getDigest("ledger_root"),
+        in.getDigest("state_hash"),
+        in.getDigest("next_snapshot_hash"),
+        in.getDigest("boundary_hash"));
+  }
+
+  static void writeHead(FieldWriter out, Head head) {
+    writeHeader(out.putVersion(), head.header());
+    writeAttestation(out, new Attestation.Aggregate(head.signers(), head.signature()));
+  }
+
+  static Head readHead(FieldReader in) {
+    in.checkVersion();
+    Attestation.Aggregate finalization = readAggregate(in);
+    return new Head(readHeader(in), finalization.signers(), finalization.signature());
+  }
+
+  private static void writeAttestation(FieldWriter out, Attestation attestation) {
+    switch (attestation) {
+      case Attestation.Single single ->
+          out.put("signer_index", single.signerIndex()).put("signature", single.signature());
+      case Attestation.Aggregate(NodeSet signers, BlsSignature signature) ->
+          out.put("node_count", signers.nodeCount())
+              .put("signers", HexFormat.of().formatHex(signers.toBitmap()))
+              .put("signature", signature);
+    }
+  }
+
+  private static Attestation readAttestation(FieldReader in) {
+    return in.has("signer_index")
+        ? new Attestation.Single(
+            (int) in.getInteger("signer_index", 0, Limits.MAX_NODE_COUNT - 1),
+            ProposalForms.readSignature(in))
+        : readAggregate(in);
+  }
+
+  private static Attestation.Aggregate readAggregate(FieldReader in) {
+    int nodeCount = (int) in.getInteger("node_count", 0, Limits.MAX_NODE_COUNT);
+    return new Attestation.Aggregate(
+        new NodeSet(nodeCount, BitSet.valueOf(in.getBytes("signers", Math.ceilDiv(nodeCount, 8)))),
+        readBlsSignature(in, "signature"));
+  }
+
+  static BlsSignature readBlsSignature(FieldReader in, String name) {
+    return BlsSignature.fromBytes(in.getBytes(name, BlsSignature.COMPRESSED_LENGTH));
+  }
+
+  static void writeBallotRecord(FieldWriter out, BallotRecord record) {
+    writeAttestation(out.put("choices", record.choices().toString()), record.attestation());
+  }
+
+  static BallotRecord readBallotRecord(FieldReader in) {
+    return new BallotRecord(readChoices(in), readAttestation(in));
+  }
+
+  private static ChoiceVector readChoices(FieldReader in) {
+    String text = in.getText("choices");
+    checkArgument(
+        text.length() <= Limits.MAX_BATCH_SIZE
+            && text.chars().allMatch(choice -> CHOICE_CHARACTERS.indexOf(choice) >= 0),
+        "choices must be at most %s of the characters \"%s\"",
+        Limits.MAX_BATCH_SIZE,
+        CHOICE_CHARACTERS);
+    Choice[] choices = Choice.values();
+    return ChoiceVector.create(
+        text.length(), index -> choices[CHOICE_CHARACTERS.indexOf(text.charAt(index))]);
+  }
+
+  static void writeEvidence(FieldWriter out, Evidence evidence) {
+    out.putVersion()
+        .put("epoch", evidence.epoch())
+        .putObject("first", evidence.first(), VoteForms::writeClaim)
+        .putObject("second", evidence.second(), VoteForms::writeClaim);
+  }
+
+  static Evidence readEvidence(FieldReader in) {
+    in.checkVersion();
+    return new Evidence(
+        in.getLong("epoch"),
+        in.getObject("first", VoteForms::readClaim),
+        in.getObject("second", VoteForms::readClaim));
+  }
+
+  private static void writeClaim(FieldWriter out, SignedClaim claim) {
+    switch (claim) {
+      case SignedClaim.OfVote(Statement statement, _) ->
+          out.put("kind", statement.kind())
+              .put("view", statement.view())
+              .put("block_hash", statement.blockHash());
+      case SignedClaim.OfSheet(Sheet sheet, _) ->
+          out.put("opening_hash", sheet.openingHash()).put("choices", sheet.choices().toString());
+    }
+    writeAttestation(out, claim.attestation());
+  }
+
+  private static SignedClaim readClaim(FieldReader in) {
+    return in.has("opening_hash")
+        ? new SignedClaim.OfSheet(
+            new Sheet(in.getDigest("opening_hash"), readChoices(in)), readAttestation(in))
+        : new SignedClaim.OfVote(
+            new Statement(
+                in.getEnum("kind", VoteKind.values()),
+                in.getLong("view"),
+                in.getDigest("block_hash")),
+            readAttestation(in));
+  }
+}

@@ -1,0 +1,41 @@
+package coop.cirrane.core.receipt;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.List;
+
+/**
+ * The proof of one proposal's outcome. {@link ReceiptVerifier} checks it offline.
+ *
+ * @param batchPath the path from the proposal ID to the batch root in {@code openingHeader}
+ * @param ballots the records that contribute a counted ballot, in chain order
+ * @param inclusionPath the path from {@code entry} to the ledger root in {@code head}
+ * @param transitions consecutive epoch changes that end in the epoch of {@code head}
+ */
+public record Receipt(
+    SignedProposal proposal,
+    BlockHeader openingHeader,
+    List<Digest> batchPath,
+    List<BallotRecord> ballots,
+    Entry entry,
+    List<Digest> inclusionPath,
+    Head head,
+    List<EpochTransition> transitions) {
+  public Receipt {
+    batchPath = List.copyOf(batchPath);
+    ballots = List.copyOf(ballots);
+    inclusionPath = List.copyOf(inclusionPath);
+    transitions = List.copyOf(transitions);
+  }
+
+  public ReceiptBundle toBundle() {
+    var item = new ReceiptBundle.Item(proposal, batchPath, entry, inclusionPath);
+    return new ReceiptBundle(
+        transitions, head, List.of(new ReceiptBundle.Group(openingHeader, ballots, List.of(item))));
+  }
+}

@@ -1,0 +1,248 @@
+package coop.cirrane.core.receipt;
+
+import static coop.cirrane.core.receipt.VerificationException.check;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Checks receipts, heads and evidence offline, as docs/protocol.md specifies. Every check that
+ * fails throws {@link VerificationException}. An instance is thread-safe, and remembers recent
+ * epochs, heads and ballot records, so that callers should share one.
+ */
+public final class ReceiptVerifier {
+  private final SignatureScheme scheme;
+  private final Genesis genesis;
+  private final EpochChainVerifier epochChain;
+  private final BallotSignatureCache ballotSignatures;
+
+  /** Trusts {@code genesis}, including its proofs of possession. */
+  public ReceiptVerifier(SignatureScheme scheme, Genesis genesis) {
+    this(scheme, Epoch.createFirst(genesis));
+  }
+
+  /** Trusts {@code trustedEpoch}, and accepts only heads of that epoch or of its successors. */
+  public ReceiptVerifier(SignatureScheme scheme, Epoch trustedEpoch) {
+    this.scheme = scheme;
+    genesis = trustedEpoch.genesis();
+    epochChain = new EpochChainVerifier(scheme, trustedEpoch);
+    ballotSignatures = new BallotSignatureCache(scheme);
+  }
+
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  /** Returns the highest verified epoch. A proof may omit the transitions that lead to it. */
+  public Epoch getLatestEpoch() {
+    return epochChain.getLatestEpoch();
+  }
+
+  /** Returns the first epoch, the trusted epoch, or one of the 64 highest verified epochs. */
+  public Optional<Epoch> findEpoch(long epochNumber) {
+    return epochChain.findEpoch(epochNumber);
+  }
+
+  /** Checks consecutive transitions that start in a known epoch, and returns the last epoch. */
+  @CanIgnoreReturnValue
+  public Epoch verifyTransitions(List<EpochTransition> transitions) {
+    return transitions.isEmpty()
+        ? getLatestEpoch()
+        : epochChain.followTransitions(
+            transitions, transitions.getLast().closingHead().header().epoch() + 1, _ -> {});
+  }
+
+  /** Checks {@code head}, given the transitions from a known epoch, and returns its epoch. */
+  @CanIgnoreReturnValue
+  public Epoch verifyHead(Head head, List<EpochTransition> transitions) {
+    Epoch epoch = epochChain.followTransitions(transitions, head.header().epoch(), _ -> {});
+    epochChain.checkHead(epoch, head);
+    return epoch;
+  }
+
+  /**
+   * Checks {@code evidence}, given the transitions from a known epoch, and returns the offenders.
+   */
+  public List<NodeInfo> verifyEvidence(Evidence evidence, List<EpochTransition> transitions) {
+    Epoch epoch = epochChain.followTransitions(transitions, evidence.epoch(), _ -> {});
+    check(
+        evidence.verify(scheme, epoch),
+        "a signature of the evidence is invalid in epoch %s",
+        epoch.number());
+    return evidence.streamOffenders().mapToObj(epoch.snapshot()::getNode).toList();
+  }
+
+  @CanIgnoreReturnValue
+  public VerifiedReceipt verify(Receipt receipt) {
+    check(
+        receipt.entry().content() instanceof Entry.Decision,
+        "entry %s is not a decision",
+        receipt.entry().index());
+    return verify(receipt.toBundle()).getFirst();
+  }
+
+  /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
+  @CanIgnoreReturnValue
+  public List<VerifiedReceipt> verify(ReceiptBundle bundle) {
+    Set<Long> openingEpochNumbers = new HashSet<>();
+    bundle.groups().forEach(group -> openingEpochNumbers.add(group.openingHeader().epoch()));
+    Map<Long, Epoch> openingEpochs = new HashMap<>();
+    Epoch headEpoch =
+        epochChain.followTransitions(
+            bundle.transitions(),
+            bundle.head().header().epoch(),
+            epoch -> {
+              if (openingEpochNumbers.contains(epoch.number())) {
+                openingEpochs.put(epoch.number(), epoch);
+              }
+            });
+    epochChain.checkHead(headEpoch, bundle.head());
+
+    List<VerifiedReceipt> receipts = new ArrayList<>();
+    for (ReceiptBundle.Group group : bundle.groups()) {
+      verifyGroup(
+          bundle,
+          group,
+          openingEpochs.computeIfAbsent(group.openingHeader().epoch(), epochChain::getEpoch),
+          receipts);
+    }
+    check(
+        SignedProposal.verifyAll(
+            scheme, genesis.ledgerId(), Lists.transform(receipts, VerifiedReceipt::proposal)),
+        "a member signature is invalid");
+    return receipts;
+  }
+
+  private void verifyGroup(
+      ReceiptBundle bundle,
+      ReceiptBundle.Group group,
+      Epoch epoch,
+      List<VerifiedReceipt> receipts) {
+    BlockHeader opening = group.openingHeader();
+    Digest openingHash = opening.computeHash();
+    Snapshot snapshot = epoch.snapshot();
+    check(
+        opening.snapshotHash().equals(snapshot.hash()),
+        "the opening header does not name the snapshot of epoch %s",
+        epoch.number());
+    for (BallotRecord record : group.ballots()) {
+      check(
+          record.choices().size() == opening.batchSize()
+              && record.attestation().fitsNodeCount(snapshot.nodeCount()),
+          "a ballot record does not fit the batch size or the node count");
+    }
+    BitSet countedRecords = new BitSet();
+    for (ReceiptBundle.Item item : group.items()) {
+      checkInclusion(item, opening, openingHash, bundle.head().header());
+      BallotColumn column = BallotColumn.count(snapshot, group.ballots(), item.decision());
+      check(
+          column.matches(item.decision()),
+          "the ballots do not give the weights and the ballots_hash of entry %s",
+          item.entry().index());
+      countedRecords.or(column.countedRecords());
+      receipts.add(
+          new VerifiedReceipt(bundle, group, item, column, snapshot, checkOutcome(item, epoch)));
+    }
+    check(
+        countedRecords.cardinality() == group.ballots().size(),
+        "ballot record %s adds no counted ballot",
+        countedRecords.nextClearBit(0));
+    check(
+        ballotSignatures.verifyAll(epoch, openingHash, group.ballots()),
+        "a ballot signature is invalid");
+  }
+
+  private static void checkInclusion(
+      ReceiptBundle.Item item, BlockHeader opening, Digest openingHash, BlockHeader head) {
+    Entry entry = item.entry();
+    Entry.Decision decision = item.decision();
+    check(
+        MerkleProofs.verifyInclusion(
+            entry.computeHash(),
+            entry.index(),
+            head.ledgerSize(),
+            item.inclusionPath(),
+            head.ledgerRoot()),
+        "inclusion_path does not lead from entry %s to the head's ledger_root",
+        entry.index());
+    check(
+        decision.proposalId().equals(item.proposal().id()),
+        "entry %s decides proposal %s, not %s",
+        entry.index(),
+        decision.proposalId(),
+        item.proposal().id());
+    check(
+        decision.openingHash().equals(openingHash) && entry.epoch() == opening.epoch(),
+        "entry %s does not name the opening header and its epoch",
+        entry.index());
+    check(
+        MerkleProofs.verifyInclusion(
+            MerkleHashes.hashLeaf(decision.proposalId()),
+            decision.position(),
+            opening.batchSize(),
+            item.batchPath(),
+            opening.batchRoot()),
+        "batch_path does not lead from position %s to the opening header's batch_root",
+        decision.position());
+  }
+
+  /** Checks that the weights justify the outcome, and returns the required weight. */
+  private long checkOutcome(ReceiptBundle.Item item, Epoch epoch) {
+    Proposal proposal = item.proposal().proposal();
+    Entry.Decision decision = item.decision();
+    long requiredWeight =
+        epoch.getRequiredWeight(
+            genesis
+                .findType(proposal.type())
+                .orElseThrow(
+                    () -> new VerificationException("the genesis has no type " + proposal.type())));
+    switch (decision.outcome()) {
+      case PASSED, SUPERSEDED ->
+          check(
+              decision.yesWeight() >= requiredWeight,
+              "yes_weight %s is below the required weight %s",
+              decision.yesWeight(),
+              requiredWeight);
+      case REJECTED ->
+          check(
+              epoch.snapshot().totalWeight() - decision.noWeight() - decision.abstainWeight()
+                  < requiredWeight,
+              "no_weight %s and abstain_weight %s leave the required weight %s reachable",
+              decision.noWeight(),
+              decision.abstainWeight(),
+              requiredWeight);
+      case EXPIRED ->
+          check(
+              item.entry().timestampMs() > proposal.deadlineMs(),
+              "timestamp_ms %s is not after deadline_ms %s",
+              item.entry().timestampMs(),
+              proposal.deadlineMs());
+      case WITHDRAWN -> {}
+    }
+    return requiredWeight;
+  }
+}

@@ -1,0 +1,48 @@
+package coop.cirrane.ledger.archive;
+
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import org.jspecify.annotations.Nullable;
+
+/** Selects entries. A null component matches everything; the last four match decisions only. */
+public record EntryFilter(
+    @Nullable Kind kind,
+    @Nullable String memberId,
+    @Nullable String type,
+    @Nullable String key,
+    @Nullable Outcome outcome) {
+  public static final EntryFilter OFFENSES = new EntryFilter(Kind.OFFENSE, null, null, null, null);
+
+  /** The kinds of entry content. */
+  public enum Kind {
+    DECISION,
+    OFFENSE,
+    EPOCH_CHANGE;
+
+    public static Kind of(Entry entry) {
+      return switch (entry.content()) {
+        case Entry.Decision _ -> DECISION;
+        case Entry.Offense _ -> OFFENSE;
+        case Entry.EpochChange _ -> EPOCH_CHANGE;
+      };
+    }
+  }
+
+  /** Selects the decisions that set a key. */
+  public static EntryFilter forKeyHistory(String type, String key) {
+    return new EntryFilter(Kind.DECISION, null, type, key, Outcome.PASSED);
+  }
+
+  public boolean matches(EntryDetails details) {
+    Proposal proposal = details.proposal().map(SignedProposal::proposal).orElse(null);
+    return (kind == null || kind == Kind.of(details.entry()))
+        && (memberId == null || (proposal != null && memberId.equals(proposal.memberId())))
+        && (type == null || (proposal != null && type.equals(proposal.type())))
+        && (key == null || (proposal != null && key.equals(proposal.key())))
+        && (outcome == null
+            || (details.entry().content() instanceof Entry.Decision decision
+                && decision.outcome() == outcome));
+  }
+}

@@ -1,0 +1,89 @@
+package coop.cirrane.ledger.archive;
+
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Reads of the finalized ledger. Implementations are thread-safe. Entries are visible up to the
+ * latest head. No method runs a read barrier, so the caller needs one before it reports the head, a
+ * current value, the end of a list or an absence.
+ *
+ * <p>A method throws {@link HistoryUnavailableException} for data that is pruned, not yet
+ * backfilled or corrupt, and {@link IllegalArgumentException} for an index or head outside the
+ * ledger.
+ */
+public interface LedgerArchive {
+  /** The most entries that one call returns. */
+  int MAX_PAGE_SIZE = 10_000;
+
+  Optional<Head> findLatestHead();
+
+  /** Returns the ledger size of the latest head. */
+  default long getLedgerSize() {
+    return findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L);
+  }
+
+  /**
+   * Returns the index from which this node holds every entry. If it is not 0, an empty result of
+   * {@link #findDecisionIndex} says nothing about earlier entries.
+   */
+  long getFirstHeldIndex();
+
+  Optional<Epoch> findEpoch(long epochNumber);
+
+  /** Returns the transitions that lead from {@code fromEpoch} to {@code toEpoch}. */
+  List<EpochTransition> readTransitions(long fromEpoch, long toEpoch);
+
+  /** Returns the ledger index of the proposal's outcome. */
+  OptionalLong findDecisionIndex(Digest proposalId);
+
+  /** Returns up to {@code maxCount} entries; fewer at the end of the ledger. */
+  List<Entry> readEntries(long fromIndex, int maxCount);
+
+  /** Returns what {@link #readEntries} returns, with the proposals and evidence that they name. */
+  List<EntryDetails> readEntryDetails(long fromIndex, int maxCount);
+
+  /** Returns the matching entries from {@code fromIndex} on, in ledger order. */
+  EntryPage listEntries(EntryFilter filter, long fromIndex, int maxCount);
+
+  /** Returns all ballots that the chain holds for a decision, late ones included, by node index. */
+  ChoiceVector readRecordedChoices(long ledgerIndex);
+
+  List<Digest> proveInclusion(long ledgerIndex, long ledgerSize);
+
+  List<Digest> proveConsistency(long oldSize, long newSize);
+
+  /**
+   * Returns the receipts of distinct decisions, grouped by batch. Recent decisions need no disk
+   * read.
+   *
+   * @param head the latest head, or any other head of this ledger that covers the decisions
+   * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
+   *     start there, or at 0 if a decision is older
+   */
+  ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch);
+
+  default Receipt createReceipt(long ledgerIndex, Head head, long knownEpoch) {
+    ReceiptBundle bundle = createBundle(List.of(ledgerIndex), head, knownEpoch);
+    ReceiptBundle.Group group = bundle.groups().getFirst();
+    ReceiptBundle.Item item = group.items().getFirst();
+    return new Receipt(
+        item.proposal(),
+        group.openingHeader(),
+        item.batchPath(),
+        group.ballots(),
+        item.entry(),
+        item.inclusionPath(),
+        head,
+        bundle.transitions());
+  }
+}

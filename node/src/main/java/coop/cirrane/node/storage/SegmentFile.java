@@ -1,0 +1,196 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of records at consecutive heights, named after the first.
+ *
+ * <pre>
+ * frame   = crc32c:u32 length:u32 height:u64 payload     the checksum covers the rest of the frame
+ * file    = frame* [footer]
+ * footer  = offset:u32* count:u32 magic:u32              written when the file is sealed
+ * </pre>
+ *
+ * <p>It uses {@link RandomAccessFile}, because an interrupt closes a {@link FileChannel}.
+ */
+final class SegmentFile implements Closeable {
+  static final int MAX_RECORD_COUNT = 65_536;
+  static final int MISSING_OFFSET = -1;
+  static final int FRAME_HEADER_BYTES = 16;
+  private static final int FOOTER_MAGIC = 0x43534731;
+  private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg");
+
+  private final RandomAccessFile file;
+  private final long firstHeight;
+
+  SegmentFile(Path path, long firstHeight) throws IOException {
+    file = new RandomAccessFile(path.toFile(), "r");
+    this.firstHeight = firstHeight;
+  }
+
+  static String formatName(long firstHeight) {
+    return String.format(Locale.ROOT, "%016d.seg", firstHeight);
+  }
+
+  /** Returns the segment files of {@code directory} by first height. */
+  static NavigableMap<Long, Path> listFiles(Path directory) throws IOException {
+    NavigableMap<Long, Path> files = new TreeMap<>();
+    try (Stream<Path> paths = Files.list(directory)) {
+      paths
+          .filter(path -> NAME.matcher(path.getFileName().toString()).matches())
+          .forEach(
+              path ->
+                  files.put(Long.parseLong(path.getFileName().toString().substring(0, 16)), path));
+    }
+    return files;
+  }
+
+  static byte[] encodeFrame(long height, Encodable payload, int expectedByteCount) {
+    byte[] frame =
+        new ByteWriter(FRAME_HEADER_BYTES + expectedByteCount)
+            .writeLong(0)
+            .writeLong(height)
+            .write(payload)
+            .toBytes();
+    ByteBuffer buffer = ByteBuffer.wrap(frame).putInt(4, frame.length - FRAME_HEADER_BYTES);
+    buffer.putInt(0, computeChecksum(frame));
+    return frame;
+  }
+
+  static byte[] encodeFooter(int[] offsets, int count) {
+    ByteBuffer footer = ByteBuffer.allocate(4 * count + 8);
+    footer.asIntBuffer().put(offsets, 0, count).put(count).put(FOOTER_MAGIC);
+    return footer.array();
+  }
+
+  /** Returns the record count in the footer, or -1 if the file is not sealed. */
+  int readSealedCount() throws IOException {
+    long length = file.length();
+    if (length < 8) {
+      return -1;
+    }
+    ByteBuffer trailer = readBytes(length - 8, 8);
+    int count = trailer.getInt();
+    return trailer.getInt() == FOOTER_MAGIC
+            && count >= 0
+            && count <= MAX_RECORD_COUNT
+            && 4L * count + 8 <= length
+        ? count
+        : -1;
+  }
+
+  /** Returns the offset that the footer gives for {@code height}, or {@link #MISSING_OFFSET}. */
+  int readSealedOffset(long height) throws IOException {
+    int count = readSealedCount();
+    long index = height - firstHeight;
+    return index < count
+        ? readBytes(file.length() - 8 - 4 * (count - index), 4).getInt()
+        : MISSING_OFFSET;
+  }
+
+  /**
+   * Returns the payload at {@code offset}, or null unless an intact frame of the height is there.
+   */
+  byte @Nullable [] readPayload(long offset, long height) throws IOException {
+    long availableByteCount = file.length() - offset - FRAME_HEADER_BYTES;
+    if (offset < 0 || availableByteCount < 0) {
+      return null;
+    }
+    ByteBuffer header = readBytes(offset, FRAME_HEADER_BYTES);
+    int length = header.getInt(4);
+    if (header.getLong(8) != height || length < 0 || length > availableByteCount) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    file.readFully(payload);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.array(), 4, FRAME_HEADER_BYTES - 4);
+    checksum.update(payload);
+    return (int) checksum.getValue() == header.getInt(0) ? payload : null;
+  }
+
+  /**
+   * The intact frames of a file.
+   *
+   * @param offsets by height from the first; {@link #MISSING_OFFSET} where a later frame is intact
+   * @param endOffsets the offset after each intact frame
+   */
+  record Scan(int[] offsets, int[] endOffsets) {
+    int count() {
+      return offsets.length;
+    }
+  }
+
+  /** Finds the intact frames without using the footer, and continues after damaged ones. */
+  Scan scan() throws IOException {
+    int[] offsets = new int[MAX_RECORD_COUNT];
+    int[] endOffsets = new int[MAX_RECORD_COUNT];
+    Arrays.fill(offsets, MISSING_OFFSET);
+    int count = 0;
+    long offset = 0;
+    while (count < MAX_RECORD_COUNT && offset >= 0) {
+      byte[] payload = readPayload(offset, firstHeight + count);
+      if (payload == null) {
+        offset = findNextFrame(offset, firstHeight + count);
+        count = offset < 0 ? count : (int) (readBytes(offset + 8, 8).getLong() - firstHeight);
+      } else {
+        offsets[count] = (int) offset;
+        offset += FRAME_HEADER_BYTES + payload.length;
+        endOffsets[count++] = (int) offset;
+      }
+    }
+    return new Scan(Arrays.copyOf(offsets, count), Arrays.copyOf(endOffsets, count));
+  }
+
+  /** Returns the offset of the next intact frame of at least {@code minHeight}, or -1. */
+  private long findNextFrame(long fromOffset, long minHeight) throws IOException {
+    long length = file.length();
+    int windowByteCount = 1 << 20;
+    for (long start = fromOffset; start < length; start += windowByteCount) {
+      ByteBuffer window =
+          readBytes(start, (int) Math.min(length - start, windowByteCount + FRAME_HEADER_BYTES));
+      for (int index = 0; index + FRAME_HEADER_BYTES <= window.limit(); index++) {
+        long height = window.getLong(index + 8);
+        if (height >= minHeight
+            && height < firstHeight + MAX_RECORD_COUNT
+            && readPayload(start + index, height) != null) {
+          return start + index;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
+    byte[] bytes = new byte[byteCount];
+    file.seek(offset);
+    file.readFully(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private static int computeChecksum(byte[] frame) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame, 4, frame.length - 4);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

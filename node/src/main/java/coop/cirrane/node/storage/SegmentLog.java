@@ -1,0 +1,259 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.codec.Encodable;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of {@link SegmentFile}s that holds one record per height, possibly with gaps. Only a
+ * file knows its offsets, so a sealed file can be copied, replaced or deleted by itself.
+ * Thread-safe.
+ */
+final class SegmentLog implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
+
+  private final Path directory;
+  private final int maxSegmentByteCount;
+  private final NavigableMap<Long, Path> files;
+  private final List<Appender> appenders = new ArrayList<>();
+
+  /** Serializes syncs, which run without the lock of this object so that appends continue. */
+  private final Object syncLock = new Object();
+
+  private final List<RandomAccessFile> unsyncedSealedFiles = new ArrayList<>();
+  private boolean hasUnsyncedNames = true;
+
+  SegmentLog(Path directory, int maxSegmentByteCount) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.maxSegmentByteCount = maxSegmentByteCount;
+    files = SegmentFile.listFiles(directory);
+  }
+
+  /** Returns the record of {@code height}, or null if it is absent or damaged. */
+  byte @Nullable [] read(long height) throws IOException {
+    Map.Entry<Long, Path> entry;
+    OptionalInt openOffset = OptionalInt.empty();
+    synchronized (this) {
+      entry = files.floorEntry(height);
+      if (entry == null) {
+        return null;
+      }
+      for (Appender appender : appenders) {
+        if (appender.file != null && appender.firstHeight == entry.getKey()) {
+          openOffset = OptionalInt.of(appender.getOffset(height));
+        }
+      }
+    }
+    try (SegmentFile file = new SegmentFile(entry.getValue(), entry.getKey())) {
+      return file.readPayload(
+          openOffset.isPresent() ? openOffset.getAsInt() : file.readSealedOffset(height), height);
+    } catch (FileNotFoundException e) {
+      if (Files.exists(entry.getValue())) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Repairs a torn tail and returns an appender for the heights below {@code endHeight}. Damage up
+   * to {@code indexedHeight} stays as a gap. Later records are kept while they are consecutive and
+   * at most {@code maxHeight}. Repeating the call after a crash gives the same result.
+   */
+  synchronized Appender recover(long indexedHeight, long maxHeight, long endHeight)
+      throws IOException {
+    Appender appender = new Appender();
+    long nextHeight = indexedHeight + 1;
+    Long startHeight = files.floorKey(indexedHeight);
+    for (var entry :
+        new TreeMap<>(files.subMap(startHeight == null ? 0 : startHeight, endHeight)).entrySet()) {
+      long firstHeight = entry.getKey();
+      if (firstHeight > Math.min(nextHeight, maxHeight)) {
+        files.remove(firstHeight);
+        moveAside(entry.getValue());
+        continue;
+      }
+      SegmentFile.Scan scan;
+      try (SegmentFile file = new SegmentFile(entry.getValue(), firstHeight)) {
+        scan = file.scan();
+      }
+      while (nextHeight <= maxHeight
+          && nextHeight - firstHeight < scan.count()
+          && scan.offsets()[(int) (nextHeight - firstHeight)] != SegmentFile.MISSING_OFFSET) {
+        nextHeight++;
+      }
+      int keptCount = (int) Math.min(scan.count(), nextHeight - firstHeight);
+      if (keptCount < scan.count() && nextHeight <= maxHeight) {
+        LOGGER.warn(
+            "Block {} in {} is damaged; later blocks will be fetched from peers",
+            nextHeight,
+            entry.getValue());
+        Files.copy(
+            entry.getValue(), getOrphanPath(entry.getValue()), StandardCopyOption.REPLACE_EXISTING);
+      }
+      appender.seal();
+      appender.reopen(firstHeight, scan, keptCount);
+      sync();
+    }
+    if (appender.getNextHeight() != nextHeight) {
+      appender.seal();
+      appender.firstHeight = nextHeight;
+    }
+    appenders.add(appender);
+    return appender;
+  }
+
+  private static void moveAside(Path path) throws IOException {
+    LOGGER.warn("{} does not continue the stored chain; renaming it", path);
+    Files.move(path, getOrphanPath(path), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private static Path getOrphanPath(Path path) {
+    return path.resolveSibling(path.getFileName() + ".orphan");
+  }
+
+  /** Makes every record that was appended before the call durable. */
+  void sync() throws IOException {
+    synchronized (syncLock) {
+      List<RandomAccessFile> sealedFiles;
+      List<RandomAccessFile> openFiles = new ArrayList<>();
+      boolean syncsDirectory;
+      synchronized (this) {
+        sealedFiles = List.copyOf(unsyncedSealedFiles);
+        unsyncedSealedFiles.clear();
+        for (Appender appender : appenders) {
+          if (appender.file != null && appender.hasUnsyncedRecords) {
+            openFiles.add(appender.file);
+            appender.hasUnsyncedRecords = false;
+          }
+        }
+        syncsDirectory = hasUnsyncedNames;
+        hasUnsyncedNames = false;
+      }
+      for (RandomAccessFile file : sealedFiles) {
+        try (file) {
+          file.getFD().sync();
+        }
+      }
+      for (RandomAccessFile file : openFiles) {
+        file.getFD().sync();
+      }
+      if (syncsDirectory) {
+        syncPath(directory);
+      }
+    }
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (syncLock) {
+      synchronized (this) {
+        for (Appender appender : appenders) {
+          if (appender.file != null) {
+            appender.file.close();
+          }
+        }
+        for (RandomAccessFile file : unsyncedSealedFiles) {
+          file.close();
+        }
+      }
+    }
+  }
+
+  /** Appends records at consecutive heights, without a sync. */
+  final class Appender {
+    private @Nullable RandomAccessFile file;
+    private long firstHeight;
+    private int[] offsets = new int[0];
+    private int count;
+    private int endOffset;
+    private boolean hasUnsyncedRecords;
+
+    long getNextHeight() {
+      synchronized (SegmentLog.this) {
+        return firstHeight + count;
+      }
+    }
+
+    void append(long height, Encodable payload, int expectedByteCount) throws IOException {
+      byte[] frame = SegmentFile.encodeFrame(height, payload, expectedByteCount);
+      synchronized (SegmentLog.this) {
+        checkArgument(
+            height == getNextHeight(), "expected height %s, got %s", getNextHeight(), height);
+        if (count == SegmentFile.MAX_RECORD_COUNT || endOffset >= maxSegmentByteCount) {
+          seal();
+        }
+        if (file == null) {
+          reopen(height, new SegmentFile.Scan(new int[0], new int[0]), 0);
+        }
+        requireNonNull(file).write(frame);
+        if (count == offsets.length) {
+          offsets = Arrays.copyOf(offsets, Math.max(256, 2 * count));
+        }
+        offsets[count++] = endOffset;
+        endOffset += frame.length;
+        hasUnsyncedRecords = true;
+      }
+    }
+
+    /** Ends the current file. The next record starts a new one. */
+    void seal() throws IOException {
+      synchronized (SegmentLog.this) {
+        if (file != null) {
+          file.write(SegmentFile.encodeFooter(offsets, count));
+          unsyncedSealedFiles.add(file);
+          file = null;
+          firstHeight += count;
+          count = 0;
+          endOffset = 0;
+        }
+      }
+    }
+
+    private void reopen(long newFirstHeight, SegmentFile.Scan scan, int keptCount)
+        throws IOException {
+      Path path = directory.resolve(SegmentFile.formatName(newFirstHeight));
+      firstHeight = newFirstHeight;
+      offsets = scan.offsets();
+      count = keptCount;
+      endOffset = Arrays.stream(scan.endOffsets(), 0, keptCount).max().orElse(0);
+      file = new RandomAccessFile(path.toFile(), "rw");
+      file.setLength(endOffset);
+      file.seek(endOffset);
+      files.put(firstHeight, path);
+      hasUnsyncedRecords = true;
+      hasUnsyncedNames = true;
+    }
+
+    private int getOffset(long height) {
+      return height - firstHeight < count
+          ? offsets[(int) (height - firstHeight)]
+          : SegmentFile.MISSING_OFFSET;
+    }
+  }
+}
