@@ -16,6 +16,6 @@ public final class DevnetPolicy implements BallotPolicy {
   @Override
   public Choice decide(SignedProposal proposal, LedgerState state) {
     VotePattern pattern = VotePattern.fromKey(proposal.proposal().key());
-    return pattern.isYes(proposal.id(), voter) ? Choice.YES : Choice.NO;
+    return pattern.isYes(proposal.id().word0(), voter) ? Choice.YES : Choice.NO;
   }
 }

@@ -2,7 +2,6 @@ package coop.cirrane.node.policy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
-import coop.cirrane.core.codec.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 
@@ -55,17 +54,18 @@ public enum VotePattern {
     return keyPrefix;
   }
 
-  public boolean isYes(Digest proposalId, Voter voter) {
+  /** Returns the ballot of {@code voter}, given the first 8 bytes of the proposal ID. */
+  public boolean isYes(long proposalIdPrefix, Voter voter) {
     return switch (this) {
       case UNANIMOUS -> true;
-      case BLOCS -> drawYes(proposalId, voter.blocSeed());
-      case INDEPENDENT -> drawYes(proposalId, voter.nodeSeed());
+      case BLOCS -> drawYes(proposalIdPrefix, voter.blocSeed());
+      case INDEPENDENT -> drawYes(proposalIdPrefix, voter.nodeSeed());
       case REJECT -> false;
     };
   }
 
-  private static boolean drawYes(Digest proposalId, long seed) {
-    return mixBits(proposalId.word0() ^ seed) >>> 1 >= NO_PROBABILITY_BOUND;
+  private static boolean drawYes(long proposalIdPrefix, long seed) {
+    return mixBits(proposalIdPrefix ^ seed) >>> 1 >= NO_PROBABILITY_BOUND;
   }
 
   private static long mixBits(long value) {
