@@ -9,10 +9,12 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A mixin that prints a command's result to stdout, as text or JSON, and progress to stderr. */
+@Command
 public final class Output {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
