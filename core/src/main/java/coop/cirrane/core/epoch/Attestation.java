@@ -62,9 +62,6 @@ public sealed interface Attestation extends Encodable {
 
   /** The sum of the BLS signatures of one or more nodes. */
   record Aggregate(NodeSet signers, BlsSignature signature) implements Attestation {
-    public Aggregate {
-      checkArgument(signature.isCompressed(), "an aggregate signature must be compressed");
-    }
 
     @Override
     public IntStream streamSigners() {
@@ -88,6 +85,8 @@ public sealed interface Attestation extends Encodable {
 
     @Override
     public void write(ByteWriter writer) {
+      checkArgument(
+          signature.isCompressed(), "an aggregate signature must be compressed to be encoded");
       writer.writeBoolean(true).write(signers).writeFixed(signature.toBytes());
     }
   }

@@ -16,6 +16,8 @@ import java.util.Optional;
 public sealed interface SignedClaim extends Encodable {
   Attestation attestation();
 
+  SignedClaim withAttestation(Attestation replacement);
+
   byte[] toSignedBytes(EpochId epochId);
 
   /** Returns the rule that a node breaks by signing both claims in one epoch, if any. */
@@ -37,6 +39,11 @@ public sealed interface SignedClaim extends Encodable {
       return new OfVote(
           certificate.statement(),
           new Attestation.Aggregate(certificate.signers(), certificate.signature()));
+    }
+
+    @Override
+    public SignedClaim withAttestation(Attestation replacement) {
+      return new OfVote(statement, replacement);
     }
 
     @Override
@@ -69,6 +76,11 @@ public sealed interface SignedClaim extends Encodable {
 
   /** A signed ballot sheet. */
   record OfSheet(Sheet sheet, Attestation attestation) implements SignedClaim {
+    @Override
+    public SignedClaim withAttestation(Attestation replacement) {
+      return new OfSheet(sheet, replacement);
+    }
+
     @Override
     public byte[] toSignedBytes(EpochId epochId) {
       return sheet.toSignedBytes(epochId);

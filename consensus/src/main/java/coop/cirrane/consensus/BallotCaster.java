@@ -1,0 +1,262 @@
+package coop.cirrane.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the policy about each batch, signs this node's sheets, and resends them until they are
+ * recorded.
+ */
+final class BallotCaster {
+  private static final long RESEND_INTERVAL_MS = 700;
+
+  /** Bounds the work of one step, and stays below what a leader holds per signer. */
+  private static final int MAX_SHEETS_PER_STEP = 32;
+
+  private static final class OwnSheet {
+    final List<SignedProposal> proposals;
+    final long openingView;
+
+    /** All choices passed to the signer so far. */
+    ChoiceVector choices;
+
+    Message.@Nullable SheetVote vote;
+    long sentWindow = -1;
+    long sentMs;
+
+    OwnSheet(Batch batch, ChoiceVector choices) {
+      this.proposals = batch.proposals();
+      this.openingView = batch.openingHeader().view();
+      this.choices = choices;
+    }
+  }
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Supplier<SigningHistory> getHistory;
+
+  /** By proposal ID, the choices that an epoch boundary voided. */
+  private final Map<Digest, Choice> carriedChoices;
+
+  /** The opening views of the batches that wait for the policy. */
+  private final Map<Digest, Long> dueBatches = new LinkedHashMap<>();
+
+  private final Map<Digest, OwnSheet> sheets = new LinkedHashMap<>();
+  private final Map<Digest, OwnSheet> unrecordedSheets = new LinkedHashMap<>();
+
+  BallotCaster(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Supplier<SigningHistory> getHistory,
+      Map<Digest, Choice> carriedChoices) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.getHistory = getHistory;
+    this.carriedChoices = carriedChoices;
+    context.environment.getFinalizedState().getBatches().forEach(this::onBatchOpened);
+  }
+
+  void onBatchOpened(Batch batch) {
+    if (context.selfIndex >= 0 && !sheets.containsKey(batch.openingHash())) {
+      dueBatches.put(batch.openingHash(), batch.openingHeader().view());
+    }
+  }
+
+  /** Makes every batch with a blank position due again. */
+  void reevaluate() {
+    sheets.forEach(
+        (openingHash, own) -> {
+          if (own.choices.countBallots() < own.choices.size()) {
+            dueBatches.put(openingHash, own.openingView);
+          }
+        });
+  }
+
+  /** Returns the lowest opening view whose batch has not been passed to the signer. */
+  long getLowestUnsignedView() {
+    return dueBatches.entrySet().stream()
+        .filter(due -> !sheets.containsKey(due.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns whether a sheet that can still affect an outcome waits for a block. */
+  boolean hasWork() {
+    LedgerState finalized = context.environment.getFinalizedState();
+    return unrecordedSheets.keySet().stream()
+        .anyMatch(
+            openingHash ->
+                finalized.findBatch(openingHash).filter(Batch::hasOpenProposals).isPresent());
+  }
+
+  /** Signs for the due batches, except those of a later window: the rejoin rule depends on that. */
+  void castBallots() {
+    if (dueBatches.isEmpty()) {
+      return;
+    }
+    LedgerState tip = tree.getTipState();
+    int sheetCount = 0;
+    for (Iterator<Digest> hashes = dueBatches.keySet().iterator();
+        hashes.hasNext() && sheetCount < MAX_SHEETS_PER_STEP; ) {
+      Batch batch = tip.findBatch(hashes.next()).orElse(null);
+      if (batch != null
+          && Views.getWindow(batch.openingHeader().view()) <= certificates.getCurrentWindow()) {
+        hashes.remove();
+        sheetCount += cast(batch, tip) ? 1 : 0;
+      }
+    }
+  }
+
+  private boolean cast(Batch batch, LedgerState tip) {
+    Digest openingHash = batch.openingHash();
+    SigningHistory history = getHistory.get();
+    if (!history.covers(batch.openingHeader().epochView(), openingHash)) {
+      return false;
+    }
+    OwnSheet previous = sheets.get(openingHash);
+    ChoiceVector recorded = batch.getRecordedChoices(context.selfIndex);
+    ChoiceVector fixed =
+        recorded.fillBlanks(
+            previous != null
+                ? previous.choices
+                : history.findChoices(openingHash).orElse(recorded));
+    ChoiceVector choices =
+        ChoiceVector.create(
+            fixed.size(),
+            position ->
+                fixed.get(position) != Choice.BLANK
+                    ? fixed.get(position)
+                    : decide(batch.proposals().get(position), tip));
+    if (previous != null && choices.equals(previous.choices)) {
+      return false;
+    }
+    OwnSheet own = previous != null ? previous : new OwnSheet(batch, choices);
+    own.choices = choices;
+    sheets.put(openingHash, own);
+    context.sign(
+        new SigningRequest.SignSheet(context.epoch.id(), batch.openingHeader(), choices),
+        result -> {
+          if (!choices.equals(recorded)) {
+            own.vote =
+                new Message.SheetVote(
+                    context.getEpochNumber(),
+                    new Sheet(openingHash, choices),
+                    result.bls().orElseThrow(),
+                    result.ed25519().orElseThrow());
+            own.sentWindow = -1;
+            unrecordedSheets.put(openingHash, own);
+            send(own, LeaderTargets.create(certificates, tree));
+          }
+        });
+    return true;
+  }
+
+  private Choice decide(SignedProposal proposal, LedgerState tip) {
+    Choice carried = carriedChoices.isEmpty() ? null : carriedChoices.get(proposal.id());
+    return carried != null ? carried : context.environment.policy().decide(proposal, tip);
+  }
+
+  /** Sends each unrecorded sheet to the leaders that lack it, or again if it is overdue. */
+  void resendSheets(LeaderTargets targets) {
+    LedgerState tip = tree.getTipState();
+    int sheetCount = 0;
+    for (Map.Entry<Digest, OwnSheet> entry : unrecordedSheets.entrySet()) {
+      OwnSheet own = entry.getValue();
+      if (context.getNowMs() - own.sentMs >= RESEND_INTERVAL_MS) {
+        own.sentWindow = -1;
+      }
+      if (own.sentWindow < targets.lastWindow()
+          && isRecordable(entry.getKey(), own, tip)
+          && sheetCount++ < MAX_SHEETS_PER_STEP) {
+        send(own, targets);
+      }
+    }
+  }
+
+  private void send(OwnSheet own, LeaderTargets targets) {
+    context.send(
+        targets.streamLeadersAfter(own.sentWindow, context.schedule), requireNonNull(own.vote));
+    own.sentWindow = targets.lastWindow();
+    own.sentMs = context.getNowMs();
+  }
+
+  private boolean isRecordable(Digest openingHash, OwnSheet own, LedgerState state) {
+    return state
+        .findBatch(openingHash)
+        .map(batch -> batch.getRecordedChoices(context.selfIndex))
+        .filter(
+            recorded ->
+                !recorded.conflictsWith(own.choices)
+                    && !recorded.fillBlanks(own.choices).equals(recorded))
+        .isPresent();
+  }
+
+  void onCommitted() {
+    LedgerState finalized = context.environment.getFinalizedState();
+    unrecordedSheets
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().openingView <= finalized.view()
+                    && !isRecordable(entry.getKey(), entry.getValue(), finalized));
+  }
+
+  /** Forgets the batches that need no further sheet. */
+  void sweep() {
+    onCommitted();
+    LedgerState finalized = context.environment.getFinalizedState();
+    dueBatches
+        .entrySet()
+        .removeIf(
+            due ->
+                due.getValue() <= finalized.view() && finalized.findBatch(due.getKey()).isEmpty());
+    sheets
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().openingView <= finalized.view()
+                    && !unrecordedSheets.containsKey(entry.getKey())
+                    && !dueBatches.containsKey(entry.getKey())
+                    && finalized
+                        .findBatch(entry.getKey())
+                        .filter(Batch::hasOpenProposals)
+                        .isEmpty());
+    if (!finalized.hasQueuedWork() && dueBatches.isEmpty()) {
+      carriedChoices.clear();
+    }
+  }
+
+  /** Returns this node's choices by proposal ID, for the next epoch. */
+  Map<Digest, Choice> exportChoices() {
+    Map<Digest, Choice> choices = new HashMap<>(carriedChoices);
+    for (OwnSheet own : sheets.values()) {
+      for (int position = 0; position < own.choices.size(); position++) {
+        if (own.choices.get(position) != Choice.BLANK) {
+          choices.put(own.proposals.get(position).id(), own.choices.get(position));
+        }
+      }
+    }
+    return choices;
+  }
+}

@@ -1,0 +1,165 @@
+package coop.cirrane.consensus;
+
+import com.google.common.collect.Iterables;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Asks peers for the blocks and certificates that dissemination did not deliver. */
+final class BlockFetcher {
+  /** A block that is only late arrives within this time. */
+  private static final long FIRST_REQUEST_DELAY_MS = 50;
+
+  private static final long RETRY_INTERVAL_MS = 100;
+  private static final long MAX_RETRY_INTERVAL_MS = 1_000;
+  private static final int MAX_MISSING_COUNT = 16;
+
+  private static final class MissingBlock {
+    final long view;
+    final Optional<NodeSet> holders;
+    long requestMs;
+    int attempt;
+
+    MissingBlock(long view, Optional<NodeSet> holders, long requestMs) {
+      this.view = view;
+      this.holders = holders;
+      this.requestMs = requestMs;
+    }
+  }
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private Map<Digest, MissingBlock> missingBlocks = new LinkedHashMap<>();
+  private Optional<Statement> announcedProposal = Optional.empty();
+  private long certificateRequestMs = Environment.NEVER_MS;
+  private int certificateRequestCount;
+
+  BlockFetcher(EpochContext context, CertificateStore certificates, BlockTree tree) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+  }
+
+  /** Notes the block that the current leader says it has sent. */
+  void onProposalAnnounced(Statement proposal) {
+    announcedProposal = Optional.of(proposal);
+  }
+
+  boolean isRequested(Digest blockHash) {
+    return missingBlocks.containsKey(blockHash);
+  }
+
+  /** A peer that had a requested block has its parent too, so that request leaves at once. */
+  void onBlockReceived(int senderIndex, PendingBlock pending) {
+    MissingBlock received = missingBlocks.get(pending.hash());
+    if (received != null && received.attempt > 0) {
+      updateMissingBlocks();
+      MissingBlock parent = missingBlocks.get(pending.header().parentHash());
+      if (parent != null && parent.attempt == 0) {
+        request(senderIndex, pending.header().parentHash(), parent);
+      }
+    }
+  }
+
+  void requestMissingBlocks() {
+    updateMissingBlocks();
+    missingBlocks.forEach(
+        (blockHash, missing) -> {
+          if (context.getNowMs() >= missing.requestMs) {
+            request(selectHolder(missing), blockHash, missing);
+          }
+        });
+  }
+
+  /** Asks for the certificates from {@code fromView} on, at most once per {@code intervalMs}. */
+  void requestCertificates(long fromView, long intervalMs) {
+    if (context.getNowMs() - certificateRequestMs >= intervalMs) {
+      certificateRequestMs = context.getNowMs();
+      context.send(
+          context.samplePeer(certificateRequestCount++),
+          new Message.CertificateRequest(context.getEpochNumber(), fromView));
+    }
+  }
+
+  private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
+    missing.requestMs =
+        context.getNowMs()
+            + Math.min(MAX_RETRY_INTERVAL_MS, RETRY_INTERVAL_MS * (1 + missing.attempt / 4));
+    missing.attempt++;
+    context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
+  }
+
+  private int selectHolder(MissingBlock missing) {
+    if (missing.attempt % 4 == 3) {
+      return context.schedule.getLeader(Views.getWindow(missing.view));
+    }
+    int peer = context.samplePeer(missing.attempt);
+    for (int draw = 0;
+        draw < 8 && missing.holders.isPresent() && !missing.holders.get().contains(peer);
+        draw++) {
+      peer = context.samplePeer(missing.attempt);
+    }
+    return peer;
+  }
+
+  private void updateMissingBlocks() {
+    Map<Digest, MissingBlock> found = new LinkedHashMap<>();
+    for (Certificate certificate :
+        Iterables.concat(
+            certificates.findHighestNotarization().stream().toList(),
+            certificates.getUncommittedFinalizations())) {
+      findMissingAncestor(
+          certificate.view(), certificate.blockHash(), Optional.of(certificate.signers()), found);
+    }
+    for (PendingBlock candidate : tree.getCandidates()) {
+      findMissingAncestor(candidate.view(), candidate.hash(), Optional.empty(), found);
+    }
+    announcedProposal =
+        announcedProposal.filter(
+            proposal ->
+                proposal.view() >= certificates.getCurrentView()
+                    && !tree.hasBlockAt(proposal.view()));
+    announcedProposal.ifPresent(
+        proposal ->
+            findMissingAncestor(proposal.view(), proposal.blockHash(), Optional.empty(), found));
+    missingBlocks = found;
+  }
+
+  private void findMissingAncestor(
+      long startView,
+      Digest startHash,
+      Optional<NodeSet> holders,
+      Map<Digest, MissingBlock> found) {
+    long view = startView;
+    Digest blockHash = startHash;
+    for (PendingBlock pending = tree.find(blockHash);
+        pending != null;
+        pending = tree.find(blockHash)) {
+      if (pending.executed != null || pending.isInvalid) {
+        return;
+      }
+      view = pending.header().parentView();
+      blockHash = pending.header().parentHash();
+    }
+    // A node that is far behind gets the final blocks in bulk, through catch-up.
+    boolean isBulkFaster =
+        view <= certificates.getFinalizedView()
+            && certificates.getFinalizedView() - certificates.getCommittedView()
+                > 2 * Views.WINDOW_LENGTH;
+    if (view > certificates.getCommittedView()
+        && !isBulkFaster
+        && found.size() < MAX_MISSING_COUNT) {
+      found.putIfAbsent(
+          blockHash,
+          missingBlocks.getOrDefault(
+              blockHash,
+              new MissingBlock(view, holders, context.getNowMs() + FIRST_REQUEST_DELAY_MS)));
+    }
+  }
+}

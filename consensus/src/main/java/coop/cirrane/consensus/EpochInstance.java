@@ -1,0 +1,629 @@
+package coop.cirrane.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One epoch's consensus. Messages change its components' state; {@link #advance} then takes every
+ * step that the state allows: execute, commit, vote, cast ballots, propose.
+ */
+final class EpochInstance {
+  /**
+   * Blocks further ahead are dropped and fetched later, which bounds a faulty leader's use of
+   * memory.
+   */
+  private static final int MAX_VIEW_LEAD = 12;
+
+  private static final int MAX_JUSTIFICATION_COUNT = Message.MAX_CERTIFICATE_COUNT - 4;
+
+  /**
+   * Followers count an expiry as work only after every honest leader's clock has passed the
+   * deadline.
+   */
+  private static final long EXPIRY_GRACE_MS = 5_000;
+
+  /** What an instance needs from the parts of the replica that outlive an epoch. */
+  interface Owner {
+    /** Commits a child of the finalized state. A boundary block closes the calling instance. */
+    void commit(ExecutedBlock block, Optional<Head> head, Optional<SignedBlock> signed);
+
+    void onCertificate(Certificate certificate);
+
+    void onViewChanged();
+
+    void halt(Certificate first, Certificate second);
+
+    SigningHistory getSigningHistory();
+  }
+
+  final EpochContext context;
+  final CertificateStore certificates;
+  final BlockTree tree;
+  final EquivocationDetector detector;
+  final BallotCaster ballotCaster;
+  final Pacemaker pacemaker;
+  final Voter voter;
+  private final Owner owner;
+  private final Outbox outbox;
+  private final ForkDetector forkDetector;
+  private final VoteCollector collector;
+  private final BlockFetcher fetcher;
+  private final Disseminator disseminator;
+  private final Mempool mempool;
+  private final SheetPool sheetPool;
+  private final ClaimExchange claimExchange;
+  private final Proposer proposer;
+  private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
+
+  private LeaderTargets targets = new LeaderTargets(-1, -1);
+  private boolean isAdvanceScheduled;
+  private boolean hasUncoveredRejoin;
+  private long announcedMs = Environment.NEVER_MS;
+  private long stallHandledMs = Environment.NEVER_MS;
+
+  EpochInstance(
+      EpochContext context,
+      Owner owner,
+      Outbox outbox,
+      long timeoutMs,
+      Map<Digest, Choice> carriedChoices) {
+    this.context = context;
+    this.owner = owner;
+    this.outbox = outbox;
+    LedgerState finalized = context.environment.getFinalizedState();
+    certificates = new CertificateStore(finalized.view());
+    forkDetector = new ForkDetector(certificates);
+    forkDetector.onCommitted(finalized.view(), finalized.blockHash());
+    detector =
+        new EquivocationDetector(
+            context,
+            evidence ->
+                outbox
+                    .addEvidence(evidence)
+                    .ifPresent(rejection -> context.log(rejection.message())));
+    tree = new BlockTree(context, certificates, this::onExecuted);
+    pacemaker = new Pacemaker(context, certificates, timeoutMs);
+    voter = new Voter(context, certificates, tree, this::advance);
+    collector =
+        new VoteCollector(
+            context,
+            certificates,
+            certificate -> {
+              addVerifiedCertificate(certificate);
+              advance();
+            });
+    fetcher = new BlockFetcher(context, certificates, tree);
+    disseminator = new Disseminator(context, pacemaker);
+    mempool = new Mempool(context, this::proposeSoon);
+    sheetPool = new SheetPool(context, detector::reportConflict);
+    claimExchange = new ClaimExchange(context, certificates, detector, sheetPool);
+    ballotCaster =
+        new BallotCaster(context, certificates, tree, owner::getSigningHistory, carriedChoices);
+    proposer =
+        new Proposer(
+            context,
+            certificates,
+            tree,
+            voter,
+            pacemaker,
+            mempool,
+            sheetPool,
+            this::onProposed,
+            this::advance);
+  }
+
+  /** Loads what this node stored in this epoch before it started. It verified all of it then. */
+  void restore(SigningHistory history, List<SignedBlock> storedBlocks) {
+    long epochNumber = context.getEpochNumber();
+    context
+        .environment
+        .ledger()
+        .findLatestHead()
+        .filter(head -> head.header().epoch() == epochNumber)
+        .ifPresent(head -> certificates.add(head.toCertificate()));
+    for (JournalRecord.SignedVote vote : history.getVotes(epochNumber)) {
+      vote.notarization()
+          .filter(notarization -> certificates.isNeeded(notarization.statement()))
+          .ifPresent(certificates::add);
+    }
+    for (SignedBlock signed : storedBlocks) {
+      if (signed.block().header().epoch() == epochNumber
+          && signed.block().view() > certificates.getCommittedView()) {
+        PendingBlock pending = new PendingBlock(signed);
+        pending.isStoreRequested = true;
+        pending.isStored = true;
+        tree.add(pending);
+      }
+    }
+    pacemaker.updateView();
+  }
+
+  void enableSigning(long firstView, SigningHistory history) {
+    if (context.selfIndex >= 0) {
+      List<JournalRecord.SignedVote> votes = history.getVotes(context.getEpochNumber());
+      votes.stream()
+          .map(JournalRecord.SignedVote::statement)
+          .filter(statement -> statement.kind() == VoteKind.PROPOSE)
+          .forEach(statement -> proposer.onJournaledProposal(statement.window()));
+      voter.enable(firstView, votes);
+      pacemaker.restartTimers();
+      advanceSoon();
+    }
+  }
+
+  LeaderTargets getTargets() {
+    return LeaderTargets.create(certificates, tree);
+  }
+
+  /** Requires a message of this epoch from one of its nodes. */
+  void onMessage(int senderIndex, Message message) {
+    disseminator.onMessage(senderIndex);
+    switch (message) {
+      case Message.BlockProposal proposal -> onBlock(senderIndex, proposal);
+      case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
+      case Message.Vote vote -> onVote(senderIndex, vote);
+      case Message.Certificates batch -> {
+        if (addCertificates(senderIndex, batch.certificates())) {
+          advance();
+        }
+      }
+      case Message.SheetVote sheet -> {
+        sheetPool.onSheet(senderIndex, sheet, isUpcomingLeader(1));
+        proposeSoon();
+      }
+      case Message.Submission submission -> onSubmission(senderIndex, submission.items());
+      case Message.Status status -> onStatus(senderIndex, status);
+      case Message.CertificateRequest request ->
+          context.send(
+              senderIndex,
+              new Message.Certificates(
+                  context.getEpochNumber(),
+                  Stream.concat(
+                          certificates
+                              .getJustification(
+                                  Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW),
+                                  MAX_JUSTIFICATION_COUNT)
+                              .stream(),
+                          certificates.getHighestCertificates().stream())
+                      .distinct()
+                      .toList()));
+      case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims.claims());
+      default ->
+          throw new IllegalArgumentException(
+              "not a consensus message: " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void onBlock(int senderIndex, Message.BlockProposal proposal) {
+    addCertificates(senderIndex, proposal.certificates());
+    SignedBlock signed = proposal.block();
+    BlockHeader header = signed.block().header();
+    long window = Views.getWindow(header.view());
+    boolean isKnown = tree.find(signed.block().hash()) != null;
+    if (!context.isOpen()
+        || header.view() <= certificates.getCommittedView()
+        || (isKnown && proposal.relayTargets().isEmpty())) {
+      advance();
+      return;
+    }
+    if (header.epoch() != context.getEpochNumber()
+        || header.leaderIndex() != context.schedule.getLeader(window)
+        || !signed.toClaim().verify(context.environment.scheme(), context.epoch)) {
+      context.ignoreNode(
+          senderIndex, "the block at view " + header.view() + " is not signed by its leader");
+      return;
+    }
+    long currentWindow = certificates.getCurrentWindow();
+    if (window <= currentWindow + 1) {
+      proposal
+          .relayTargets()
+          .filter(_ -> senderIndex == header.leaderIndex())
+          .ifPresent(
+              relayTargets ->
+                  disseminator.relay(
+                      proposal,
+                      relayTargets,
+                      proposal.certificates().stream()
+                          .flatMap(
+                              certificate ->
+                                  certificates.findEquivalent(certificate.statement()).stream())
+                          .toList()));
+      detector.addVote(header.leaderIndex(), signed.toClaim());
+    }
+    long leadStartView =
+        window > currentWindow
+            ? Views.getFirstView(currentWindow + 1)
+            : certificates.getCurrentView();
+    boolean isExpected =
+        header.view() < leadStartView + MAX_VIEW_LEAD
+            && !tree.hasBlockAt(header.view())
+            && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
+    if (!isKnown && (isExpected || fetcher.isRequested(signed.block().hash()))) {
+      pacemaker.onHeartbeat(header.leaderIndex());
+      PendingBlock pending = new PendingBlock(signed);
+      tree.add(pending);
+      fetcher.onBlockReceived(senderIndex, pending);
+    }
+    advance();
+  }
+
+  private void onProposed(PendingBlock pending) {
+    BlockHeader header = pending.header();
+    if (header.view() >= certificates.getCurrentView()) {
+      boolean isFirst = Views.isWindowStart(header.view());
+      if (isFirst) {
+        disseminator.replaceRelays();
+      }
+      disseminator.disseminate(
+          pending.signed,
+          isFirst
+              ? certificates.getJustification(header.parentView(), MAX_JUSTIFICATION_COUNT)
+              : List.of());
+      announcedMs = context.getNowMs();
+      tree.add(pending);
+    }
+    advance();
+  }
+
+  private void onExecuted(ExecutedBlock executed) {
+    executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
+  }
+
+  private void onVote(int senderIndex, Message.Vote vote) {
+    Statement statement = vote.statement();
+    if (!holdVote(senderIndex, vote)) {
+      return;
+    }
+    collector.onVote(senderIndex, vote);
+    if (statement.kind() == VoteKind.NULLIFY
+        && statement.window() == certificates.getCurrentWindow()) {
+      pacemaker.requestWindowEnd(statement.window());
+      if (senderIndex == context.schedule.getLeader(statement.window())) {
+        pacemaker.onLeaderYielded();
+        voter.nullify();
+      }
+      proposeSoon();
+    }
+  }
+
+  /**
+   * Keeps a vote for evidence, also after the epoch is closed, and returns whether it is in range.
+   */
+  boolean holdVote(int senderIndex, Message.Vote vote) {
+    Statement statement = vote.statement();
+    long windowLead = statement.window() - certificates.getCurrentWindow();
+    if (statement.kind() == VoteKind.PROPOSE
+        || windowLead > 1
+        || (windowLead < -1 && !detector.isRetained(statement.window()))) {
+      return false;
+    }
+    detector.addVote(
+        senderIndex,
+        new SignedClaim.OfVote(statement, context.toAttestation(senderIndex, vote.signature())));
+    return true;
+  }
+
+  private void onSubmission(int senderIndex, BlockBody items) {
+    boolean isLeader = isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT);
+    for (Rejoin rejoin : items.rejoins()) {
+      if (rejoin.equals(committedRejoins.get(rejoin.nodeIndex()))
+          || !(isLeader || rejoin.nodeIndex() == senderIndex)) {
+        continue;
+      }
+      if (!rejoin.verify(context.environment.scheme(), context.epoch)) {
+        context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
+        return;
+      }
+      if (isLeader) {
+        mempool.addRejoin(rejoin);
+      } else {
+        outbox.addRejoin(rejoin);
+      }
+    }
+    if (isLeader) {
+      mempool.addProposals(senderIndex, items.proposals());
+      if (!items.withdrawals().isEmpty() || !items.evidence().isEmpty()) {
+        LedgerState tip = tree.getTipState();
+        mempool.addWithdrawals(senderIndex, items.withdrawals(), tip);
+        mempool.addEvidence(senderIndex, items.evidence(), tip);
+      }
+    }
+  }
+
+  private void onStatus(int senderIndex, Message.Status status) {
+    pacemaker.onHeartbeat(senderIndex);
+    if (addCertificates(senderIndex, status.certificates())) {
+      advance();
+    }
+    long window = certificates.getCurrentWindow();
+    status
+        .proposal()
+        .filter(
+            proposal ->
+                proposal.kind() == VoteKind.PROPOSE
+                    && proposal.window() == window
+                    && senderIndex == context.schedule.getLeader(window))
+        .ifPresent(fetcher::onProposalAnnounced);
+  }
+
+  /** Verifies and adds the certificates that this node lacks, and returns whether there was one. */
+  boolean addCertificates(int senderIndex, List<Certificate> received) {
+    boolean hasAdded = false;
+    for (Certificate certificate : received) {
+      Statement statement = certificate.statement();
+      if (context.isOpen()
+          && (certificates.isNeeded(statement) || forkDetector.findRival(statement).isPresent())) {
+        if (!certificate.verify(context.environment.scheme(), context.epoch)) {
+          context.ignoreNode(senderIndex, "invalid certificate for " + statement);
+          break;
+        }
+        addVerifiedCertificate(certificate);
+        hasAdded = true;
+      }
+    }
+    return hasAdded;
+  }
+
+  void addVerifiedCertificate(Certificate certificate) {
+    Optional<Certificate> rival = forkDetector.findRival(certificate.statement());
+    if (rival.isPresent()) {
+      owner.halt(rival.get(), certificate);
+    } else if (certificates.isNeeded(certificate.statement())) {
+      certificates.add(certificate);
+      detector.addCertificate(certificate);
+      owner.onCertificate(certificate);
+      if (certificate.kind() == VoteKind.NULLIFY) {
+        context.log(
+            "view "
+                + certificate.view()
+                + " of leader "
+                + context.getNodeId(context.schedule.getLeader(certificate.statement().window()))
+                + " is nullified");
+      }
+    }
+  }
+
+  void advance() {
+    if (!context.isOpen()) {
+      return;
+    }
+    followView();
+    // Votes for what is ready leave before the next block takes this thread's time.
+    do {
+      voter.vote();
+      if (voter.isEnabled()) {
+        ballotCaster.castBallots();
+      }
+      commitFinalizedBlocks();
+    } while (context.isOpen() && tree.executeNext());
+    if (context.isOpen()) {
+      followView();
+      proposer.propose();
+    }
+  }
+
+  private void followView() {
+    long previousWindow = targets.currentWindow();
+    if (pacemaker.updateView()) {
+      collector.prune();
+      if (!isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)) {
+        mempool.clear();
+      }
+    }
+    LeaderTargets newTargets = getTargets();
+    if (!newTargets.equals(targets)) {
+      targets = newTargets;
+      outbox.onTargetsChanged();
+      ballotCaster.resendSheets(targets);
+    }
+    if (previousWindow != targets.currentWindow()) {
+      owner.onViewChanged();
+      if (pacemaker.isLeaderAbsent()) {
+        voter.nullify();
+      }
+    }
+  }
+
+  private void proposeSoon() {
+    if (context.isLeader(certificates.getCurrentWindow()) && !proposer.isWaiting()) {
+      advanceSoon();
+    }
+  }
+
+  void advanceSoon() {
+    if (!isAdvanceScheduled) {
+      isAdvanceScheduled = true;
+      context.runLater(
+          0,
+          () -> {
+            isAdvanceScheduled = false;
+            advance();
+          });
+    }
+  }
+
+  private void commitFinalizedBlocks() {
+    for (Certificate finalization : certificates.getUncommittedFinalizations()) {
+      List<PendingBlock> path = tree.getExecutedPath(finalization.blockHash());
+      if (!path.isEmpty()) {
+        commitPath(path, Head.create(path.getLast().header(), finalization));
+        return;
+      }
+    }
+  }
+
+  private void commitPath(List<PendingBlock> path, Head lastHead) {
+    for (PendingBlock pending : path) {
+      if (!context.isOpen()) {
+        return;
+      }
+      Optional<Head> head =
+          pending.header().height() == lastHead.header().height()
+              ? Optional.of(lastHead)
+              : certificates
+                  .findFinalization(pending.view())
+                  .filter(finalization -> finalization.blockHash().equals(pending.hash()))
+                  .map(finalization -> Head.create(pending.header(), finalization));
+      owner.commit(requireNonNull(pending.executed), head, Optional.of(pending.signed));
+    }
+  }
+
+  /** Follows a commit that does not close the epoch. */
+  void onCommitted(ExecutedBlock executed, Optional<Head> head) {
+    Block block = executed.block();
+    List<Certificate> skippedFinalizations =
+        certificates.getUncommittedFinalizations().stream()
+            .filter(
+                finalization ->
+                    finalization.view() <= block.view()
+                        && !finalization.blockHash().equals(block.hash()))
+            .toList();
+    if (!skippedFinalizations.isEmpty() && head.isPresent()) {
+      owner.halt(head.get().toCertificate(), skippedFinalizations.getFirst());
+      return;
+    }
+    certificates.onCommitted(block.view());
+    forkDetector.onCommitted(block.view(), block.hash());
+    detector.onCommitted(block);
+    tree.prune();
+    onExecuted(executed);
+    ballotCaster.onCommitted();
+    proposer.onCommitted(block);
+    mempool.removeProposals(block.getBody().proposals());
+    for (Rejoin rejoin : block.getBody().rejoins()) {
+      committedRejoins.put(rejoin.nodeIndex(), rejoin);
+      hasUncoveredRejoin = true;
+    }
+    if (hasUncoveredRejoin && head.isPresent()) {
+      hasUncoveredRejoin = false;
+      pacemaker.requestWindowEnd(Views.getWindow(head.get().header().view()));
+    }
+  }
+
+  void submitToLeaders(long sentWindow, BlockBody items) {
+    context.send(
+        getTargets().streamLeadersAfter(sentWindow, context.schedule),
+        new Message.Submission(context.getEpochNumber(), items));
+  }
+
+  void submitRejoin(Rejoin rejoin, boolean isForAllNodes) {
+    outbox.addRejoin(rejoin);
+    if (isForAllNodes) {
+      context.send(
+          context.streamPeers(),
+          new Message.Submission(
+              context.getEpochNumber(),
+              new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin))));
+    }
+  }
+
+  Message.Status createStatus() {
+    return new Message.Status(
+        context.getEpochNumber(),
+        context.environment.getFinalizedState().height(),
+        certificates.getHighestCertificates(),
+        proposer.findOutstandingProposal());
+  }
+
+  void tick() {
+    long nowMs = context.getNowMs();
+    long timeoutMs = pacemaker.getTimeoutMs();
+    if (pacemaker.checkTimeout(hasWork())) {
+      voter.nullify();
+    }
+    voter.resendVotes(timeoutMs);
+    tree.limitUnexecutedBlocks();
+    fetcher.requestMissingBlocks();
+    requestMissingCertificates();
+    boolean isLeader = context.isLeader(certificates.getCurrentWindow());
+    if (pacemaker.getWaitMs() >= timeoutMs / 2 && nowMs - stallHandledMs >= timeoutMs) {
+      stallHandledMs = nowMs;
+      if (isLeader) {
+        disseminator.replaceRelays();
+        announcedMs = Environment.NEVER_MS;
+      } else if (certificates.getNotarizedView() > certificates.getFinalizedView()
+          || voter.hasNullifiedCurrentWindow()) {
+        context.send(
+            context.schedule.getLeader(certificates.getCurrentWindow()),
+            new Message.Certificates(
+                context.getEpochNumber(), certificates.getHighestCertificates()));
+      }
+    }
+    if (voter.isEnabled()
+        && isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)
+        && nowMs - announcedMs >= Pacemaker.HEARTBEAT_INTERVAL_MS) {
+      announcedMs = nowMs;
+      context.send(context.streamPeers(), createStatus());
+    }
+    advance();
+  }
+
+  private void requestMissingCertificates() {
+    long timeoutMs = pacemaker.getTimeoutMs();
+    long fromView = certificates.getNotarizedView();
+    boolean isMissing = certificates.isMissingCertificates();
+    for (PendingBlock pending : tree.getCandidates()) {
+      if (Views.isWindowStart(pending.view())
+          && !voter.hasSafeParent(pending.header())
+          && pending.header().parentView() >= certificates.getCommittedView()) {
+        fromView = Math.min(fromView, pending.header().parentView());
+        isMissing = true;
+      }
+    }
+    if (isMissing || pacemaker.getWaitMs() >= timeoutMs / 2 || pacemaker.hasTimedOut()) {
+      fetcher.requestCertificates(fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2);
+    }
+  }
+
+  /** Does the housekeeping that runs about twice a second. */
+  void sweep() {
+    ballotCaster.sweep();
+    ballotCaster.resendSheets(getTargets());
+    claimExchange.sweep();
+    collector.prune();
+    disseminator.prune(certificates.getCommittedView());
+  }
+
+  private boolean hasWork() {
+    LedgerState finalized = context.environment.getFinalizedState();
+    return certificates.getNotarizedView() > certificates.getFinalizedView()
+        || tree.hasBlockAt(certificates.getCurrentView())
+        || (certificates.getFinalizedView() == certificates.getCommittedView()
+            && (outbox.hasWork()
+                || ballotCaster.hasWork()
+                || finalized.hasQueuedWork()
+                || finalized.hasDueExpiry(
+                    context.environment.host().getWallTimeMs() - EXPIRY_GRACE_MS)));
+  }
+
+  private boolean isUpcomingLeader(int windowCount) {
+    for (int offset = 0; offset <= windowCount; offset++) {
+      if (context.isLeader(certificates.getCurrentWindow() + offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

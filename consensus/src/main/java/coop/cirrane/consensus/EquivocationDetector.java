@@ -1,0 +1,246 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.evidence.SignedClaim.OfVote;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Holds the votes and certificates that this node has seen recently, and turns conflicting pairs
+ * into evidence. Votes are held unverified, and checked only when they conflict or are passed on.
+ */
+final class EquivocationDetector {
+  static final long RETENTION_MS = 30_000;
+
+  /** Two statements of each kind in each view of a window. */
+  private static final int MAX_VOTES_PER_SIGNER = 2 * 3 * Views.WINDOW_LENGTH;
+
+  /** A vote with the time at which it was last passed on. */
+  static final class HeldVote {
+    final OfVote claim;
+    long forwardedMs = Environment.NEVER_MS;
+
+    HeldVote(OfVote claim) {
+      this.claim = claim;
+    }
+  }
+
+  /** Statements conflict only within a window. */
+  private static final class WindowClaims {
+    final Map<Integer, List<HeldVote>> votesBySigner = new LinkedHashMap<>();
+    final Map<Statement, OfVote> certificates = new LinkedHashMap<>();
+    final Map<Long, Set<Digest>> proposalsByView = new HashMap<>();
+    final Map<Long, Digest> committedHashesByView = new HashMap<>();
+    long lastFinalizationView = Views.BASE_VIEW;
+    long lastUsedMs;
+  }
+
+  private final EpochContext context;
+  private final Consumer<Evidence> onEvidence;
+  private final NavigableMap<Long, WindowClaims> windows = new TreeMap<>();
+  private final Map<OffenseKind, BitSet> provenOffenders = new EnumMap<>(OffenseKind.class);
+
+  EquivocationDetector(EpochContext context, Consumer<Evidence> onEvidence) {
+    this.context = context;
+    this.onEvidence = onEvidence;
+  }
+
+  /** Holds a vote that its signer sent, or a verified one. Returns whether it is new. */
+  boolean addVote(int signerIndex, OfVote vote) {
+    Statement statement = vote.statement();
+    WindowClaims window = getWindow(statement.window());
+    if (!isNew(signerIndex, statement)) {
+      return false;
+    }
+    streamClaims(signerIndex, statement.window()).forEach(other -> compare(other, vote));
+    List<HeldVote> held = window.votesBySigner.computeIfAbsent(signerIndex, _ -> new ArrayList<>());
+    if (held.size() >= MAX_VOTES_PER_SIGNER) {
+      return false;
+    }
+    if (statement.kind() == VoteKind.PROPOSE) {
+      window
+          .proposalsByView
+          .computeIfAbsent(statement.view(), _ -> new HashSet<>())
+          .add(statement.blockHash());
+    }
+    return held.add(new HeldVote(vote));
+  }
+
+  boolean isRetained(long window) {
+    return windows.containsKey(window);
+  }
+
+  boolean isNew(int signerIndex, Statement statement) {
+    WindowClaims window = windows.get(statement.window());
+    return window == null
+        || window.votesBySigner.getOrDefault(signerIndex, List.of()).stream()
+            .noneMatch(held -> held.claim.statement().equals(statement));
+  }
+
+  /** Returns whether a valid vote for {@code statement} would prove an offense. */
+  boolean hasConflict(int signerIndex, Statement statement) {
+    return streamClaims(signerIndex, statement.window())
+        .anyMatch(held -> held.statement().conflictsWith(statement));
+  }
+
+  private Stream<OfVote> streamClaims(int signerIndex, long windowNumber) {
+    WindowClaims window = windows.get(windowNumber);
+    return window == null
+        ? Stream.empty()
+        : Stream.concat(
+            window.votesBySigner.getOrDefault(signerIndex, List.of()).stream()
+                .map(held -> held.claim),
+            window.certificates.values().stream()
+                .filter(certificate -> certificate.attestation().hasSigner(signerIndex)));
+  }
+
+  void addCertificate(Certificate certificate) {
+    WindowClaims window = getWindow(certificate.statement().window());
+    OfVote claim = OfVote.fromCertificate(certificate);
+    window.certificates.values().forEach(other -> compare(other, claim));
+    window
+        .votesBySigner
+        .values()
+        .forEach(votes -> votes.forEach(held -> compare(held.claim, claim)));
+    window.certificates.put(certificate.statement(), claim);
+    if (certificate.kind() == VoteKind.FINALIZE) {
+      window.lastFinalizationView = Math.max(window.lastFinalizationView, certificate.view());
+    }
+  }
+
+  void onCommitted(Block block) {
+    getWindow(Views.getWindow(block.view())).committedHashesByView.put(block.view(), block.hash());
+  }
+
+  private void compare(OfVote first, OfVote second) {
+    if (first.statement().conflictsWith(second.statement())) {
+      reportConflict(first, second);
+    }
+  }
+
+  /** Verifies two conflicting claims and reports them, if they name an offender that is new. */
+  void reportConflict(SignedClaim first, SignedClaim second) {
+    BitSet proven =
+        provenOffenders.computeIfAbsent(first.findOffense(second).orElseThrow(), _ -> new BitSet());
+    int[] offenders =
+        first.attestation().streamSigners().filter(second.attestation()::hasSigner).toArray();
+    if (Arrays.stream(offenders).allMatch(proven::get)) {
+      return;
+    }
+    verify(first)
+        .ifPresent(
+            verifiedFirst ->
+                verify(second)
+                    .ifPresent(
+                        verifiedSecond -> {
+                          Arrays.stream(offenders).forEach(proven::set);
+                          onEvidence.accept(
+                              Evidence.create(
+                                  context.getEpochNumber(), verifiedFirst, verifiedSecond));
+                        }));
+  }
+
+  /**
+   * Returns the claim in its encodable form if its signature is valid. Only a vote that came from
+   * its own signer can be invalid here.
+   */
+  Optional<SignedClaim> verify(SignedClaim claim) {
+    SignatureScheme scheme = context.environment.scheme();
+    Optional<SignedClaim> verified = Optional.of(claim);
+    if (claim.attestation()
+            instanceof Attestation.Aggregate(NodeSet signers, BlsSignature signature)
+        && !signature.isCompressed()) {
+      int signerIndex = signers.stream().findFirst().orElseThrow();
+      if (context.isIgnored(signerIndex)) {
+        return Optional.empty();
+      }
+      verified =
+          scheme
+              .aggregate(List.of(signature))
+              .map(
+                  compressed ->
+                      claim.withAttestation(new Attestation.Aggregate(signers, compressed)))
+              .filter(compressed -> compressed.verify(scheme, context.epoch));
+      if (verified.isEmpty()) {
+        context.ignoreNode(signerIndex, "invalid signature on a conflicting vote");
+      }
+      return verified;
+    }
+    return verified.filter(compressed -> compressed.verify(scheme, context.epoch));
+  }
+
+  /** Returns the held votes up to {@code committedView} that the chain contradicts. */
+  Stream<HeldVote> streamDissentingVotes(long committedView) {
+    return windows.headMap(Views.getWindow(committedView), true).values().stream()
+        .flatMap(
+            window ->
+                window.votesBySigner.values().stream()
+                    .flatMap(List::stream)
+                    .filter(
+                        held ->
+                            held.claim.statement().view() <= committedView
+                                && isDissenting(held.claim.statement(), window)));
+  }
+
+  private static boolean isDissenting(Statement statement, WindowClaims window) {
+    if (statement.kind() == VoteKind.NULLIFY) {
+      return statement.view() <= window.lastFinalizationView;
+    }
+    Digest committedHash = window.committedHashesByView.get(statement.view());
+    if (committedHash != null || statement.kind() != VoteKind.NOTARIZE) {
+      return !statement.blockHash().equals(committedHash);
+    }
+    // Hundreds of honest nodes vote for a block that is then skipped. That is dissent only if it
+    // has a rival.
+    return !Set.of(statement.blockHash()).equals(window.proposalsByView.get(statement.view()));
+  }
+
+  /** Returns the highest-view votes of one node that this node holds, verified. */
+  List<SignedClaim> findNewestVotes(int signerIndex, int maxCount) {
+    return windows.descendingMap().values().stream()
+        .flatMap(
+            window -> window.votesBySigner.getOrDefault(signerIndex, List.of()).reversed().stream())
+        .limit(maxCount)
+        .flatMap(held -> verify(held.claim).stream())
+        .toList();
+  }
+
+  /** Drops the windows that have ended and were last used before the retention period. */
+  void prune(long currentWindow) {
+    windows
+        .headMap(currentWindow - 1)
+        .values()
+        .removeIf(window -> context.getNowMs() - window.lastUsedMs > RETENTION_MS);
+  }
+
+  private WindowClaims getWindow(long windowNumber) {
+    WindowClaims window = windows.computeIfAbsent(windowNumber, _ -> new WindowClaims());
+    window.lastUsedMs = context.getNowMs();
+    return window;
+  }
+}

@@ -1,0 +1,239 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The submissions that wait for this node's blocks. Senders take turns, so that one that floods
+ * delays only its own proposals. A dropped submission is resent by the node that accepted it.
+ */
+final class Mempool {
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int PROPOSAL_OVERHEAD_BYTES = 512;
+  private static final int MAX_READY_COUNT = 2_048;
+  private static final int VERIFICATION_CHUNK_SIZE = 128;
+  private static final int TURN_SIZE = 32;
+  private static final int MAX_OTHER_ITEM_COUNT = 1_024;
+
+  private static final class SenderQueue {
+    final LinkedHashMap<Digest, SignedProposal> proposals = new LinkedHashMap<>();
+    long byteCount;
+  }
+
+  private final EpochContext context;
+  private final Runnable onWork;
+  private final LinkedHashMap<Integer, SenderQueue> queuesBySender = new LinkedHashMap<>();
+  private final LinkedHashMap<Digest, SignedProposal> readyProposals = new LinkedHashMap<>();
+  private final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
+  private final Set<Evidence> evidence = new LinkedHashSet<>();
+  private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
+  private long queuedByteCount;
+  private boolean isVerifying;
+
+  Mempool(EpochContext context, Runnable onWork) {
+    this.context = context;
+    this.onWork = onWork;
+  }
+
+  boolean hasProposals() {
+    return !readyProposals.isEmpty();
+  }
+
+  boolean hasOtherItems() {
+    return !withdrawals.isEmpty() || !evidence.isEmpty() || !rejoinsByNode.isEmpty();
+  }
+
+  void addProposals(int senderIndex, List<SignedProposal> proposals) {
+    for (SignedProposal proposal : proposals) {
+      SenderQueue queue = queuesBySender.computeIfAbsent(senderIndex, _ -> new SenderQueue());
+      boolean isWithinShare = queue.byteCount < MAX_QUEUED_BYTES / context.getNodeCount();
+      boolean hasSpace =
+          queuedByteCount < MAX_QUEUED_BYTES && queue.byteCount < MAX_QUEUED_BYTES / 4;
+      if ((isWithinShare || hasSpace)
+          && queue.proposals.putIfAbsent(proposal.id(), proposal) == null) {
+        addBytes(queue, estimateByteCount(proposal));
+      }
+    }
+    verifyNextChunk();
+  }
+
+  void addWithdrawals(int senderIndex, List<Withdrawal> items, LedgerState tip) {
+    Digest ledgerId = context.epoch.genesis().ledgerId();
+    addVerified(
+        senderIndex,
+        items,
+        withdrawals,
+        item -> tip.checkWithdrawal(item).isEmpty(),
+        item -> item.verify(context.environment.scheme(), ledgerId));
+  }
+
+  void addEvidence(int senderIndex, List<Evidence> items, LedgerState tip) {
+    Environment environment = context.environment;
+    addVerified(
+        senderIndex,
+        items,
+        evidence,
+        item ->
+            item.epoch() <= context.getEpochNumber()
+                && tip.isNewEvidence(item)
+                && evidence.stream().noneMatch(held -> isSameOffense(held, item)),
+        item ->
+            environment
+                .ledger()
+                .findEpoch(item.epoch())
+                .filter(epoch -> item.verify(environment.scheme(), epoch))
+                .isPresent());
+  }
+
+  /** Requires a verified record. */
+  void addRejoin(Rejoin rejoin) {
+    rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
+    onWork.run();
+  }
+
+  static boolean isSameOffense(Evidence first, Evidence second) {
+    return first.epoch() == second.epoch()
+        && first.kind() == second.kind()
+        && Arrays.equals(first.streamOffenders().toArray(), second.streamOffenders().toArray());
+  }
+
+  private <T> void addVerified(
+      int senderIndex, List<T> items, Set<T> pool, Predicate<T> isUseful, Predicate<T> isValid) {
+    for (T item : items) {
+      if (pool.size() < MAX_OTHER_ITEM_COUNT && !pool.contains(item) && isUseful.test(item)) {
+        if (!isValid.test(item)) {
+          context.ignoreNode(senderIndex, "invalid signature in a submission");
+          return;
+        }
+        pool.add(item);
+        onWork.run();
+      }
+    }
+  }
+
+  /**
+   * Moves withdrawals, evidence and rejoin records into a block, and returns whether it took any.
+   */
+  boolean takeOtherItems(BlockBuilder builder) {
+    int count = takeItems(evidence, Limits.MAX_EVIDENCE_PER_BLOCK, builder::addEvidence);
+    count += takeItems(rejoinsByNode.values(), Limits.MAX_REJOINS_PER_BLOCK, builder::addRejoin);
+    count += takeItems(withdrawals, Limits.MAX_WITHDRAWALS_PER_BLOCK, builder::addWithdrawal);
+    return count > 0;
+  }
+
+  private static <T> int takeItems(Collection<T> pool, int maxCount, Predicate<T> addToBlock) {
+    int count = 0;
+    for (Iterator<T> items = pool.iterator(); items.hasNext() && count < maxCount; items.remove()) {
+      count += addToBlock.test(items.next()) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Moves proposals into a block, and returns whether it took any. */
+  boolean takeProposals(BlockBuilder builder) {
+    boolean hasAdded = false;
+    while (!readyProposals.isEmpty() && !builder.isBatchFull()) {
+      hasAdded |= builder.addProposal(readyProposals.pollFirstEntry().getValue());
+    }
+    verifyNextChunk();
+    return hasAdded;
+  }
+
+  /** Forgets the proposals that another leader's block opened. */
+  void removeProposals(List<SignedProposal> opened) {
+    if (!readyProposals.isEmpty()) {
+      opened.forEach(proposal -> readyProposals.remove(proposal.id()));
+      verifyNextChunk();
+    }
+  }
+
+  void clear() {
+    queuesBySender.clear();
+    queuedByteCount = 0;
+    readyProposals.clear();
+    withdrawals.clear();
+    evidence.clear();
+    rejoinsByNode.clear();
+  }
+
+  private void verifyNextChunk() {
+    if (isVerifying || queuesBySender.isEmpty() || readyProposals.size() >= MAX_READY_COUNT) {
+      return;
+    }
+    Map<Integer, List<SignedProposal>> chunk = new LinkedHashMap<>();
+    for (int count = 0; count < VERIFICATION_CHUNK_SIZE && !queuesBySender.isEmpty(); ) {
+      Map.Entry<Integer, SenderQueue> turn = queuesBySender.pollFirstEntry();
+      SenderQueue queue = turn.getValue();
+      List<SignedProposal> taken = chunk.computeIfAbsent(turn.getKey(), _ -> new ArrayList<>());
+      for (int turnCount = 0;
+          turnCount < TURN_SIZE && !queue.proposals.isEmpty();
+          turnCount++, count++) {
+        SignedProposal proposal = queue.proposals.pollFirstEntry().getValue();
+        addBytes(queue, -estimateByteCount(proposal));
+        if (!readyProposals.containsKey(proposal.id()) && !context.isIgnored(turn.getKey())) {
+          taken.add(proposal);
+        }
+      }
+      if (!queue.proposals.isEmpty()) {
+        queuesBySender.put(turn.getKey(), queue);
+      }
+    }
+    isVerifying = true;
+    context.offload(
+        () -> findInvalidSenders(chunk),
+        invalidSenders -> {
+          isVerifying = false;
+          invalidSenders.forEach(
+              senderIndex -> context.ignoreNode(senderIndex, "invalid signature on a proposal"));
+          chunk.keySet().removeAll(invalidSenders);
+          chunk
+              .values()
+              .forEach(
+                  proposals ->
+                      proposals.forEach(
+                          proposal -> readyProposals.putIfAbsent(proposal.id(), proposal)));
+          verifyNextChunk();
+          onWork.run();
+        });
+  }
+
+  /** This node verified its own submissions when it accepted them. */
+  private Set<Integer> findInvalidSenders(Map<Integer, List<SignedProposal>> chunk) {
+    Set<Integer> invalidSenders = new LinkedHashSet<>();
+    chunk.forEach(
+        (senderIndex, proposals) -> {
+          if (senderIndex != context.selfIndex
+              && !SignedProposal.verifyAll(
+                  context.environment.scheme(), context.epoch.genesis().ledgerId(), proposals)) {
+            invalidSenders.add(senderIndex);
+          }
+        });
+    return invalidSenders;
+  }
+
+  private void addBytes(SenderQueue queue, long byteCount) {
+    queue.byteCount += byteCount;
+    queuedByteCount += byteCount;
+  }
+
+  /** Approximates the memory that a proposal holds. */
+  static int estimateByteCount(SignedProposal proposal) {
+    return PROPOSAL_OVERHEAD_BYTES + proposal.proposal().value().length();
+  }
+}

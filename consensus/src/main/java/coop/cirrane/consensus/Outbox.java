@@ -1,0 +1,299 @@
+package coop.cirrane.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.Rejection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * The submissions that this node has accepted and no final block holds. It sends them to each new
+ * leader, across epochs.
+ */
+final class Outbox {
+  private static final long MAX_PROPOSAL_BYTES = 16 << 20;
+  private static final int MAX_OTHER_ITEM_COUNT = 4_096;
+
+  /** A member whose oldest proposal has waited this long may add only a few more. */
+  private static final long MAX_QUEUE_DELAY_MS = 1_500;
+
+  private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 32;
+  private static final long LINGER_MS = 2;
+  private static final long RESEND_INTERVAL_MS = 1_000;
+  private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
+
+  private static final class PendingProposal {
+    final SignedProposal proposal;
+    final long acceptedMs;
+    long sentWindow = -1;
+    long sentMs;
+
+    PendingProposal(SignedProposal proposal, long acceptedMs) {
+      this.proposal = proposal;
+      this.acceptedMs = acceptedMs;
+    }
+  }
+
+  private static final class MemberQueue {
+    final Set<PendingProposal> proposals = new LinkedHashSet<>();
+    long byteCount;
+  }
+
+  private final Environment environment;
+  private final Supplier<EpochInstance> getInstance;
+  private final Map<Digest, PendingProposal> proposals = new LinkedHashMap<>();
+  private final Map<String, MemberQueue> queuesByMember = new HashMap<>();
+  private final List<PendingProposal> unsentProposals = new ArrayList<>();
+  private final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
+  private final Set<Evidence> evidence = new LinkedHashSet<>();
+  private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
+  private long proposalByteCount;
+
+  Outbox(Environment environment, Supplier<EpochInstance> getInstance) {
+    this.environment = environment;
+    this.getInstance = getInstance;
+  }
+
+  int getProposalCount() {
+    return proposals.size();
+  }
+
+  boolean hasWork() {
+    return !proposals.isEmpty()
+        || !withdrawals.isEmpty()
+        || !evidence.isEmpty()
+        || !rejoinsByNode.isEmpty();
+  }
+
+  Optional<Rejection> addProposal(SignedProposal proposal) {
+    if (proposals.containsKey(proposal.id())) {
+      return Optional.empty();
+    }
+    Optional<Rejection> rejection =
+        checkProposal(proposal).or(() -> checkCapacity(proposal.proposal().memberId()));
+    if (rejection.isEmpty()) {
+      PendingProposal pending = new PendingProposal(proposal, environment.getNowMs());
+      proposals.put(proposal.id(), pending);
+      MemberQueue queue =
+          queuesByMember.computeIfAbsent(proposal.proposal().memberId(), _ -> new MemberQueue());
+      queue.proposals.add(pending);
+      addBytes(queue, Mempool.estimateByteCount(proposal));
+      if (unsentProposals.isEmpty()) {
+        environment.host().schedule(LINGER_MS, this::sendNewProposals);
+      }
+      unsentProposals.add(pending);
+    }
+    return rejection.filter(found -> found.code() != Rejection.Code.DUPLICATE);
+  }
+
+  /**
+   * A withdrawal of a proposal that is still pending here waits until a block opens that proposal.
+   */
+  Optional<Rejection> addWithdrawal(Withdrawal withdrawal) {
+    Optional<Rejection> rejection =
+        checkWithdrawal(withdrawal).or(() -> checkOtherCapacity(withdrawals));
+    if (rejection.isEmpty() && withdrawals.add(withdrawal)) {
+      sendOtherItems(List.of(withdrawal), List.of(), List.of());
+    }
+    return rejection;
+  }
+
+  Optional<Rejection> addEvidence(Evidence item) {
+    if (!environment.getFinalizedState().isNewEvidence(item)
+        || evidence.stream().anyMatch(held -> Mempool.isSameOffense(held, item))) {
+      return Optional.empty();
+    }
+    Optional<Rejection> rejection = checkOtherCapacity(evidence);
+    if (rejection.isEmpty()) {
+      evidence.add(item);
+      sendOtherItems(List.of(), List.of(item), List.of());
+    }
+    return rejection;
+  }
+
+  /** Requires a verified record of the current epoch. */
+  void addRejoin(Rejoin rejoin) {
+    if (!rejoin.equals(rejoinsByNode.put(rejoin.nodeIndex(), rejoin))) {
+      sendOtherItems(List.of(), List.of(), List.of(rejoin));
+    }
+  }
+
+  void onCommitted(ExecutedBlock block) {
+    BlockBody body = block.block().getBody();
+    if (!proposals.isEmpty()) {
+      body.proposals().forEach(proposal -> remove(proposal.id()));
+    }
+    body.rejoins().forEach(rejoin -> rejoinsByNode.remove(rejoin.nodeIndex(), rejoin));
+    withdrawals.removeIf(withdrawal -> checkWithdrawal(withdrawal).isPresent());
+    evidence.removeIf(item -> !block.state().isNewEvidence(item));
+  }
+
+  void onEpochStarted() {
+    rejoinsByNode.clear();
+    proposals.values().forEach(pending -> pending.sentWindow = -1);
+  }
+
+  /** Sends everything that the new targets lack. */
+  void onTargetsChanged() {
+    resendProposals();
+    sendOtherItems(withdrawals, evidence, rejoinsByNode.values());
+  }
+
+  /** Drops what no block can hold any more, and resends what is overdue. */
+  void sweep() {
+    for (PendingProposal pending : List.copyOf(proposals.values())) {
+      if (environment.getNowMs() - pending.sentMs >= RESEND_INTERVAL_MS) {
+        pending.sentWindow = -1;
+        checkProposal(pending.proposal)
+            .ifPresent(rejection -> drop(pending.proposal.id(), rejection));
+      }
+    }
+    withdrawals.removeIf(withdrawal -> checkWithdrawal(withdrawal).isPresent());
+    onTargetsChanged();
+  }
+
+  private void drop(Digest proposalId, Rejection rejection) {
+    remove(proposalId);
+    if (rejection.code() != Rejection.Code.DUPLICATE) {
+      environment.listener().onProposalDropped(proposalId, rejection);
+    }
+  }
+
+  private Optional<Rejection> checkProposal(SignedProposal proposal) {
+    LedgerState state = environment.getFinalizedState();
+    return state.checkProposal(proposal, environment.getBlockTimeMs(state));
+  }
+
+  private Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
+    PendingProposal pending = proposals.get(withdrawal.proposalId());
+    return pending != null && pending.proposal.proposal().memberKey().equals(withdrawal.memberKey())
+        ? Optional.empty()
+        : environment.getFinalizedState().checkWithdrawal(withdrawal);
+  }
+
+  /** A member may take half of the free space, which always leaves some for the others. */
+  private Optional<Rejection> checkCapacity(String memberId) {
+    MemberQueue queue = queuesByMember.get(memberId);
+    if ((queue == null ? 0 : queue.byteCount) >= MAX_PROPOSAL_BYTES - proposalByteCount) {
+      return refuseAsOverloaded(
+          "this node's queue holds "
+              + proposals.size()
+              + " proposals and has no space for member "
+              + memberId);
+    }
+    if (queue != null && queue.proposals.size() >= DELAYED_MEMBER_PROPOSAL_COUNT) {
+      long delayMs = environment.getNowMs() - queue.proposals.iterator().next().acceptedMs;
+      if (delayMs > MAX_QUEUE_DELAY_MS) {
+        return refuseAsOverloaded(
+            queue.proposals.size()
+                + " proposals of member "
+                + memberId
+                + " wait for a block, the oldest for "
+                + delayMs
+                + " ms");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Rejection> checkOtherCapacity(Set<?> items) {
+    return items.size() < MAX_OTHER_ITEM_COUNT
+        ? Optional.empty()
+        : refuseAsOverloaded(items.size() + " submissions of this kind wait for a block");
+  }
+
+  private static Optional<Rejection> refuseAsOverloaded(String message) {
+    return Optional.of(new Rejection(Rejection.Code.OVERLOADED, message));
+  }
+
+  private void remove(Digest proposalId) {
+    PendingProposal pending = proposals.remove(proposalId);
+    if (pending != null) {
+      String memberId = pending.proposal.proposal().memberId();
+      MemberQueue queue = requireNonNull(queuesByMember.get(memberId));
+      queue.proposals.remove(pending);
+      addBytes(queue, -Mempool.estimateByteCount(pending.proposal));
+      if (queue.proposals.isEmpty()) {
+        queuesByMember.remove(memberId);
+      }
+    }
+  }
+
+  private void addBytes(MemberQueue queue, long byteCount) {
+    queue.byteCount += byteCount;
+    proposalByteCount += byteCount;
+  }
+
+  private void sendNewProposals() {
+    sendProposals(unsentProposals);
+    unsentProposals.clear();
+  }
+
+  private void resendProposals() {
+    EpochInstance instance = getInstance.get();
+    LedgerState tip = instance.tree.getTipState();
+    long lastWindow = instance.getTargets().lastWindow();
+    sendProposals(
+        proposals.values().stream()
+            .filter(
+                pending ->
+                    pending.sentWindow < lastWindow && !tip.containsProposal(pending.proposal))
+            .toList());
+  }
+
+  private void sendProposals(List<PendingProposal> due) {
+    EpochInstance instance = getInstance.get();
+    LeaderTargets targets = instance.getTargets();
+    Map<Long, List<SignedProposal>> proposalsBySentWindow = new TreeMap<>();
+    for (PendingProposal pending : due) {
+      proposalsBySentWindow
+          .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
+          .add(pending.proposal);
+      pending.sentWindow = targets.lastWindow();
+      pending.sentMs = environment.getNowMs();
+    }
+    proposalsBySentWindow.forEach(
+        (sentWindow, group) -> {
+          for (List<SignedProposal> chunk : Lists.partition(group, MAX_PROPOSALS_PER_MESSAGE)) {
+            instance.submitToLeaders(
+                sentWindow, new BlockBody(0, chunk, List.of(), List.of(), List.of(), List.of()));
+          }
+        });
+  }
+
+  private void sendOtherItems(
+      Collection<Withdrawal> dueWithdrawals,
+      Collection<Evidence> dueEvidence,
+      Collection<Rejoin> dueRejoins) {
+    BlockBody items =
+        new BlockBody(
+            0,
+            List.of(),
+            List.of(),
+            dueWithdrawals.stream().limit(Limits.MAX_WITHDRAWALS_PER_BLOCK).toList(),
+            dueEvidence.stream().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
+            dueRejoins.stream().limit(Limits.MAX_REJOINS_PER_BLOCK).toList());
+    if (!items.equals(BlockBody.EMPTY)) {
+      getInstance.get().submitToLeaders(-1, items);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.core.vote.Views;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Decides when this node gives up on a leader: one that is silent, or makes no progress on work.
+ */
+final class Pacemaker {
+  /** The leaders of this many windows after the current one send heartbeats too. */
+  static final int UPCOMING_WINDOW_COUNT = 2;
+
+  static final long HEARTBEAT_INTERVAL_MS = 200;
+
+  private static final long MAX_TIMEOUT_MS = 5_000;
+  private static final int MAX_SKIPPED_WINDOW_COUNT = 3;
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final long minTimeoutMs;
+  private final long[] lastHeartbeatMs;
+
+  /** By window, since when its leader has been expected to send heartbeats. */
+  private final NavigableMap<Long, Long> heartbeatStartMs = new TreeMap<>();
+
+  private long timeoutMs;
+  private long view = Views.BASE_VIEW;
+  private long windowStartMs;
+  private long waitStartMs;
+  private boolean hasTimedOut;
+  private int failedWindowCount;
+  private long windowToEnd = -1;
+  private long yieldedWindow = -1;
+
+  Pacemaker(EpochContext context, CertificateStore certificates, long initialTimeoutMs) {
+    this.context = context;
+    this.certificates = certificates;
+    minTimeoutMs = context.environment.config().viewTimeoutMs();
+    timeoutMs = initialTimeoutMs;
+    lastHeartbeatMs = new long[context.getNodeCount()];
+    Arrays.fill(lastHeartbeatMs, Environment.NEVER_MS);
+  }
+
+  long getTimeoutMs() {
+    return timeoutMs;
+  }
+
+  /** Returns how long this node has had work in the current view. */
+  long getWaitMs() {
+    return context.getNowMs() - waitStartMs;
+  }
+
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  /** Notes that the current leader has ended its window. */
+  void onLeaderYielded() {
+    yieldedWindow = certificates.getCurrentWindow();
+  }
+
+  void onHeartbeat(int nodeIndex) {
+    lastHeartbeatMs[nodeIndex] = context.getNowMs();
+  }
+
+  /** Makes the end of {@code window} count as work. */
+  void requestWindowEnd(long window) {
+    windowToEnd = Math.max(windowToEnd, window);
+  }
+
+  boolean isWindowEndRequested() {
+    return windowToEnd >= certificates.getCurrentWindow();
+  }
+
+  /** Follows the current view, and returns whether it entered a new window. */
+  boolean updateView() {
+    long newView = certificates.getCurrentView();
+    if (newView == view) {
+      return false;
+    }
+    boolean isNewWindow = Views.getWindow(newView) != Views.getWindow(view);
+    if (newView == certificates.getNotarizedView() + 1) {
+      // Only a failure raises the timeout, so that a slow leader cannot stretch it.
+      failedWindowCount = 0;
+      timeoutMs -=
+          Math.ceilDiv(Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())), 8);
+    } else {
+      failedWindowCount++;
+      if (hasTimedOut) {
+        timeoutMs = Math.min(Math.max(MAX_TIMEOUT_MS, minTimeoutMs), timeoutMs * 3 / 2);
+      }
+    }
+    view = newView;
+    hasTimedOut = false;
+    waitStartMs = context.getNowMs();
+    if (isNewWindow) {
+      long window = Views.getWindow(view);
+      windowStartMs = waitStartMs;
+      heartbeatStartMs.headMap(window).clear();
+      for (int offset = 0; offset <= UPCOMING_WINDOW_COUNT; offset++) {
+        heartbeatStartMs.putIfAbsent(window + offset, windowStartMs);
+      }
+    }
+    return isNewWindow;
+  }
+
+  /** Starts all timers again, after a time in which this node could not observe the others. */
+  void restartTimers() {
+    waitStartMs = context.getNowMs();
+    heartbeatStartMs.replaceAll((_, _) -> waitStartMs);
+  }
+
+  /** Returns whether this node should nullify the current view. */
+  boolean checkTimeout(boolean hasWork) {
+    if (!hasWork && !isWindowEndRequested()) {
+      waitStartMs = context.getNowMs();
+    }
+    if (getWaitMs() >= timeoutMs || getLeaderSilenceMs() >= timeoutMs + HEARTBEAT_INTERVAL_MS) {
+      hasTimedOut = true;
+    }
+    return hasTimedOut || yieldedWindow == Views.getWindow(view) || isLeaderAbsent();
+  }
+
+  /**
+   * Returns whether the leader fell silent before its window began, so that it is skipped at once.
+   */
+  boolean isLeaderAbsent() {
+    return failedWindowCount <= MAX_SKIPPED_WINDOW_COUNT
+        && lastHeartbeatMs[context.schedule.getLeader(Views.getWindow(view))] < windowStartMs
+        && getLeaderSilenceMs() >= minTimeoutMs + HEARTBEAT_INTERVAL_MS / 2;
+  }
+
+  private long getLeaderSilenceMs() {
+    long window = Views.getWindow(view);
+    if (context.isLeader(window)) {
+      return 0;
+    }
+    long heardMs = lastHeartbeatMs[context.schedule.getLeader(window)];
+    return context.getNowMs()
+        - Math.max(heardMs, heartbeatStartMs.getOrDefault(window, windowStartMs));
+  }
+}

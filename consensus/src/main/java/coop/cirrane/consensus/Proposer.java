@@ -1,0 +1,236 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds this node's blocks while it leads, only when there is work, and without waiting for votes.
+ */
+final class Proposer {
+  /** After this many nullified windows an empty block shortens the next leader's justification. */
+  private static final int MAX_EMPTY_WINDOW_COUNT = 4;
+
+  /**
+   * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
+   */
+  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.2;
+
+  private static final double RECORD_COUNT_DECAY = 0.9;
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Voter voter;
+  private final Pacemaker pacemaker;
+  private final Mempool mempool;
+  private final SheetPool sheetPool;
+  private final Consumer<PendingBlock> onProposed;
+  private final Runnable onProgress;
+  private final long blockIntervalMs;
+
+  private @Nullable PendingBlock lastProposal;
+  private long lastJournaledWindow = -1;
+  private boolean isSigning;
+  private boolean isWakeUpScheduled;
+  private long lastBlockMs = Environment.NEVER_MS;
+  private long lastBatchMs = Environment.NEVER_MS;
+  private double decayedRecordCount;
+  private double decayedBatchCount = 1;
+
+  Proposer(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Voter voter,
+      Pacemaker pacemaker,
+      Mempool mempool,
+      SheetPool sheetPool,
+      Consumer<PendingBlock> onProposed,
+      Runnable onProgress) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.voter = voter;
+    this.pacemaker = pacemaker;
+    this.mempool = mempool;
+    this.sheetPool = sheetPool;
+    this.onProposed = onProposed;
+    this.onProgress = onProgress;
+    int configuredMs = context.environment.config().blockIntervalMs();
+    blockIntervalMs = configuredMs > 0 ? configuredMs : 25 + context.getNodeCount() / 16;
+  }
+
+  /** Notes a proposal from before the restart. This node does not continue that window. */
+  void onJournaledProposal(long window) {
+    lastJournaledWindow = Math.max(lastJournaledWindow, window);
+  }
+
+  void onCommitted(Block block) {
+    if (block.header().batchSize() > 0) {
+      decayedBatchCount = decayedBatchCount * RECORD_COUNT_DECAY + 1;
+      decayedRecordCount *= RECORD_COUNT_DECAY;
+    }
+    decayedRecordCount +=
+        block.getBody().ballots().stream().mapToInt(ballots -> ballots.records().size()).sum();
+  }
+
+  /** Returns the newest proposal of this node while it awaits notarization. */
+  Optional<Statement> findOutstandingProposal() {
+    return Optional.ofNullable(lastProposal)
+        .filter(proposal -> proposal.view() >= certificates.getCurrentView())
+        .map(proposal -> proposal.signed.toClaim().statement());
+  }
+
+  /**
+   * Returns whether the next block is decided by a timer or the signer, whatever arrives meanwhile.
+   */
+  boolean isWaiting() {
+    return isWakeUpScheduled || isSigning;
+  }
+
+  /** Proposes the next block if one is due, or ends the window if that is all there is to do. */
+  void propose() {
+    long window = certificates.getCurrentWindow();
+    if (!context.isLeader(window)
+        || !voter.isEnabled()
+        || voter.hasNullifiedCurrentWindow()
+        || isSigning) {
+      return;
+    }
+    PendingBlock previous =
+        lastProposal != null && Views.getWindow(lastProposal.view()) == window
+            ? lastProposal
+            : null;
+    if (previous == null
+        && (window <= lastJournaledWindow || !Views.isWindowStart(certificates.getCurrentView()))) {
+      voter.nullify();
+      return;
+    }
+    long view = previous == null ? certificates.getCurrentView() : previous.view() + 1;
+    if (view > Views.getLastView(window)
+        || view < certificates.getCurrentView()
+        || view - certificates.getCurrentView() >= context.environment.config().pipelineDepth()) {
+      return;
+    }
+    long parentView = previous == null ? certificates.getNotarizedView() : previous.view();
+    if (parentView == certificates.getCommittedView()) {
+      proposeIfDue(context.environment.getFinalizedState(), parentView, view);
+      return;
+    }
+    PendingBlock parent =
+        tree.find(
+            previous != null
+                ? previous.hash()
+                : certificates.findNotarization(parentView).orElseThrow().blockHash());
+    if (parent == null || parent.executed == null) {
+      return;
+    }
+    if (!parent.header().closesEpoch()) {
+      proposeIfDue(parent.executed.state(), parentView, view);
+    } else if (isEmptyBlockDue(parentView, view)) {
+      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.executed);
+    }
+  }
+
+  private void proposeIfDue(LedgerState parent, long parentView, long view) {
+    long timestampMs = context.environment.getBlockTimeMs(parent);
+    boolean isRequired =
+        parent.hasQueuedWork()
+            || parent.advancesExpiry(context.selfIndex, timestampMs)
+            || isEmptyBlockDue(parentView, view);
+    boolean hasItems = isRequired || mempool.hasOtherItems() || sheetPool.hasSheets(parent);
+    if (!hasItems && !mempool.hasProposals()) {
+      boolean isSettled = parentView == certificates.getCommittedView();
+      if (isSettled && (pacemaker.isWindowEndRequested() || parent.hasDueExpiry(timestampMs))) {
+        voter.nullify();
+      }
+      return;
+    }
+    long nowMs = context.getNowMs();
+    long batchDueMs = lastBatchMs + getBatchIntervalMs();
+    long dueMs =
+        Math.max(lastBlockMs + blockIntervalMs, hasItems ? Environment.NEVER_MS : batchDueMs);
+    if (nowMs < dueMs) {
+      scheduleWakeUp(dueMs - nowMs);
+      return;
+    }
+    BlockBuilder builder =
+        context.environment.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    boolean hasContent = mempool.takeOtherItems(builder);
+    hasContent |= sheetPool.takeSheets(builder, parent);
+    // Waiting for the next block would delay the batch by more than opening it now advances it.
+    if (!builder.isBoundary()
+        && nowMs + blockIntervalMs / 2 >= batchDueMs
+        && mempool.takeProposals(builder)) {
+      hasContent = true;
+      lastBatchMs = nowMs;
+    }
+    if (hasContent || isRequired) {
+      lastBlockMs = nowMs;
+      ExecutedBlock executed = builder.build();
+      sign(executed.block(), executed);
+    }
+  }
+
+  private long getBatchIntervalMs() {
+    int configuredMs = context.environment.config().batchIntervalMs();
+    double recordsPerBatch =
+        Math.min(context.getNodeCount(), decayedRecordCount / decayedBatchCount);
+    return configuredMs > 0
+        ? configuredMs
+        : Math.max(blockIntervalMs, (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));
+  }
+
+  /** A notarized block that gets no finalization becomes final through a child. */
+  private boolean isEmptyBlockDue(long parentView, long view) {
+    boolean isFinalizationLate =
+        view == certificates.getCurrentView()
+            && parentView > certificates.getFinalizedView()
+            && (view > parentView + 1 || pacemaker.getWaitMs() >= pacemaker.getTimeoutMs() / 2);
+    return isFinalizationLate
+        || Views.getWindow(view) - Views.getWindow(parentView + 1) >= MAX_EMPTY_WINDOW_COUNT;
+  }
+
+  private void scheduleWakeUp(long delayMs) {
+    if (!isWakeUpScheduled) {
+      isWakeUpScheduled = true;
+      context.runLater(
+          Math.min(delayMs, blockIntervalMs),
+          () -> {
+            isWakeUpScheduled = false;
+            onProgress.run();
+          });
+    }
+  }
+
+  private void sign(Block block, ExecutedBlock executed) {
+    isSigning = true;
+    Statement statement = new Statement(VoteKind.PROPOSE, block.view(), block.hash());
+    context.sign(
+        new SigningRequest.SignVote(context.epoch.id(), statement, Optional.empty()),
+        result -> {
+          isSigning = false;
+          PendingBlock pending =
+              new PendingBlock(new SignedBlock(block, result.ed25519().orElseThrow()));
+          pending.executed = executed;
+          pending.hasValidSignatures = true;
+          lastProposal = pending;
+          onProposed.accept(pending);
+        },
+        () -> {
+          isSigning = false;
+          onJournaledProposal(statement.window());
+          lastProposal = null;
+        });
+  }
+}

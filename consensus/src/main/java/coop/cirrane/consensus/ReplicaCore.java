@@ -1,0 +1,333 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.Rejection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Routes messages, commits blocks, and replaces the consensus instance at each epoch boundary. */
+final class ReplicaCore implements EpochInstance.Owner {
+  private static final long TICK_INTERVAL_MS = 40;
+  private static final long SWEEP_INTERVAL_MS = 500;
+
+  /** A tick that is later than this shows that the process itself was stopped or starved. */
+  private static final long MAX_TICK_DELAY_MS = 250;
+
+  private static final int RECOVERY_CLAIM_COUNT = 1;
+
+  final ReadBarriers barriers;
+  private final Environment environment;
+  private final Outbox outbox;
+  private final Recovery recovery;
+  private final ChainSync chainSync;
+  private final BlockServer blockServer;
+  private final Pruner pruner;
+  private final EarlyMessages earlyMessages = new EarlyMessages();
+  private final List<SignedBlock> storedBlocks;
+
+  private EpochInstance instance;
+
+  /** Kept for the evidence retention period, for votes that arrive after the boundary. */
+  private @Nullable EpochInstance closedInstance;
+
+  private long closedMs;
+  private boolean isHalted;
+  private long tickMs;
+  private long sweepMs;
+  private long nullifiedWindowCount;
+
+  ReplicaCore(
+      Environment environment, List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
+    this.environment = environment;
+    this.storedBlocks = new ArrayList<>(storedBlocks);
+    outbox = new Outbox(environment, this::getInstance);
+    recovery = new Recovery(environment, this::getInstance, journalRecords);
+    barriers = new ReadBarriers(environment, this::getInstance);
+    chainSync = new ChainSync(environment, this::getInstance, this::commitSegment);
+    blockServer = new BlockServer(environment);
+    pruner = new Pruner(environment);
+    instance = createInstance(environment.config().viewTimeoutMs(), new HashMap<>());
+  }
+
+  void start() {
+    tickMs = environment.getNowMs();
+    // Nodes that start together must not do their housekeeping at the same moment.
+    sweepMs = tickMs - environment.host().getRandom().nextLong(SWEEP_INTERVAL_MS);
+    startInstance();
+    environment.host().schedule(0, this::tick);
+  }
+
+  EpochInstance getInstance() {
+    return instance;
+  }
+
+  private EpochInstance createInstance(long timeoutMs, Map<Digest, Choice> carriedChoices) {
+    EpochContext context =
+        new EpochContext(
+            environment,
+            environment.getFinalizedState().epoch(),
+            message -> onMessage(environment.identity().nodeId(), message));
+    return new EpochInstance(context, this, outbox, timeoutMs, carriedChoices);
+  }
+
+  private void startInstance() {
+    environment.listener().onEpochStarted(instance.context.epoch);
+    instance.restore(recovery.getHistory(), storedBlocks);
+    storedBlocks.removeIf(
+        signed -> signed.block().header().epoch() <= instance.context.getEpochNumber());
+    outbox.onEpochStarted();
+    recovery.onEpochStarted();
+    instance.advanceSoon();
+    instance.context.runLater(0, () -> earlyMessages.drain(this::onMessage));
+  }
+
+  Optional<Rejection> submit(Function<Outbox, Optional<Rejection>> addToOutbox) {
+    ReplicaStatus.Phase phase = getPhase();
+    return phase == ReplicaStatus.Phase.READY
+        ? addToOutbox.apply(outbox)
+        : Optional.of(
+            new Rejection(
+                Rejection.Code.UNAVAILABLE,
+                "this node accepts no submissions while it is "
+                    + phase.name().toLowerCase(Locale.ROOT)));
+  }
+
+  void onMessage(String peerId, Message message) {
+    EpochContext context = instance.context;
+    int senderIndex = context.epoch.snapshot().indexOf(peerId);
+    if (isHalted || (senderIndex >= 0 && context.isIgnored(senderIndex))) {
+      return;
+    }
+    long epochNumber = context.getEpochNumber();
+    if (message.epoch() > epochNumber) {
+      chainSync.onLaterEpochClaimed(peerId);
+    }
+    switch (message) {
+      case Message.ChainRequest request -> blockServer.serveChain(peerId, request.fromHeight());
+      case Message.ChainResponse response -> chainSync.onResponse(peerId, response.segment());
+      case Message.BlockRequest request ->
+          blockServer.serveBlock(peerId, request.blockHash(), instance.tree);
+      case Message.BarrierQuery query -> answerBarrier(peerId, query);
+      case Message.RecoveryQuery query -> answerRecovery(peerId, senderIndex, query);
+      default -> {
+        if (message.epoch() == epochNumber && senderIndex >= 0) {
+          onCurrentMessage(peerId, senderIndex, message);
+        } else if (message.epoch() == epochNumber + 1) {
+          earlyMessages.add(peerId, message);
+        } else if (message.epoch() < epochNumber) {
+          onOldMessage(peerId, message);
+        }
+      }
+    }
+  }
+
+  private void onCurrentMessage(String peerId, int senderIndex, Message message) {
+    switch (message) {
+      case Message.BarrierReply reply -> barriers.onReply(senderIndex, reply);
+      case Message.RecoveryReply reply -> recovery.onReply(senderIndex, reply);
+      default -> {
+        if (message instanceof Message.Status status) {
+          chainSync.onHeightClaimed(peerId, status.finalizedHeight());
+        }
+        instance.onMessage(senderIndex, message);
+      }
+    }
+  }
+
+  private void onOldMessage(String peerId, Message message) {
+    if (message instanceof Message.CertificateRequest) {
+      environment.send(
+          peerId, new Message.Certificates(instance.context.getEpochNumber(), List.of()));
+    } else if (message instanceof Message.Vote vote
+        && closedInstance != null
+        && vote.epoch() == closedInstance.context.getEpochNumber()) {
+      int senderIndex = closedInstance.context.epoch.snapshot().indexOf(peerId);
+      if (senderIndex >= 0) {
+        closedInstance.holdVote(senderIndex, vote);
+      }
+    }
+  }
+
+  private void answerBarrier(String peerId, Message.BarrierQuery query) {
+    if (getPhase() == ReplicaStatus.Phase.READY) {
+      reply(
+          peerId,
+          new Message.BarrierReply(
+              instance.context.getEpochNumber(),
+              query.nonce(),
+              instance.certificates.findHighestNotarization()));
+    }
+  }
+
+  private void answerRecovery(String peerId, int senderIndex, Message.RecoveryQuery query) {
+    reply(
+        peerId,
+        new Message.RecoveryReply(
+            instance.context.getEpochNumber(),
+            query.nonce(),
+            getPhase() == ReplicaStatus.Phase.READY,
+            instance.certificates.getHighestCertificates(),
+            instance.detector.findNewestVotes(senderIndex, RECOVERY_CLAIM_COUNT)));
+  }
+
+  private void reply(String peerId, Message message) {
+    if (peerId.equals(environment.identity().nodeId())) {
+      instance.context.send(instance.context.selfIndex, message);
+    } else {
+      environment.send(peerId, message);
+    }
+  }
+
+  private void tick() {
+    environment.host().schedule(TICK_INTERVAL_MS, this::tick);
+    barriers.tick();
+    if (isHalted) {
+      return;
+    }
+    long nowMs = environment.getNowMs();
+    if (nowMs - tickMs > MAX_TICK_DELAY_MS) {
+      instance.pacemaker.restartTimers();
+    }
+    tickMs = nowMs;
+    chainSync.tick(getPhase() != ReplicaStatus.Phase.READY);
+    recovery.tick();
+    if (nowMs - sweepMs >= SWEEP_INTERVAL_MS) {
+      sweepMs = nowMs;
+      outbox.sweep();
+      instance.sweep();
+      pruner.prune(instance);
+      if (nowMs - closedMs > EquivocationDetector.RETENTION_MS) {
+        closedInstance = null;
+      }
+    }
+    instance.tick();
+  }
+
+  /** Requires a segment that the current epoch has finalized. */
+  private void commitSegment(ChainSegment segment) {
+    EpochInstance current = instance;
+    Certificate finalization = segment.head().toCertificate();
+    current.addVerifiedCertificate(finalization);
+    for (Block block : segment.blocks()) {
+      LedgerState state = environment.getFinalizedState();
+      if (!current.context.isOpen() || block.header().height() > state.height() + 1) {
+        break;
+      }
+      if (block.header().height() <= state.height()) {
+        continue;
+      }
+      if (!block.header().parentHash().equals(state.blockHash())) {
+        halt(environment.ledger().findLatestHead().orElseThrow().toCertificate(), finalization);
+        return;
+      }
+      PendingBlock pending = current.tree.find(block.hash());
+      commit(
+          pending != null && pending.executed != null
+              ? pending.executed
+              : executeFinalized(state, block),
+          segment.findHead(block),
+          Optional.empty());
+    }
+    instance.advance();
+  }
+
+  private ExecutedBlock executeFinalized(LedgerState parent, Block block) {
+    try {
+      return environment.ledger().execute(parent, block);
+    } catch (InvalidBlockException e) {
+      throw new IllegalStateException(
+          "the finalized block at height "
+              + block.header().height()
+              + " is invalid: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  @Override
+  public void commit(ExecutedBlock block, Optional<Head> head, Optional<SignedBlock> signed) {
+    environment.ledger().commit(block, head);
+    signed.ifPresent(blockServer::addCommitted);
+    outbox.onCommitted(block);
+    recovery.onCommitted(block, head);
+    environment.listener().onCommitted(block, head);
+    if (block.block().header().closesEpoch()) {
+      instance.context.close();
+      closedInstance = instance;
+      closedMs = environment.getNowMs();
+      instance =
+          createInstance(instance.pacemaker.getTimeoutMs(), instance.ballotCaster.exportChoices());
+      startInstance();
+    } else {
+      instance.onCommitted(block, head);
+    }
+    barriers.completeRounds();
+  }
+
+  @Override
+  public void onCertificate(Certificate certificate) {
+    recovery.checkCertificate(certificate);
+    if (certificate.kind() == VoteKind.NULLIFY) {
+      nullifiedWindowCount++;
+    }
+  }
+
+  @Override
+  public void onViewChanged() {
+    recovery.onViewChanged();
+  }
+
+  @Override
+  public void halt(Certificate first, Certificate second) {
+    isHalted = true;
+    instance.context.close();
+    environment.listener().onFork(instance.context.epoch, first, second);
+  }
+
+  @Override
+  public SigningHistory getSigningHistory() {
+    return recovery.getHistory();
+  }
+
+  ReplicaStatus getStatus() {
+    EpochContext context = instance.context;
+    CertificateStore certificates = instance.certificates;
+    return new ReplicaStatus(
+        getPhase(),
+        context.getEpochNumber(),
+        certificates.getCurrentView(),
+        context.getNodeId(context.schedule.getLeader(certificates.getCurrentWindow())),
+        certificates.getCommittedView(),
+        environment.getFinalizedState().height(),
+        outbox.getProposalCount(),
+        nullifiedWindowCount);
+  }
+
+  private ReplicaStatus.Phase getPhase() {
+    if (isHalted) {
+      return ReplicaStatus.Phase.HALTED;
+    }
+    if (instance.context.selfIndex < 0) {
+      return ReplicaStatus.Phase.OBSERVING;
+    }
+    return recovery.isComplete() ? ReplicaStatus.Phase.READY : ReplicaStatus.Phase.RECOVERING;
+  }
+}

@@ -1,0 +1,169 @@
+package coop.cirrane.consensus;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Turns votes into certificates. It verifies the aggregate, and single votes only if that fails.
+ */
+final class VoteCollector {
+  /** The votes of one kind in one view: the first of each sender. */
+  private static final class Round {
+    final Map<Integer, Message.Vote> votesBySender = new HashMap<>();
+    final Map<Statement, Long> weights = new HashMap<>();
+    boolean isVerifying;
+  }
+
+  private record Share(int signerIndex, BlsSignature signature) {}
+
+  private record Verdict(Optional<Certificate> certificate, List<Integer> invalidSigners) {}
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final Consumer<Certificate> onCertificate;
+  private final NavigableMap<Long, Map<VoteKind, Round>> roundsByView = new TreeMap<>();
+
+  VoteCollector(
+      EpochContext context, CertificateStore certificates, Consumer<Certificate> onCertificate) {
+    this.context = context;
+    this.certificates = certificates;
+    this.onCertificate = onCertificate;
+  }
+
+  /** Requires a vote that is at most one window ahead of the current one. */
+  void onVote(int senderIndex, Message.Vote vote) {
+    Statement statement = vote.statement();
+    if (statement.view() < getLowestView() || !certificates.isNeeded(statement)) {
+      return;
+    }
+    Round round =
+        roundsByView
+            .computeIfAbsent(statement.view(), _ -> new EnumMap<>(VoteKind.class))
+            .computeIfAbsent(statement.kind(), _ -> new Round());
+    if (round.votesBySender.putIfAbsent(senderIndex, vote) == null) {
+      round.weights.merge(statement, (long) context.getWeight(senderIndex), Long::sum);
+      aggregateIfComplete(round, statement);
+    }
+  }
+
+  void prune() {
+    roundsByView.headMap(getLowestView()).clear();
+  }
+
+  private long getLowestView() {
+    return Math.max(
+        certificates.getCommittedView() + 1,
+        Views.getFirstView(certificates.getCurrentWindow() - 1));
+  }
+
+  private void aggregateIfComplete(Round round, Statement statement) {
+    long quorum = context.epoch.getCommitQuorum();
+    if (round.isVerifying
+        || round.weights.getOrDefault(statement, 0L) < quorum
+        || !certificates.isNeeded(statement)) {
+      return;
+    }
+    // The fewest signers make the certificate cheapest for every node to verify.
+    List<Share> shares = new ArrayList<>();
+    long weight = 0;
+    for (int signerIndex : context.schedule.streamNodesByWeight().toArray()) {
+      Message.Vote vote = round.votesBySender.get(signerIndex);
+      if (weight < quorum
+          && vote != null
+          && vote.statement().equals(statement)
+          && !context.isIgnored(signerIndex)) {
+        shares.add(new Share(signerIndex, vote.signature()));
+        weight += context.getWeight(signerIndex);
+      }
+    }
+    if (weight < quorum) {
+      round.weights.put(statement, weight);
+      return;
+    }
+    round.isVerifying = true;
+    context.offload(
+        () -> verifyShares(statement, shares),
+        verdict -> {
+          round.isVerifying = false;
+          verdict
+              .invalidSigners()
+              .forEach(index -> context.ignoreNode(index, "invalid signature for " + statement));
+          verdict
+              .certificate()
+              .ifPresentOrElse(this::publish, () -> aggregateIfComplete(round, statement));
+        });
+  }
+
+  private Verdict verifyShares(Statement statement, List<Share> shares) {
+    Optional<Certificate> certificate = aggregate(statement, shares);
+    List<Integer> invalidSigners = new ArrayList<>();
+    if (certificate.isEmpty()) {
+      bisect(statement, shares, invalidSigners);
+    }
+    return new Verdict(certificate, invalidSigners);
+  }
+
+  /** Requires that the aggregate of {@code shares} is invalid. */
+  private void bisect(Statement statement, List<Share> shares, List<Integer> invalidSigners) {
+    if (shares.size() == 1) {
+      invalidSigners.add(shares.getFirst().signerIndex());
+      return;
+    }
+    for (List<Share> half : Lists.partition(shares, Math.ceilDiv(shares.size(), 2))) {
+      if (aggregate(statement, half).isEmpty()) {
+        bisect(statement, half, invalidSigners);
+      }
+    }
+  }
+
+  /** Returns the aggregate of {@code shares} if it is valid, whatever its weight. */
+  private Optional<Certificate> aggregate(Statement statement, List<Share> shares) {
+    SignatureScheme scheme = context.environment.scheme();
+    NodeSet signers =
+        NodeSet.of(context.getNodeCount(), shares.stream().mapToInt(Share::signerIndex));
+    return scheme
+        .aggregate(Lists.transform(shares, Share::signature))
+        .filter(
+            sum ->
+                context.epoch.verifyAggregate(
+                    scheme, signers, statement.toSignedBytes(context.epoch.id()), sum))
+        .map(sum -> new Certificate(statement, signers, sum));
+  }
+
+  private void publish(Certificate certificate) {
+    Statement statement = certificate.statement();
+    Message message = new Message.Certificates(context.getEpochNumber(), List.of(certificate));
+    int selfIndex = context.selfIndex;
+    // A certificate that arrived meanwhile may have come from a collector that sent it to nobody
+    // else.
+    if (context.schedule.streamCollectors(statement).anyMatch(index -> index == selfIndex)) {
+      context.send(
+          Arrays.stream(context.schedule.getZone(selfIndex).nodesByWeight())
+              .filter(index -> index != selfIndex),
+          message);
+    } else if (certificates.isNeeded(statement)
+        && context
+            .schedule
+            .streamBackupCollectors(statement, Voter.MAX_BACKUP_COLLECTOR_COUNT)
+            .anyMatch(index -> index == selfIndex)) {
+      context.send(context.streamPeers(), message);
+    }
+    onCertificate.accept(certificate);
+  }
+}

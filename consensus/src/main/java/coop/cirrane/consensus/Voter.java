@@ -1,0 +1,261 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Casts this node's notarize, finalize and nullify votes, and resends those that yield no
+ * certificate.
+ */
+final class Voter {
+  static final int MAX_BACKUP_COLLECTOR_COUNT = 16;
+
+  private static final int FIRST_BACKUP_COLLECTOR_COUNT = 4;
+  private static final int BROADCAST_ATTEMPT = 3;
+  private static final long MAX_RESEND_INTERVAL_MS = 2_000;
+  private static final long MAX_BLOCK_TIME_LEAD_MS = 5_000;
+  private static final long MAX_BLOCK_TIME_LAG_MS = 60_000;
+
+  private static final class SentVote {
+    final Message.Vote vote;
+    long sentMs;
+    int attempt;
+
+    SentVote(Message.Vote vote, long sentMs) {
+      this.vote = vote;
+      this.sentMs = sentMs;
+    }
+  }
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Runnable onProgress;
+  private final NavigableMap<Long, Digest> notarizeVotes = new TreeMap<>();
+  private final NavigableSet<Long> nullifiedWindows = new TreeSet<>();
+  private final List<SentVote> sentVotes = new ArrayList<>();
+  private long firstSignableView = Long.MAX_VALUE;
+  private long lastFinalizeView = Views.BASE_VIEW;
+  private long lastNullifyView = Views.BASE_VIEW;
+  private boolean isVerifying;
+
+  Voter(EpochContext context, CertificateStore certificates, BlockTree tree, Runnable onProgress) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.onProgress = onProgress;
+  }
+
+  /** Starts voting. The votes in the journal still bind this node, and may never have been sent. */
+  void enable(long firstView, List<JournalRecord.SignedVote> journaledVotes) {
+    firstSignableView = firstView;
+    for (JournalRecord.SignedVote journaled : journaledVotes) {
+      Statement statement = journaled.statement();
+      switch (statement.kind()) {
+        case NOTARIZE -> notarizeVotes.put(statement.view(), statement.blockHash());
+        case NULLIFY -> nullifiedWindows.add(statement.window());
+        case PROPOSE, FINALIZE -> {}
+      }
+      if (statement.kind() != VoteKind.PROPOSE
+          && statement.view() >= firstView
+          && isUnresolved(statement)) {
+        cast(statement, journaled.notarization());
+      }
+    }
+  }
+
+  boolean isEnabled() {
+    return certificates.getCurrentView() >= firstSignableView;
+  }
+
+  boolean hasNullifiedCurrentWindow() {
+    return nullifiedWindows.contains(certificates.getCurrentWindow());
+  }
+
+  /** Casts every finalize and notarize vote that the rules allow now. */
+  void vote() {
+    if (!isEnabled()) {
+      return;
+    }
+    certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
+    if (hasNullifiedCurrentWindow()) {
+      return;
+    }
+    for (PendingBlock pending : tree.getCandidates()) {
+      if (pending.executed == null
+          || pending.isInvalid
+          || notarizeVotes.containsKey(pending.view())) {
+        continue;
+      }
+      storeAndVerify(pending);
+      if (pending.isStored
+          && pending.hasValidSignatures
+          && hasSafeParent(pending.header())
+          && hasPlausibleTime(pending.header())) {
+        notarizeVotes.put(pending.view(), pending.hash());
+        cast(new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
+      }
+    }
+  }
+
+  /** Gives up the current window. This node has signed finalize only for lower views. */
+  void nullify() {
+    long view = certificates.getCurrentView();
+    if (isEnabled() && view > lastNullifyView) {
+      lastNullifyView = view;
+      nullifiedWindows.add(Views.getWindow(view));
+      cast(Statement.createNullify(view), Optional.empty());
+    }
+  }
+
+  private void finalizeIfAllowed(Certificate notarization) {
+    long view = notarization.view();
+    if (view > Math.max(lastFinalizeView, certificates.getFinalizedView())
+        && view >= firstSignableView
+        && !nullifiedWindows.contains(Views.getWindow(view))) {
+      cast(
+          new Statement(VoteKind.FINALIZE, view, notarization.blockHash()),
+          Optional.of(notarization));
+    }
+  }
+
+  /**
+   * Inside a window, this node's own vote for the parent is as good as the parent's notarization:
+   * if the child is notarized, then the parent has too many honest votes for a rival to be
+   * notarized.
+   */
+  boolean hasSafeParent(BlockHeader header) {
+    boolean isParentNotarized =
+        tree.isChildOfCommitted(header)
+            || certificates.isNotarized(header.parentView(), header.parentHash());
+    return Views.isWindowStart(header.view())
+        ? isParentNotarized && certificates.isGapNullified(header.parentView(), header.view())
+        : isParentNotarized || header.parentHash().equals(notarizeVotes.get(header.parentView()));
+  }
+
+  private boolean hasPlausibleTime(BlockHeader header) {
+    long leadMs = header.timestampMs() - context.environment.host().getWallTimeMs();
+    return header.isTail()
+        || (leadMs <= MAX_BLOCK_TIME_LEAD_MS && leadMs >= -MAX_BLOCK_TIME_LAG_MS);
+  }
+
+  /**
+   * Verifies one block at a time, so that a slow node skips the blocks that get notarized without
+   * it.
+   */
+  private void storeAndVerify(PendingBlock pending) {
+    if (!pending.isStoreRequested) {
+      pending.isStoreRequested = true;
+      context
+          .environment
+          .host()
+          .storeBlock(
+              pending.signed,
+              context.guard(
+                  () -> {
+                    pending.isStored = true;
+                    onProgress.run();
+                  }));
+    }
+    if (!pending.hasValidSignatures && !isVerifying) {
+      isVerifying = true;
+      Block block = pending.block();
+      context.offload(
+          () -> context.environment.ledger().verifySignatures(context.epoch, block),
+          isValid -> {
+            isVerifying = false;
+            pending.hasValidSignatures = isValid;
+            if (!isValid) {
+              tree.markInvalid(pending, "its body holds an invalid signature");
+            }
+            onProgress.run();
+          });
+    }
+  }
+
+  private void cast(Statement statement, Optional<Certificate> notarization) {
+    if (statement.kind() == VoteKind.FINALIZE) {
+      lastFinalizeView = Math.max(lastFinalizeView, statement.view());
+    }
+    context.sign(
+        new SigningRequest.SignVote(context.epoch.id(), statement, notarization),
+        result -> {
+          Message.Vote vote =
+              new Message.Vote(context.getEpochNumber(), statement, result.bls().orElseThrow());
+          sentVotes.add(new SentVote(vote, context.getNowMs()));
+          context.send(streamRecipients(statement, 0), vote);
+        });
+  }
+
+  /**
+   * Resends each vote whose certificate is late, to more collectors each time and finally to all.
+   */
+  void resendVotes(long viewTimeoutMs) {
+    notarizeVotes.headMap(certificates.getCommittedView()).clear();
+    nullifiedWindows.headSet(Views.getWindow(certificates.getCommittedView())).clear();
+    sentVotes.removeIf(sent -> !isUnresolved(sent.vote.statement()));
+    for (SentVote sent : sentVotes) {
+      if (context.getNowMs() - sent.sentMs
+          >= Math.min(MAX_RESEND_INTERVAL_MS, viewTimeoutMs * (sent.attempt + 1) / 2)) {
+        sent.attempt++;
+        sent.sentMs = context.getNowMs();
+        context.send(streamRecipients(sent.vote.statement(), sent.attempt), sent.vote);
+      }
+    }
+  }
+
+  private boolean isUnresolved(Statement statement) {
+    long view = statement.view();
+    return switch (statement.kind()) {
+      case PROPOSE -> false;
+      case NOTARIZE ->
+          view >= certificates.getCurrentView() && !nullifiedWindows.contains(statement.window());
+      case FINALIZE ->
+          view > certificates.getFinalizedView()
+              && view >= lastFinalizeView
+              && statement.window() >= certificates.getCurrentWindow() - 1;
+      case NULLIFY -> view >= certificates.getCurrentView();
+    };
+  }
+
+  private IntStream streamRecipients(Statement statement, int attempt) {
+    Schedule schedule = context.schedule;
+    long window = statement.window();
+    boolean isNullify = statement.kind() == VoteKind.NULLIFY;
+    if (attempt >= BROADCAST_ATTEMPT || (isNullify && context.isLeader(window))) {
+      return schedule.streamNodesByWeight();
+    }
+    IntStream.Builder recipients = IntStream.builder();
+    if (isNullify
+        || (statement.kind() == VoteKind.NOTARIZE
+            && statement.view() == Views.getLastView(window))) {
+      recipients.add(schedule.getLeader(window + 1)); // It waits for this certificate.
+    }
+    schedule.streamCollectors(statement).forEach(recipients);
+    if (isNullify || attempt > 0) {
+      recipients.add(schedule.getLeader(window));
+    }
+    if (attempt > 0) {
+      schedule
+          .streamBackupCollectors(
+              statement, attempt == 1 ? FIRST_BACKUP_COLLECTOR_COUNT : MAX_BACKUP_COLLECTOR_COUNT)
+          .forEach(recipients);
+    }
+    return recipients.build();
+  }
+}
