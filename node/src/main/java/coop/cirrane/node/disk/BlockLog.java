@@ -1,0 +1,174 @@
+package coop.cirrane.node.disk;
+
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.vote.EpochView;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocks that are not final yet, in segment files. A pruned segment is overwritten instead of
+ * deleted, so that a sync needs no metadata write. One thread owns an instance.
+ *
+ * <p>A segment holds a version byte, a random salt, and records of length, CRC-32C and block. The
+ * checksum covers the salt, so bytes left by the file's previous use never form a record.
+ */
+public final class BlockLog implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 1 + Long.BYTES;
+  private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int MAX_FREE_SEGMENT_COUNT = 8;
+  static final int SEGMENT_BYTES = 4 << 20;
+
+  private final Path directory;
+  private final SecureRandom random = new SecureRandom();
+
+  /** The highest view of each segment that holds an unpruned block, the active one included. */
+  private final Map<Path, EpochView> lastViews = new HashMap<>();
+
+  private final Deque<Path> freeSegments = new ArrayDeque<>();
+  private @Nullable ActiveSegment active;
+  private long endOffset;
+
+  private record ActiveSegment(Path file, FileChannel channel, long salt) {}
+
+  public BlockLog(Path directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Returns the stored blocks in view order, which can include pruned ones. A segment ends at its
+   * first invalid record; peers supply what follows it.
+   */
+  public List<SignedBlock> load() throws IOException {
+    DurableFiles.createDirectories(directory);
+    List<SignedBlock> blocks = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".log")).toList()) {
+        // The replica treats loaded blocks as durable, also if only the page cache held them.
+        DurableFiles.sync(file);
+        lastViews.put(file, EpochView.FIRST);
+        for (SignedBlock block : decodeSegment(ByteBuffer.wrap(Files.readAllBytes(file)))) {
+          blocks.add(block);
+          recordView(file, block);
+        }
+      }
+    }
+    DurableFiles.sync(directory);
+    blocks.sort(Comparator.comparing(block -> block.block().header().epochView()));
+    return blocks;
+  }
+
+  private static List<SignedBlock> decodeSegment(ByteBuffer segment) {
+    List<SignedBlock> blocks = new ArrayList<>();
+    if (segment.remaining() < HEADER_BYTES || segment.get() != FORMAT_VERSION) {
+      return blocks;
+    }
+    long salt = segment.getLong();
+    while (segment.remaining() >= RECORD_HEADER_BYTES) {
+      int length = segment.getInt();
+      int checksum = segment.getInt();
+      if (length <= 0 || length > segment.remaining()) {
+        break;
+      }
+      byte[] payload = new byte[length];
+      segment.get(payload);
+      if (checksum != computeChecksum(salt, payload)) {
+        break;
+      }
+      blocks.add(ByteReader.decode(payload, SignedBlock::read));
+    }
+    return blocks;
+  }
+
+  /** Writes {@code blocks} with one sync. */
+  public void append(List<SignedBlock> blocks) throws IOException {
+    ActiveSegment segment = active == null || endOffset >= SEGMENT_BYTES ? startSegment() : active;
+    for (SignedBlock block : blocks) {
+      byte[] payload = block.encode();
+      write(
+          segment,
+          ByteBuffer.allocate(RECORD_HEADER_BYTES)
+              .putInt(payload.length)
+              .putInt(computeChecksum(segment.salt(), payload))
+              .flip());
+      write(segment, ByteBuffer.wrap(payload));
+      recordView(segment.file(), block);
+    }
+    segment.channel().force(false);
+  }
+
+  /** Releases the segments whose blocks are all before {@code floor}. */
+  public void prune(EpochView floor) throws IOException {
+    for (var entry : Map.copyOf(lastViews).entrySet()) {
+      Path file = entry.getKey();
+      if (entry.getValue().isBefore(floor) && (active == null || !active.file().equals(file))) {
+        lastViews.remove(file);
+        if (freeSegments.size() < MAX_FREE_SEGMENT_COUNT) {
+          freeSegments.add(file);
+        } else {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private ActiveSegment startSegment() throws IOException {
+    close();
+    long salt = random.nextLong();
+    Path file = freeSegments.poll();
+    if (file == null) {
+      file = Files.createFile(directory.resolve(HexFormat.of().toHexDigits(salt) + ".log"));
+      DurableFiles.sync(directory);
+    }
+    ActiveSegment segment =
+        new ActiveSegment(file, FileChannel.open(file, StandardOpenOption.WRITE), salt);
+    active = segment;
+    endOffset = 0;
+    write(
+        segment, ByteBuffer.allocate(HEADER_BYTES).put((byte) FORMAT_VERSION).putLong(salt).flip());
+    return segment;
+  }
+
+  private void write(ActiveSegment segment, ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    DurableFiles.writeFully(segment.channel(), bytes, endOffset);
+    endOffset += length;
+  }
+
+  private void recordView(Path file, SignedBlock block) {
+    lastViews.merge(
+        file, block.block().header().epochView(), com.google.common.collect.Comparators::max);
+  }
+
+  private static int computeChecksum(long salt, byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(com.google.common.primitives.Longs.toByteArray(salt));
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (active != null) {
+      active.channel().close();
+      active = null;
+    }
+  }
+}

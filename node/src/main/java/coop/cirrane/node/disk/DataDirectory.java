@@ -1,0 +1,59 @@
+package coop.cirrane.node.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The layout of a data directory, and the lock that keeps a second process out of it. */
+public final class DataDirectory implements AutoCloseable {
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates the directory if it is missing, and locks it until {@link #close} or process exit. */
+  public static DataDirectory lock(Path root) throws IOException {
+    DurableFiles.createDirectories(root);
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("data directory " + root + " is in use by another process");
+    }
+    return new DataDirectory(root, channel);
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  public Path getJournalFile() {
+    return root.resolve("signing.journal");
+  }
+
+  public Path getBlockLogDirectory() {
+    return root.resolve("blocks");
+  }
+
+  public Path getLedgerDirectory() {
+    return root.resolve("ledger");
+  }
+
+  public Path getForkFile() {
+    return root.resolve("fork.json");
+  }
+
+  /** Returns the file that holds the ID of the ledger whose genesis keys this node has verified. */
+  public Path getLedgerIdFile() {
+    return root.resolve("ledger-id");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

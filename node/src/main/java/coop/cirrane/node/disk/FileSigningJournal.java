@@ -1,0 +1,106 @@
+package coop.cirrane.node.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningJournal;
+import coop.cirrane.core.codec.DecodingException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A signing journal in one file. An append overwrites zero padding, so its sync needs no metadata
+ * write. One thread owns an instance.
+ */
+public final class FileSigningJournal implements SigningJournal, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSigningJournal.class);
+  private static final int PADDING_BYTES = 64 << 10;
+
+  private final Path file;
+  private @Nullable FileChannel channel;
+  private long endOffset;
+  private long fileSize;
+
+  public FileSigningJournal(Path file) {
+    this.file = file;
+  }
+
+  /** Writes the journal of a key that has never signed. */
+  public static void create(Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    DurableFiles.replace(file, JournalFormat.encodeFile(JournalRecord.NEW_JOURNAL));
+  }
+
+  @Override
+  public List<JournalRecord> load() {
+    List<JournalRecord> records;
+    try {
+      records = JournalFormat.decodeFile(Files.readAllBytes(file));
+    } catch (NoSuchFileException e) {
+      LOG.warn("signing journal {} is missing; the node signs only after it has rejoined", file);
+      return List.of();
+    } catch (DecodingException e) {
+      LOG.warn(
+          "signing journal {} is corrupt ({}); the node signs only after it has rejoined",
+          file,
+          e.getMessage());
+      return List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read signing journal " + file, e);
+    }
+    // This drops a torn tail atomically, and syncs a last line that only the page cache held.
+    replace(records);
+    return records;
+  }
+
+  @Override
+  public void append(List<JournalRecord> records) {
+    FileChannel output = requireNonNull(channel, "append requires a loaded or replaced journal");
+    byte[] line = JournalFormat.encodeLine(records);
+    int length = line.length + (endOffset + line.length > fileSize ? PADDING_BYTES : 0);
+    try {
+      DurableFiles.writeFully(output, ByteBuffer.wrap(Arrays.copyOf(line, length)), endOffset);
+      output.force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot append to signing journal " + file, e);
+    }
+    fileSize = Math.max(fileSize, endOffset + length);
+    endOffset += line.length;
+  }
+
+  @Override
+  public void replace(List<JournalRecord> records) {
+    byte[] content = JournalFormat.encodeFile(records);
+    try {
+      close();
+      DurableFiles.replace(file, Arrays.copyOf(content, content.length + PADDING_BYTES));
+      channel = FileChannel.open(file, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot replace signing journal " + file, e);
+    }
+    endOffset = content.length;
+    fileSize = endOffset + PADDING_BYTES;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package coop.cirrane.node.disk;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.DecodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The bytes of a signing journal: a version line, one line per sync, then zero padding. A line is
+ * the lowercase hex of a record list and its CRC-32C.
+ *
+ * <p>Every written byte has at least two bits set, so no bit flip produces a zero, while an
+ * interrupted write always leaves a zero or the end of the file in its line. That separates a torn
+ * tail from corruption without a second sync. See journal/signing-journal.md.
+ */
+final class JournalFormat {
+  private static final String VERSION_LINE = "cirrane-journal-1\n";
+  private static final Pattern LOWERCASE_HEX = Pattern.compile("[0-9a-f]*");
+
+  private JournalFormat() {}
+
+  static byte[] encodeFile(List<JournalRecord> records) {
+    return com.google.common.primitives.Bytes.concat(
+        VERSION_LINE.getBytes(StandardCharsets.US_ASCII), encodeLine(records));
+  }
+
+  static byte[] encodeLine(List<JournalRecord> records) {
+    byte[] payload = new ByteWriter().writeList(records).toBytes();
+    byte[] checked =
+        new ByteWriter().writeInt(computeChecksum(payload)).writeFixed(payload).toBytes();
+    return (HexFormat.of().formatHex(checked) + "\n").getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
+  static List<JournalRecord> decodeFile(byte[] content) {
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    if (!text.startsWith(VERSION_LINE)) {
+      throw new DecodingException("the first line must be " + VERSION_LINE.strip());
+    }
+    int zeroOffset = text.indexOf(0);
+    int writtenLength = zeroOffset < 0 ? text.length() : zeroOffset;
+    String[] lines = text.substring(VERSION_LINE.length(), writtenLength).split("\n", -1);
+    List<JournalRecord> records = new ArrayList<>();
+    for (int index = 0; index < lines.length; index++) {
+      if (!LOWERCASE_HEX.matcher(lines[index]).matches()) {
+        throw new DecodingException("line " + (index + 2) + " is not lowercase hex");
+      }
+      if (index < lines.length - 1) {
+        records.addAll(decodeLine(lines[index], index + 2));
+      }
+    }
+    // The sectors of the torn line can persist in any order, but no write follows that line.
+    int lineEnd = text.indexOf('\n', writtenLength);
+    if (lineEnd >= 0 && text.substring(lineEnd + 1).chars().anyMatch(value -> value != 0)) {
+      throw new DecodingException("synced lines follow the zero byte at offset " + zeroOffset);
+    }
+    if (records.isEmpty() || !(records.getFirst() instanceof JournalRecord.Floor)) {
+      throw new DecodingException("the first record must be a floor");
+    }
+    return records;
+  }
+
+  private static List<JournalRecord> decodeLine(String line, int lineNumber) {
+    if (line.length() % 2 != 0) {
+      throw new DecodingException("line " + lineNumber + " has an odd length");
+    }
+    byte[] checked = HexFormat.of().parseHex(line);
+    ByteReader reader = new ByteReader(checked);
+    int checksum = reader.readInt();
+    byte[] payload = reader.readFixed(checked.length - Integer.BYTES);
+    if (checksum != computeChecksum(payload)) {
+      throw new DecodingException("line " + lineNumber + " does not match its checksum");
+    }
+    return ByteReader.decode(
+        payload, input -> input.readList(Integer.MAX_VALUE, JournalRecord::read));
+  }
+
+  private static int computeChecksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,192 @@
+package coop.cirrane.node.runtime;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.Host;
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.signer.SigningService;
+import coop.cirrane.node.transport.PeerTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Gives a replica the real clock, network, disk and threads. */
+public final class NodeHost implements Host, AutoCloseable {
+  public static final int CONSENSUS_CHANNEL = 0;
+
+  private record SigningTask(SigningRequest request, Consumer<SigningResult> onResult) {}
+
+  private sealed interface BlockLogTask {}
+
+  private record StoreTask(SignedBlock block, Runnable onDurable) implements BlockLogTask {}
+
+  private record PruneTask(EpochView floor) implements BlockLogTask {}
+
+  private final ReplicaThread replicaThread;
+  private final PeerTransport transport;
+  private final Consumer<Throwable> onFailure;
+  private final SecureRandom random = new SecureRandom();
+  private final long startTimeNs = System.nanoTime();
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8),
+          Thread.ofPlatform().name("worker-", 0).daemon().factory());
+  private final BatchThread<SigningTask> signerThread;
+  private final BatchThread<BlockLogTask> blockLogThread;
+  private final BatchThread<Runnable> ledgerSyncThread;
+  private final List<SigningTask> unsubmittedSigningTasks = new ArrayList<>();
+
+  /** {@code blockLog} must be loaded. {@code syncLedger} blocks until all commits are durable. */
+  public NodeHost(
+      ReplicaThread replicaThread,
+      PeerTransport transport,
+      SigningService signer,
+      BlockLog blockLog,
+      Runnable syncLedger,
+      MeterRegistry registry,
+      Consumer<Throwable> onFailure) {
+    this.replicaThread = replicaThread;
+    this.transport = transport;
+    this.onFailure = onFailure;
+    signerThread = startThread("signer", registry, tasks -> signAll(signer, tasks));
+    blockLogThread = startThread("block_log", registry, tasks -> updateBlockLog(blockLog, tasks));
+    ledgerSyncThread =
+        startThread(
+            "ledger_sync",
+            registry,
+            callbacks -> {
+              syncLedger.run();
+              replicaThread.execute(() -> callbacks.forEach(Runnable::run));
+            });
+  }
+
+  private <T> BatchThread<T> startThread(
+      String name, MeterRegistry registry, BatchThread.Processor<T> processor) {
+    Timer timer =
+        Timer.builder("cirrane.batch")
+            .description("Time of one batch of signing or disk work, its sync included")
+            .tag("thread", name)
+            .register(registry);
+    return new BatchThread<>(
+        name,
+        batch -> {
+          Timer.Sample sample = Timer.start();
+          processor.process(batch);
+          sample.stop(timer);
+        },
+        onFailure);
+  }
+
+  @Override
+  public long getMonotonicTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNs);
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    replicaThread.schedule(delayMs, task);
+  }
+
+  @Override
+  public void send(List<String> peerIds, Message message) {
+    transport.send(peerIds, CONSENSUS_CHANNEL, message);
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
+    workers.execute(
+        () -> {
+          try {
+            T result = work.get();
+            replicaThread.execute(() -> onResult.accept(result));
+          } catch (Throwable failure) {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  /** The requests of one task reach the signer together, so that they share a sync. */
+  @Override
+  public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    if (unsubmittedSigningTasks.isEmpty()) {
+      replicaThread.defer(
+          () -> {
+            signerThread.submit(unsubmittedSigningTasks);
+            unsubmittedSigningTasks.clear();
+          });
+    }
+    unsubmittedSigningTasks.add(new SigningTask(request, onResult));
+  }
+
+  private void signAll(SigningService signer, List<SigningTask> tasks) throws IOException {
+    List<SigningResult> results = signer.process(Lists.transform(tasks, SigningTask::request));
+    // One task for all results lets votes for the same peer share a TLS record and a system call.
+    replicaThread.execute(
+        () -> {
+          for (int index = 0; index < tasks.size(); index++) {
+            tasks.get(index).onResult().accept(results.get(index));
+          }
+        });
+  }
+
+  @Override
+  public void storeBlock(SignedBlock block, Runnable onDurable) {
+    blockLogThread.submit(List.of(new StoreTask(block, onDurable)));
+  }
+
+  @Override
+  public void pruneBlocks(EpochView floor) {
+    blockLogThread.submit(List.of(new PruneTask(floor)));
+  }
+
+  private void updateBlockLog(BlockLog blockLog, List<BlockLogTask> tasks) throws IOException {
+    List<StoreTask> stores = new ArrayList<>();
+    for (BlockLogTask task : tasks) {
+      switch (task) {
+        case StoreTask store -> stores.add(store);
+        case PruneTask prune -> blockLog.prune(prune.floor());
+      }
+    }
+    if (!stores.isEmpty()) {
+      blockLog.append(Lists.transform(stores, StoreTask::block));
+      replicaThread.execute(() -> stores.forEach(store -> store.onDurable().run()));
+    }
+  }
+
+  @Override
+  public void syncLedger(Runnable onDurable) {
+    ledgerSyncThread.submit(List.of(onDurable));
+  }
+
+  /** Waits for the work in progress. The replica thread must have ended. */
+  @Override
+  public void close() {
+    workers.close();
+    signerThread.close();
+    blockLogThread.close();
+    ledgerSyncThread.close();
+  }
+}

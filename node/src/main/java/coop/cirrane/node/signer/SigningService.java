@@ -1,0 +1,25 @@
+package coop.cirrane.node.signer;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.crypto.BlsPublicKey;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import java.io.IOException;
+import java.util.List;
+
+/** A node's signer with its keys and journal, in this process or another. One thread uses it. */
+public interface SigningService extends AutoCloseable {
+  Ed25519PublicKey getEd25519Key();
+
+  BlsPublicKey getBlsKey();
+
+  /** Returns the journal's content. Call it before the first {@link #process}. */
+  List<JournalRecord> getRecords();
+
+  /** Returns one result per request, after the journal is synced. */
+  List<SigningResult> process(List<SigningRequest> requests) throws IOException;
+
+  @Override
+  void close() throws IOException;
+}

@@ -1,0 +1,223 @@
+package coop.cirrane.node.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.ReplicaThread;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** One TLS connection: the exchange of {@link Hello} frames, then frames in both directions. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  /**
+   * Frames are encrypted this many bytes at a time, and only while the socket accepts them. A block
+   * for many peers thus stays one shared array instead of one ciphertext per peer.
+   */
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private static final int MAX_HELLO_BYTES = 256;
+  private static final int MAX_GUEST_PAYLOAD_BYTES = 64 << 10;
+
+  private final PeerTransport transport;
+  private final ReplicaThread thread;
+  private final Channel channel;
+  private final SslHandler tlsHandler;
+  private final FrameDecoder decoder = new FrameDecoder();
+
+  /** The peer that this node dialed, or null if the connection was accepted. */
+  final @Nullable Peer dialedPeer;
+
+  /** The authenticated peer, once its {@link Hello} has arrived. */
+  @Nullable Peer peer;
+
+  /** The bytes of an incomplete frame that the transport has accounted for. */
+  int bufferedByteCount;
+
+  private long remoteIncarnation;
+  private boolean isWriting;
+  private boolean isClosed;
+
+  Connection(
+      PeerTransport transport,
+      ReplicaThread thread,
+      Channel channel,
+      SslHandler tlsHandler,
+      @Nullable Peer dialedPeer) {
+    this.transport = transport;
+    this.thread = thread;
+    this.channel = channel;
+    this.tlsHandler = tlsHandler;
+    this.dialedPeer = dialedPeer;
+  }
+
+  /** Returns whether this connection is kept when {@code newer} to the same peer is established. */
+  boolean outranks(Connection newer) {
+    boolean isDialed = dialedPeer != null;
+    return channel.isActive()
+        && remoteIncarnation == newer.remoteIncarnation
+        && isDialed != (newer.dialedPeer != null)
+        && isDialed == (transport.getIncarnation() < remoteIncarnation);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
+    if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()
+        && dialedPeer != null) {
+      Digest keyHash = getRemoteKeyHash();
+      if (dialedPeer.keyHash == null || dialedPeer.keyHash.equals(keyHash)) {
+        writeHello(dialedPeer.keyHash == null);
+      } else {
+        refuse("TLS key hash must be " + dialedPeer.keyHash + ", got " + keyHash);
+      }
+    }
+  }
+
+  private Digest getRemoteKeyHash() throws IOException {
+    return TlsKey.hashPublicKey(tlsHandler.engine().getSession().getPeerCertificates()[0]);
+  }
+
+  private void writeHello(boolean isBootstrap) {
+    Hello hello = new Hello(transport.getLedgerId(), transport.getIncarnation(), isBootstrap);
+    channel.writeAndFlush(Unpooled.wrappedBuffer(new Frame(Frame.CONTROL_CHANNEL, hello).bytes));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    thread.runTask(() -> readFrames(input));
+    input.release();
+  }
+
+  private void readFrames(ByteBuf input) {
+    transport.receivedByteCount.add(input.readableBytes());
+    while (input.isReadable() && !isClosed) {
+      FrameDecoder.Payload payload;
+      try {
+        payload = decoder.decode(input, getMaxPayloadLength());
+        if (payload != null && peer == null) {
+          acceptHello(payload);
+          continue;
+        }
+      } catch (DecodingException | IOException e) {
+        refuse(String.valueOf(e.getMessage()));
+        return;
+      }
+      transport.updateBufferedBytes(this, decoder.getBufferedByteCount());
+      if (payload != null && payload.channel() != Frame.CONTROL_CHANNEL) {
+        transport.receive(requireNonNull(peer), payload);
+      }
+    }
+  }
+
+  private int getMaxPayloadLength() {
+    if (peer == null) {
+      return MAX_HELLO_BYTES;
+    }
+    return peer.isGuest() ? MAX_GUEST_PAYLOAD_BYTES : Frame.MAX_PAYLOAD_BYTES;
+  }
+
+  private void acceptHello(FrameDecoder.Payload payload) throws IOException {
+    if (payload.channel() != Frame.CONTROL_CHANNEL) {
+      throw new DecodingException(
+          "the first frame must be a hello, got channel " + payload.channel());
+    }
+    Hello hello = ByteReader.decode(payload.bytes(), Hello::read);
+    if (!hello.ledgerId().equals(transport.getLedgerId())) {
+      throw new DecodingException(
+          "ledger ID must be " + transport.getLedgerId() + ", got " + hello.ledgerId());
+    }
+    Peer sender =
+        dialedPeer != null ? dialedPeer : transport.admit(getRemoteKeyHash(), hello.isBootstrap());
+    if (sender == null || sender.isRemoved) {
+      close();
+      return;
+    }
+    if (dialedPeer == null) {
+      writeHello(false);
+    }
+    peer = sender;
+    remoteIncarnation = hello.incarnation();
+    transport.onEstablished(this, sender);
+  }
+
+  /** Writes queued frames until the socket is full. */
+  void writeFrom(OutboundQueue queue) {
+    // A flush reports changes of writability, which would call this method again.
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    while (queue.getByteCount() > 0 && channel.isWritable() && channel.isActive() && !isClosed) {
+      int length = Math.min(queue.getByteCount(), CHUNK_BYTES);
+      ByteBuf chunk = channel.alloc().directBuffer(length, length);
+      queue.transferTo(chunk, length);
+      transport.sentByteCount.add(length);
+      channel.writeAndFlush(chunk, channel.voidPromise());
+    }
+    isWriting = false;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (peer != null && equals(peer.connection) && !isWriting && channel.isWritable()) {
+      peer.outboundQueue.dropStaleFrames(System.nanoTime());
+      writeFrom(peer.outboundQueue);
+    }
+  }
+
+  void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Throwable rootCause = com.google.common.base.Throwables.getRootCause(cause);
+    if (rootCause instanceof javax.net.ssl.SSLException || !(rootCause instanceof IOException)) {
+      refuse(rootCause.toString());
+    } else {
+      close();
+    }
+  }
+
+  void refuse(String reason) {
+    Peer known = peer != null ? peer : dialedPeer;
+    transport.reportInvalidInput(
+        known != null ? known.id : String.valueOf(channel.remoteAddress()), reason);
+    close();
+  }
+
+  void closeAfter(long delayMs) {
+    thread.schedule(delayMs, this::close);
+  }
+
+  /** Closes the connection unless the peer's {@link Hello} arrives in time. */
+  void limitSetupTime(long timeoutMs) {
+    thread.schedule(
+        timeoutMs,
+        () -> {
+          if (peer == null) {
+            close();
+          }
+        });
+  }
+
+  /** Closes the socket at once, without waiting for a TLS close_notify to be written. */
+  void close() {
+    isClosed = true;
+    ChannelHandlerContext tlsContext = channel.pipeline().firstContext();
+    if (tlsContext != null) {
+      tlsContext.close();
+    }
+  }
+}

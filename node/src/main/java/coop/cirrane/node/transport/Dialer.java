@@ -1,0 +1,88 @@
+package coop.cirrane.node.transport;
+
+import com.google.common.collect.Iterables;
+import coop.cirrane.node.runtime.ReplicaThread;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Decides when to dial which peer. Dials start at a limited rate, heaviest peer first, so that cold
+ * handshakes leave CPU time for consensus and a quorum is connected early.
+ */
+final class Dialer {
+  private static final long INTERVAL_MS = 20;
+  private static final int DIALS_PER_INTERVAL = 3;
+  private static final long MIN_BACKOFF_MS = 100;
+
+  /** A restarted peer dials this node itself, so a long backoff only delays a healed partition. */
+  private static final long MAX_BACKOFF_MS = 3_000;
+
+  private final ReplicaThread thread;
+  private final Consumer<Peer> dial;
+  private List<Peer> peersByWeight = List.of();
+  private boolean isScheduled;
+
+  Dialer(ReplicaThread thread, Consumer<Peer> dial) {
+    this.thread = thread;
+    this.dial = dial;
+  }
+
+  void setPeers(Collection<Peer> peers) {
+    List<Peer> sorted = new ArrayList<>(peers);
+    sorted.removeIf(Peer::isGuest);
+    // Peers of equal weight are dialed in a different order by each node.
+    Collections.shuffle(sorted);
+    sorted.sort(Comparator.comparingInt(peer -> -peer.weight));
+    peersByWeight = sorted;
+    scheduleDials(0);
+  }
+
+  /** Plans the next dial after a failed dial or a lost connection. */
+  void retry(Peer peer) {
+    long backoffMs =
+        Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(peer.failedDialCount++, 8));
+    long delayMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+    peer.nextDialTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+    scheduleDials(INTERVAL_MS);
+  }
+
+  private void scheduleDials(long delayMs) {
+    if (!isScheduled) {
+      isScheduled = true;
+      thread.schedule(delayMs, this::startDials);
+    }
+  }
+
+  private void startDials() {
+    isScheduled = false;
+    long nowNs = System.nanoTime();
+    List<Peer> duePeers = new ArrayList<>();
+    for (Peer peer : peersByWeight) {
+      if (peer.connection == null && !peer.isDialing) {
+        scheduleDials(INTERVAL_MS);
+        if (nowNs - peer.nextDialTimeNs >= 0) {
+          duePeers.add(peer);
+        }
+      }
+    }
+    if (duePeers.isEmpty()) {
+      return;
+    }
+    // One dial goes to the peer that has waited longest, so that unreachable heavy peers cannot use
+    // them all.
+    Peer mostOverdue =
+        Collections.min(duePeers, Comparator.comparingLong(peer -> peer.nextDialTimeNs - nowNs));
+    duePeers.remove(mostOverdue);
+    duePeers.add(Math.min(duePeers.size(), DIALS_PER_INTERVAL - 1), mostOverdue);
+    for (Peer peer : Iterables.limit(duePeers, DIALS_PER_INTERVAL)) {
+      peer.isDialing = true;
+      dial.accept(peer);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package coop.cirrane.node.transport;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import coop.cirrane.core.Limits;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** Opens TCP sockets on the replica thread, with the options that peer connections need. */
+final class PeerSockets implements AutoCloseable {
+  /** One arena suffices for one thread, and small chunks keep the resident memory low. */
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8 << 10, 7, 256, 64, true);
+
+  private static final int READ_BYTES = 64 << 10;
+  private static final int ACCEPTS_PER_POLL = 4;
+  private static final int MAX_RESOLVER_THREAD_COUNT = 4;
+
+  private static final ImmutableMap<ChannelOption<?>, Object> OPTIONS =
+      ImmutableMap.<ChannelOption<?>, Object>builder()
+          .put(ChannelOption.ALLOCATOR, ALLOCATOR)
+          .put(ChannelOption.TCP_NODELAY, true)
+          // One read per peer and poll is fair, and saves the read that would return EAGAIN.
+          .put(
+              ChannelOption.RECVBUF_ALLOCATOR,
+              new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1))
+          .put(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(4 << 10, 8 << 10))
+          .put(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2_500)
+          // A backlog stays in the outbound queue, where it can expire, instead of in the kernel.
+          .put(EpollChannelOption.TCP_NOTSENT_LOWAT, 256L << 10)
+          // The kernel closes a connection whose data or keepalive probes stay unacknowledged.
+          .put(EpollChannelOption.TCP_USER_TIMEOUT, 6_000)
+          .put(ChannelOption.SO_KEEPALIVE, true)
+          .put(EpollChannelOption.TCP_KEEPIDLE, 30)
+          .put(EpollChannelOption.TCP_KEEPINTVL, 5)
+          .buildOrThrow();
+
+  private final EventLoop eventLoop;
+
+  /** Name lookups block. The threads exist only once an address is not an IP literal. */
+  private final ExecutorService resolver =
+      Executors.newFixedThreadPool(
+          MAX_RESOLVER_THREAD_COUNT, Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+
+  PeerSockets(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  /** Binds {@code address}. It must not be called on the event loop. */
+  @SuppressWarnings("unchecked")
+  void listen(InetSocketAddress address, Consumer<Channel> initializeChannel) throws IOException {
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, Limits.MAX_NODE_COUNT)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL))
+            .childHandler(createInitializer(initializeChannel));
+    OPTIONS.forEach(
+        (option, value) -> bootstrap.childOption((ChannelOption<Object>) option, value));
+    ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+  }
+
+  /** Dials {@code address}. The channel is closed if that fails, also if the name is unknown. */
+  void connect(String address, Consumer<Channel> initializeChannel) {
+    Runnable connect = () -> connect(Addresses.resolve(address), initializeChannel);
+    if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())) {
+      connect.run();
+    } else {
+      resolver.execute(connect);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private void connect(InetSocketAddress address, Consumer<Channel> initializeChannel) {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .disableResolver()
+            .handler(createInitializer(initializeChannel));
+    OPTIONS.forEach((option, value) -> bootstrap.option((ChannelOption<Object>) option, value));
+    bootstrap.connect(address);
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(
+      Consumer<Channel> initializeChannel) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializeChannel.accept(channel);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+  }
+}

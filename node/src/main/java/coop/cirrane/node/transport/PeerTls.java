@@ -1,0 +1,45 @@
+package coop.cirrane.node.transport;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.config.TlsKey;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.util.function.Predicate;
+
+/** Mutual TLS 1.3 on BoringSSL. */
+final class PeerTls {
+  private final SslContext serverContext;
+  private final SslContext clientContext;
+
+  PeerTls(TlsKey key, Predicate<Digest> isKnownClient) throws IOException {
+    serverContext =
+        build(
+            SslContextBuilder.forServer(key.privateKey(), key.certificate())
+                .clientAuth(ClientAuth.REQUIRE)
+                .trustManager(new PinnedTrustManager(isKnownClient)));
+    // The expected key differs per peer, so Connection compares it before it sends or accepts a
+    // frame.
+    clientContext =
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(key.privateKey(), key.certificate())
+                .endpointIdentificationAlgorithm(null)
+                .trustManager(new PinnedTrustManager(_ -> true)));
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws IOException {
+    return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+  }
+
+  SslHandler createHandler(Channel channel, boolean isClient) {
+    SslHandler handler = (isClient ? clientContext : serverContext).newHandler(channel.alloc());
+    // Connection limits the time of the handshake and the hello together.
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
+  }
+}

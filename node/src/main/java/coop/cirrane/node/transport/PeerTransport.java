@@ -1,0 +1,331 @@
+package coop.cirrane.node.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.ReplicaThread;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Authenticated, ordered, lossy frames between this node and every other. All state belongs to the
+ * replica thread; only the methods that say so may be called elsewhere. docs/transport.md states
+ * the protocol and its limits.
+ */
+public final class PeerTransport implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+
+  /** The limit of each of: all outbound queues, all incomplete frames, all inbound backlogs. */
+  static final long MAX_BUFFERED_BYTES = 48 << 20;
+
+  /** A broadcast or a large frame is written at once. Others wait for the end of the task. */
+  private static final int BROADCAST_PEER_COUNT = 8;
+
+  private static final int LARGE_FRAME_BYTES = 8 << 10;
+  private static final long ACCEPT_TIMEOUT_MS = 20_000;
+
+  /** Longer than most pauses, since each abandoned dial costs a paused peer one handshake. */
+  private static final long DIAL_TIMEOUT_MS = 60_000;
+
+  /** Receives the frames of one channel on the replica thread. */
+  @FunctionalInterface
+  public interface Handler {
+    /**
+     * May throw {@link DecodingException} before it has changed anything; the frame is then logged.
+     */
+    void onFrame(String peerId, byte[] payload);
+  }
+
+  private final ReplicaThread thread;
+  private final Digest ledgerId;
+  private final long incarnation = new SecureRandom().nextLong();
+  private final OutboundQueue.Totals outboundTotals = new OutboundQueue.Totals();
+  private final PeerTable peers;
+  private final PeerSockets sockets;
+  private final PeerTls tls;
+  private final Dialer dialer;
+  private final InboundScheduler inboundScheduler;
+  private final @Nullable Handler[] handlers = new Handler[Frame.CONTROL_CHANNEL];
+  private final List<Peer> unflushedPeers = new ArrayList<>();
+  private final RateLimiter logLimiter = RateLimiter.create(5);
+
+  /** Accepted connections without a hello, oldest first. */
+  private final Set<Connection> unauthenticatedConnections = new LinkedHashSet<>();
+
+  /** Connections with an incomplete frame, oldest frame first. */
+  private final Set<Connection> bufferingConnections = new LinkedHashSet<>();
+
+  private long bufferedByteCount;
+
+  final LongAdder sentByteCount = new LongAdder();
+  final LongAdder receivedByteCount = new LongAdder();
+  private final LongAdder sentFrameCount = new LongAdder();
+  private final LongAdder receivedFrameCount = new LongAdder();
+  private final LongAdder invalidInputCount = new LongAdder();
+  private final LongAdder handshakeCount = new LongAdder();
+
+  public PeerTransport(ReplicaThread thread, Digest ledgerId, String nodeId, TlsKey key)
+      throws IOException {
+    this.thread = thread;
+    this.ledgerId = ledgerId;
+    peers = new PeerTable(nodeId, outboundTotals);
+    sockets = new PeerSockets(thread.getEventLoop());
+    tls = new PeerTls(key, peers::isKnownKey);
+    dialer = new Dialer(thread, this::dial);
+    inboundScheduler = new InboundScheduler(thread, this::deliver);
+  }
+
+  /** Returns the peer ID of the bootstrap peer at {@code address}. No node ID contains a colon. */
+  public static String toBootstrapPeerId(String address) {
+    return "bootstrap:" + address;
+  }
+
+  /** Sets the handler of {@code channel}, before {@link #listen} and {@link #setSnapshot}. */
+  public void registerChannel(int channel, Handler handler) {
+    checkArgument(handlers[channel] == null, "channel %s is already registered", channel);
+    handlers[channel] = handler;
+  }
+
+  /** Starts to accept connections. It must not be called on the replica thread. */
+  public void listen(InetSocketAddress address) throws IOException {
+    sockets.listen(address, channel -> initializeChannel(channel, null));
+  }
+
+  /** Keeps a connection to {@code address}, whatever key it presents, to fetch the chain. */
+  public void addBootstrapPeer(String address) {
+    peers.addBootstrapPeer(toBootstrapPeerId(address), address);
+    dialer.setPeers(peers.getAll());
+  }
+
+  /** Lets the holder of a key that is not in the snapshot connect as a guest. */
+  public void allowGuest(Digest keyHash) {
+    peers.allowGuest(keyHash);
+  }
+
+  /** Connects to the nodes of {@code snapshot}. The keys that it drops stay allowed as guests. */
+  public void setSnapshot(Snapshot snapshot) {
+    peers.setSnapshot(snapshot);
+    dialer.setPeers(peers.getAll());
+  }
+
+  /**
+   * Encodes {@code payload} once and queues it for each peer, in order. It never blocks, ignores
+   * unknown peers, and may be called on any thread.
+   */
+  public void send(List<String> peerIds, int channel, Encodable payload) {
+    if (peerIds.isEmpty()) {
+      return;
+    }
+    Frame frame = new Frame(channel, payload);
+    if (thread.isCurrent()) {
+      enqueue(peerIds, frame);
+    } else {
+      List<String> recipients = List.copyOf(peerIds);
+      thread.execute(() -> enqueue(recipients, frame));
+    }
+  }
+
+  private void enqueue(List<String> peerIds, Frame frame) {
+    boolean isImmediate =
+        peerIds.size() >= BROADCAST_PEER_COUNT || frame.bytes.length >= LARGE_FRAME_BYTES;
+    for (String peerId : peerIds) {
+      Peer peer = peers.find(peerId);
+      if (peer == null) {
+        continue;
+      }
+      peer.outboundQueue.add(frame);
+      if (isImmediate) {
+        peer.flush();
+      } else if (!peer.isFlushPending) {
+        if (unflushedPeers.isEmpty()) {
+          thread.defer(this::flushPeers);
+        }
+        peer.isFlushPending = true;
+        unflushedPeers.add(peer);
+      }
+    }
+    sentFrameCount.add(peerIds.size());
+    while (outboundTotals.byteCount > MAX_BUFFERED_BYTES) {
+      peers.clearOldestQueue();
+    }
+  }
+
+  private void flushPeers() {
+    for (Peer peer : unflushedPeers) {
+      peer.isFlushPending = false;
+      peer.flush();
+    }
+    unflushedPeers.clear();
+  }
+
+  private void dial(Peer peer) {
+    sockets.connect(requireNonNull(peer.address), channel -> initializeChannel(channel, peer));
+  }
+
+  private void initializeChannel(Channel channel, @Nullable Peer dialedPeer) {
+    SslHandler tlsHandler = tls.createHandler(channel, dialedPeer != null);
+    Connection connection = new Connection(this, thread, channel, tlsHandler, dialedPeer);
+    channel.pipeline().addLast(tlsHandler, connection);
+    // A separate task, because a failed write closes the channel in the middle of another one.
+    channel.closeFuture().addListener(_ -> thread.execute(() -> onClosed(connection)));
+    connection.limitSetupTime(dialedPeer == null ? ACCEPT_TIMEOUT_MS : DIAL_TIMEOUT_MS);
+    if (dialedPeer == null) {
+      unauthenticatedConnections.add(connection);
+      if (unauthenticatedConnections.size() > Limits.MAX_NODE_COUNT) {
+        Connection oldest = unauthenticatedConnections.iterator().next();
+        unauthenticatedConnections.remove(oldest);
+        oldest.close();
+      }
+    }
+  }
+
+  @Nullable Peer admit(Digest keyHash, boolean isBootstrap) {
+    return peers.admit(keyHash, isBootstrap);
+  }
+
+  void onEstablished(Connection connection, Peer peer) {
+    unauthenticatedConnections.remove(connection);
+    handshakeCount.increment();
+    if (connection.dialedPeer != null) {
+      peer.isDialing = false;
+    }
+    if (peer.connection == null) {
+      peers.addConnected(peer, 1);
+      LOG.debug("connected to peer {}", peer.id);
+    }
+    peer.failedDialCount = 0;
+    peer.attach(connection);
+    peer.updateReadInterest();
+  }
+
+  private void onClosed(Connection connection) {
+    unauthenticatedConnections.remove(connection);
+    updateBufferedBytes(connection, 0);
+    Peer peer = connection.peer;
+    if (peer != null && peer.detach(connection)) {
+      LOG.debug("lost the connection to peer {}", peer.id);
+      peers.addConnected(peer, -1);
+      dialer.retry(peer);
+    } else if (peer == null && connection.dialedPeer != null) {
+      connection.dialedPeer.isDialing = false;
+      dialer.retry(connection.dialedPeer);
+    }
+  }
+
+  /**
+   * Accounts for an incomplete frame. Above the limit, the connections with the oldest are closed.
+   */
+  void updateBufferedBytes(Connection connection, int byteCount) {
+    if (byteCount == connection.bufferedByteCount) {
+      return;
+    }
+    bufferedByteCount += byteCount - connection.bufferedByteCount;
+    connection.bufferedByteCount = byteCount;
+    if (byteCount == 0) {
+      bufferingConnections.remove(connection);
+      return;
+    }
+    bufferingConnections.add(connection);
+    while (bufferedByteCount > MAX_BUFFERED_BYTES) {
+      Connection oldest = bufferingConnections.iterator().next();
+      updateBufferedBytes(oldest, 0);
+      oldest.refuse(
+          "incomplete frames exceed " + MAX_BUFFERED_BYTES + " bytes, and this is the oldest");
+    }
+  }
+
+  void receive(Peer peer, FrameDecoder.Payload payload) {
+    if (!inboundScheduler.submit(peer, payload)) {
+      reportInvalidInput(peer.id, "inbound backlogs exceed " + MAX_BUFFERED_BYTES + " bytes");
+    }
+  }
+
+  private void deliver(Peer peer, FrameDecoder.Payload payload) {
+    if (peer.isRemoved) {
+      return;
+    }
+    receivedFrameCount.increment();
+    Handler handler = handlers[payload.channel()];
+    if (handler == null) {
+      reportInvalidInput(peer.id, "unknown channel " + payload.channel());
+      return;
+    }
+    try {
+      handler.onFrame(peer.id, payload.bytes());
+    } catch (DecodingException e) {
+      reportInvalidInput(
+          peer.id, "malformed frame on channel " + payload.channel() + ": " + e.getMessage());
+    }
+  }
+
+  void reportInvalidInput(String sender, String reason) {
+    invalidInputCount.increment();
+    if (logLimiter.tryAcquire()) {
+      LOG.warn("refused input from peer {}: {}", sender, reason);
+    }
+  }
+
+  Digest getLedgerId() {
+    return ledgerId;
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the frame bytes written so far, without TLS overhead. Thread-safe. */
+  public long getSentByteCount() {
+    return sentByteCount.sum();
+  }
+
+  /** Returns the number of snapshot nodes with an established connection. Thread-safe. */
+  public int getConnectedPeerCount() {
+    return peers.connectedCount.get();
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    Map.of(
+            "sent.bytes", sentByteCount,
+            "received.bytes", receivedByteCount,
+            "sent.frames", sentFrameCount,
+            "received.frames", receivedFrameCount,
+            "dropped.frames", outboundTotals.droppedFrameCount,
+            "invalid.inputs", invalidInputCount,
+            "handshakes", handshakeCount)
+        .forEach(
+            (name, count) ->
+                FunctionCounter.builder("cirrane.peer." + name, count, LongAdder::sum)
+                    .register(registry));
+    Gauge.builder("cirrane.peer.queued.bytes", () -> outboundTotals.byteCount).register(registry);
+    Gauge.builder("cirrane.peer.connected.nodes", peers.connectedCount::get).register(registry);
+    Gauge.builder("cirrane.peer.connected.weight", peers.connectedWeight::get).register(registry);
+  }
+
+  /** Ends the name lookups. The sockets close with the replica thread. */
+  @Override
+  public void close() {
+    sockets.close();
+  }
+}
