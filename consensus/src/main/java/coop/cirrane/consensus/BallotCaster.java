@@ -123,17 +123,24 @@ final class BallotCaster {
       if (batch != null
           && Views.getWindow(batch.openingHeader().view()) <= certificates.getCurrentWindow()) {
         hashes.remove();
-        sheetCount += cast(batch, tip) ? 1 : 0;
+        sheetCount += cast(batch) ? 1 : 0;
       }
     }
   }
 
-  private boolean cast(Batch batch, LedgerState tip) {
+  private boolean cast(Batch batch) {
     Digest openingHash = batch.openingHash();
     SigningHistory history = getHistory.get();
     if (!history.covers(batch.openingHeader().epochView(), openingHash)) {
       return false;
     }
+    // A sheet counts only if its opening block becomes final. A later block may hold forged
+    // signatures and never become final, so the policy must not see its state.
+    PendingBlock opening = tree.find(openingHash);
+    LedgerState state =
+        opening != null && opening.executed != null
+            ? opening.executed.state()
+            : context.environment.getFinalizedState();
     OwnSheet previous = sheets.get(openingHash);
     ChoiceVector recorded = batch.getRecordedChoices(context.selfIndex);
     ChoiceVector fixed =
@@ -147,7 +154,7 @@ final class BallotCaster {
             position ->
                 fixed.get(position) != Choice.BLANK
                     ? fixed.get(position)
-                    : decide(batch.proposals().get(position), tip));
+                    : decide(batch.proposals().get(position), state));
     if (previous != null && choices.equals(previous.choices)) {
       return false;
     }
@@ -172,9 +179,9 @@ final class BallotCaster {
     return true;
   }
 
-  private Choice decide(SignedProposal proposal, LedgerState tip) {
+  private Choice decide(SignedProposal proposal, LedgerState state) {
     Choice carried = carriedChoices.isEmpty() ? null : carriedChoices.get(proposal.id());
-    return carried != null ? carried : context.environment.policy().decide(proposal, tip);
+    return carried != null ? carried : context.environment.policy().decide(proposal, state);
   }
 
   /** Sends each unrecorded sheet to the leaders that lack it, or again if it is overdue. */

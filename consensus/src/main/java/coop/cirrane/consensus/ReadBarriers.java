@@ -93,7 +93,7 @@ final class ReadBarriers {
   /** Spaces the rounds, since each costs two messages for every node that it asks. */
   private void addRead(Read read) {
     if (waitingReads.isEmpty()) {
-      long intervalMs = 2 + getInstance.get().context.getNodeCount() / 12;
+      long intervalMs = 2L + getInstance.get().context.getNodeCount() / 12;
       environment
           .host()
           .schedule(

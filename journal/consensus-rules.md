@@ -1,0 +1,57 @@
+# Consensus rules: range nullify, pipelined votes, a fixed leader schedule
+
+## Problem
+
+The starting point was textbook Simplex with leader windows. At 600 nodes and a 500 ms goal, three of its
+steps looked too expensive on paper. The numbers here are estimates from measured primitive costs (BLS sign
+0.2 ms, aggregate check 1.4 ms, one-way delay up to 35 ms), not from runs.
+
+## Nullify covers the rest of the window
+
+| Option | Cost of one dead leader with a window of 32 views |
+| --- | --- |
+| One nullify vote per remaining view | Up to 32 signatures (6 ms) and 32 certificate checks (45 ms) on every node |
+| Short windows of 4 views | A leader change every 250 ms, each with a gap of one round trip |
+| **One vote for `v..windowEnd`** | One signature and one certificate |
+
+Nodes can time out at different views, and different statements do not aggregate. A node therefore signs
+again for its new current view if it learns of a later notarization. They converge because nobody can have
+signed finalize above the highest notarization. The offense stays provable from two signatures.
+
+A node that has nullified stops notarizing in that window. If it went on, 40% of the weight could have
+nullified while notarizations continued, and nothing would become final until the window ended.
+
+**Wrong first version.** The current view was to jump to the window after the highest nullification. Working
+through a power cut showed a deadlock, and the model checker found the same one: nullifications are not
+journaled, so one surviving certificate for window 5 pulls everyone past windows 3 and 4, whose certificates
+are gone and for which nobody votes again. No first block can then be justified. Two fixes were considered:
+journal the entry certificate with each nullify vote, or never skip a view that the node's own certificates
+do not cover. The second needs no extra write and also guarantees that a leader holds its own
+justification, so it was chosen.
+
+## Voting before the parent is notarized
+
+If a vote waits for the parent's notarization, one view takes a vote-to-certificate round trip (70 ms plus
+about 20 ms of work), and any jitter queues up behind it. Accepting the node's own vote for the parent in
+place of the certificate removes that wait inside a window. The safety argument is in docs/consensus.md.
+
+## Leader schedule
+
+| Option | Verdict |
+| --- | --- |
+| Filter the schedule by the signers of recent finalized blocks | Nodes at different heights disagree about the leader exactly when the cluster is in trouble |
+| **Fixed schedule, and upcoming leaders send heartbeats** | A silent leader costs one nullify round (about 60 ms), and nodes never disagree |
+
+## Ending a window early
+
+Rejoins and expiries need a leader change. Proposing empty blocks to the end of the window would write up to
+96 blocks for one expiry. A header flag would need a new safety rule. Instead the leader broadcasts its own
+nullify vote and the others follow, which needs no new rule and writes no block.
+
+## A ballot must not depend on an unverified block
+
+Sheets are signed after a block is executed but before its signatures are checked, which takes 10 to 30 ms off
+the critical path. That is harmless for the opening block itself: a sheet counts only if that block becomes
+final. The first version, however, showed the policy the state of the *newest* block. A review found that a
+faulty leader could follow an honest batch with a block of forged evidence, never to be finalized, and so
+win yes votes on a ban. The policy now sees the opening block's state or the finalized state.
