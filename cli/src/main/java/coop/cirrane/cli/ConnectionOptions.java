@@ -6,6 +6,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A mixin with the options of the commands that contact a node. */
@@ -31,6 +33,16 @@ public final class ConnectionOptions {
       paramLabel = "DURATION",
       description = "The time limit of the command (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "PEM certificates that an https node is checked against (default: the JDK's).")
+  private @Nullable Path caFile;
+
+  public Optional<Path> findCaFile() {
+    return Optional.ofNullable(caFile);
+  }
 
   public List<URI> getNodeUrls() {
     for (URI url : nodeUrls) {

@@ -1,6 +1,7 @@
 package coop.cirrane.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import coop.cirrane.core.api.ApiException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -44,6 +45,12 @@ record ErrorReporter(boolean isJson)
     int exitCode =
         switch (cause) {
           case CommandException e -> e.getExitCode();
+          case ApiException e ->
+              switch (e.getError().code()) {
+                case NOT_FOUND, NOT_OPEN, DUPLICATE -> ExitCode.NEGATIVE_RESULT;
+                case OVERLOADED, UNAVAILABLE, INTERNAL -> ExitCode.UNAVAILABLE;
+                default -> ExitCode.BAD_INPUT;
+              };
           case IllegalArgumentException _, FileSystemException _, JsonProcessingException _ ->
               ExitCode.BAD_INPUT;
           case IOException _, TimeoutException _, InterruptedException _ -> ExitCode.UNAVAILABLE;

@@ -26,6 +26,9 @@ public final class Main {
   private static final ImmutableMap<String, String> SUBCOMMAND_CLASS_NAMES =
       ImmutableMap.<String, String>builder()
           // .put("name", "subpackage.NameCommand")
+          .put("propose", "member.ProposeCommand")
+          .put("receipt", "member.ReceiptCommand")
+          .put("head", "member.HeadCommand")
           .put("policy", "policy.PolicyCommand")
           .buildOrThrow();
 

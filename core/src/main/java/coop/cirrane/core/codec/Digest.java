@@ -39,6 +39,16 @@ public record Digest(long word0, long word1, long word2, long word3)
     return fromBytes(HexFormat.of().parseHex(hex));
   }
 
+  /** Parses a user's input, and names {@code parameterName} if it is malformed. */
+  public static Digest parseHex(String parameterName, String text) {
+    checkArgument(
+        text.length() == 2 * LENGTH && text.chars().allMatch(HexFormat::isHexDigit),
+        "%s must be 64 hexadecimal digits, got \"%s\"",
+        parameterName,
+        text);
+    return fromHex(text);
+  }
+
   public static Digest read(ByteReader reader) {
     return new Digest(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
   }

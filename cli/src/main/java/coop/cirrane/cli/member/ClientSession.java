@@ -1,0 +1,84 @@
+package coop.cirrane.cli.member;
+
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+
+/** A client for one command, whose calls share the command's timeout. */
+public final class ClientSession implements AutoCloseable {
+  private final ClientContext context;
+  private final CirraneClient client;
+  private final Duration timeout;
+  private final long startTimeNs = System.nanoTime();
+
+  public ClientSession(ConnectionOptions options) throws IOException {
+    List<URI> nodeUrls = options.getNodeUrls();
+    timeout = options.getTimeout();
+    Genesis genesis = Json.readFile(options.getGenesisFile(), Genesis.class);
+    context =
+        new ClientContext(
+            new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis),
+            1,
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            options.findCaFile().orElse(null));
+    client = new CirraneClient(context, nodeUrls);
+  }
+
+  public CirraneClient getClient() {
+    return client;
+  }
+
+  public ReceiptVerifier getVerifier() {
+    return context.getVerifier();
+  }
+
+  public Genesis getGenesis() {
+    return getVerifier().genesis();
+  }
+
+  public Duration getRemainingTime() {
+    Duration remaining = timeout.minusNanos(System.nanoTime() - startTimeNs);
+    return remaining.isNegative() ? Duration.ZERO : remaining;
+  }
+
+  /** Makes a call with the remaining time as its timeout, and waits for its result. */
+  public <T> T call(BiFunction<CirraneClient, Duration, CompletableFuture<T>> startCall) {
+    return await(startCall.apply(client, getRemainingTime()));
+  }
+
+  /** Waits for {@code result}, and throws its failure unwrapped. */
+  public static <T> T await(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Returns the receipt with all transitions since genesis, as a file needs them. */
+  public Receipt makeSelfContained(VerifiedReceipt verified, Duration callTimeout) {
+    Receipt receipt = verified.toReceipt();
+    return receipt.transitions().size() == receipt.head().header().epoch()
+        ? receipt
+        : await(client.getReceipt(verified.proposalId(), callTimeout)).toReceipt();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    context.close();
+  }
+}

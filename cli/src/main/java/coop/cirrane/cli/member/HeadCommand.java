@@ -1,0 +1,50 @@
+package coop.cirrane.cli.member;
+
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.json.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the newest head. */
+@Command(name = "head", description = "Print the newest head of the ledger, after a read barrier.")
+public final class HeadCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Save the head.")
+  private @Nullable Path outputFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Outcomes.checkWritable("--output", outputFile);
+    try (ClientSession session = new ClientSession(connection)) {
+      HeadResponse response = session.call(CirraneClient::getHead);
+      Head head = response.head();
+      if (outputFile != null) {
+        if (head == null) {
+          throw new CommandException(
+              ExitCode.NEGATIVE_RESULT, "the ledger has no block yet, so there is no head to save");
+        }
+        Json.writeFile(outputFile, head);
+      }
+      output.printResult(
+          Output.createObject()
+              .put("ledger_size", response.ledgerSize())
+              .put("ledger_root", response.ledgerRoot().toHex())
+              .put("epoch", response.epoch())
+              .put("height", head == null ? 0 : head.header().height()));
+      return ExitCode.SUCCESS;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package coop.cirrane.cli.member;
+
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Waits for an outcome and fetches its receipt. */
+@Command(name = "receipt", description = "Wait for a proposal's outcome and fetch its receipt.")
+public final class ReceiptCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+
+  @Parameters(paramLabel = "PROPOSAL_ID")
+  private String proposalIdText;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Save the receipt.")
+  private @Nullable Path outputFile;
+
+  @Option(
+      names = "--head",
+      paramLabel = "FILE",
+      description = "Prove the outcome against this head.")
+  private @Nullable Path headFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
+    Outcomes.checkWritable("--output", outputFile);
+    Head head = headFile == null ? null : Json.readFile(headFile, Head.class);
+    try (ClientSession session = new ClientSession(connection)) {
+      VerifiedReceipt receipt =
+          session.call((client, timeout) -> client.awaitOutcome(proposalId, timeout));
+      if (head != null) {
+        receipt = proveAgainstHead(session, receipt.toReceipt(), head);
+      }
+      Outcomes.saveReceipt(session, receipt, outputFile);
+      return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
+    }
+  }
+
+  private VerifiedReceipt proveAgainstHead(ClientSession session, Receipt receipt, Head head) {
+    try {
+      return session.call((client, timeout) -> client.proveAgainstHead(receipt, head, timeout));
+    } catch (VerificationException e) {
+      throw new CommandException(
+          ExitCode.NEGATIVE_RESULT,
+          headFile + " is not a head of this ledger: " + e.getMessage(),
+          e);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package coop.cirrane.client;
+
+import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.EpochResponse;
+import coop.cirrane.core.api.HeadProof;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.ValueResponse;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
+final class AnswerVerifier {
+  private final ClientContext context;
+  private final ReceiptVerifier verifier;
+
+  AnswerVerifier(ClientContext context) {
+    this.context = context;
+    verifier = context.getVerifier();
+  }
+
+  /** {@code minLedgerSize} is the greatest size that was verified before the request. */
+  HeadResponse verifyHead(HeadResponse response, long minLedgerSize) {
+    Head head = response.head();
+    check(
+        response.equals(
+            head == null ? HeadResponse.EMPTY : HeadResponse.create(head, response.transitions())),
+        "the fields of the response differ from its head");
+    if (head != null) {
+      verifier.verifyHead(head, response.transitions());
+      context.recordVerifiedHead(head);
+    }
+    check(
+        response.ledgerSize() >= minLedgerSize,
+        "ledger_size %s is below the size %s that this client has verified",
+        response.ledgerSize(),
+        minLedgerSize);
+    return response;
+  }
+
+  VerifiedReceipt verifyReceipt(Receipt receipt, Digest proposalId) {
+    VerifiedReceipt verified = verifier.verify(receipt);
+    check(
+        verified.proposalId().equals(proposalId),
+        "the receipt is of proposal %s, expected %s",
+        verified.proposalId(),
+        proposalId);
+    context.recordVerifiedHead(verified.head());
+    return verified;
+  }
+
+  VerifiedReceipt verifyValue(ValueResponse response, String type, String key) {
+    VerifiedReceipt verified =
+        verifyReceipt(response.receipt(), response.receipt().proposal().id());
+    Proposal proposal = verified.proposal().proposal();
+    check(
+        verified.outcome() == Outcome.PASSED
+            && proposal.type().equals(type)
+            && proposal.key().equals(key),
+        "the receipt does not set the requested key");
+    return verified;
+  }
+
+  Epoch verifyEpoch(EpochResponse response) {
+    long number = response.snapshot().epoch();
+    List<EpochTransition> transitions = response.transitions();
+    Optional<Epoch> epoch =
+        transitions.isEmpty()
+            ? verifier.findEpoch(number)
+            : Optional.of(verifier.verifyTransitions(transitions));
+    return epoch
+        .filter(derived -> derived.snapshot().equals(response.snapshot()))
+        .orElseThrow(
+            () ->
+                new VerificationException(
+                    "the transitions do not lead to the snapshot of epoch " + number));
+  }
+
+  EntryList verifyEntries(EntryList list, EntryQuery query) {
+    long minIndex = query.fromIndex();
+    for (ProvenEntry item : list.entries()) {
+      long index = item.entry().index();
+      check(
+          query.isFiltered() ? index >= minIndex : index == minIndex,
+          "entry %s is out of order",
+          index);
+      checkDetails(item);
+      check(query.matches(item), "entry %s does not match the query", index);
+      minIndex = index + 1;
+    }
+    Long nextIndex = list.nextIndex();
+    check(
+        nextIndex == null
+            || (nextIndex > query.fromIndex()
+                && (query.isFiltered() ? nextIndex >= minIndex : nextIndex == minIndex)),
+        "next_index %s is out of order",
+        String.valueOf(nextIndex));
+    if (!list.entries().isEmpty()) {
+      checkInclusion(list.entries(), requireNonNull(list.proof(), "proof is missing"));
+    }
+    return list;
+  }
+
+  private static void checkDetails(ProvenEntry item) {
+    Entry.Content content = item.entry().content();
+    Digest proposalId = item.proposal() == null ? null : item.proposal().id();
+    Digest evidenceHash = item.evidence() == null ? null : item.evidence().computeHash();
+    check(
+        Objects.equals(
+                proposalId,
+                content instanceof Entry.Decision decision ? decision.proposalId() : null)
+            && Objects.equals(
+                evidenceHash,
+                content instanceof Entry.Offense offense ? offense.evidenceHash() : null),
+        "entry %s does not name its proposal or evidence",
+        item.entry().index());
+  }
+
+  private void checkInclusion(List<ProvenEntry> items, HeadProof proof) {
+    verifier.verifyHead(proof.head(), proof.transitions());
+    BlockHeader header = proof.head().header();
+    Entry next = null;
+    for (ProvenEntry item : items.reversed()) {
+      Entry entry = item.entry();
+      check(
+          item.inclusionPath() == null
+              ? next != null && next.previousHash().equals(entry.computeHash())
+              : MerkleProofs.verifyInclusion(
+                  entry.computeHash(),
+                  entry.index(),
+                  header.ledgerSize(),
+                  item.inclusionPath(),
+                  header.ledgerRoot()),
+          "entry %s is not in the ledger of the head",
+          entry.index());
+      next = entry;
+    }
+    context.recordVerifiedHead(proof.head());
+  }
+}

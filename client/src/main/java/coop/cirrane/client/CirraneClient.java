@@ -1,0 +1,389 @@
+package coop.cirrane.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.receipt.VerificationException.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.EpochResponse;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.MerklePath;
+import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.api.ValueResponse;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import io.netty.channel.EventLoop;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An asynchronous, thread-safe client that verifies what it returns against the genesis, and that
+ * fails over and retries until the timeout of a call. No signature can prove that an answer is the
+ * newest or that something is absent; those answers rest on the read barrier of the node.
+ *
+ * <p>A future fails with {@link ApiException}. It completes on an I/O thread, so its callbacks must
+ * not block.
+ */
+public final class CirraneClient implements AutoCloseable {
+  private final ClientContext context;
+  private final ReceiptTracker tracker;
+  private final RequestExecutor requests;
+  private final AnswerVerifier answers;
+
+  /**
+   * @param nodes API URLs in order of preference; the client connects to one when it needs it
+   */
+  public CirraneClient(ClientContext context, List<URI> nodes) {
+    checkArgument(!nodes.isEmpty(), "nodes must not be empty");
+    for (URI node : nodes) {
+      checkArgument(
+          node.getHost() != null
+              && ("http".equals(node.getScheme()) || "https".equals(node.getScheme())),
+          "a node's URL must be like http://127.0.0.1:7001, got \"%s\"",
+          node);
+    }
+    this.context = context;
+    EventLoop eventLoop = context.selectEventLoop();
+    List<URI> distinctNodes = nodes.stream().distinct().toList();
+    tracker = new ReceiptTracker(context, eventLoop, distinctNodes);
+    requests = new RequestExecutor(context, eventLoop, distinctNodes);
+    answers = new AnswerVerifier(context);
+  }
+
+  /** Opens the stream to the first node ahead of its use. The result is whether it answered. */
+  public CompletableFuture<Boolean> connect() {
+    return tracker.connect();
+  }
+
+  /**
+   * Submits a proposal and waits for its outcome. Concurrent calls share frames and bundles. The
+   * receipt omits the transitions to epochs that the verifier knows; see {@link #getReceipt}.
+   */
+  public CompletableFuture<VerifiedReceipt> propose(SignedProposal proposal, Duration timeout) {
+    return tracker.track(proposal.id(), proposal, timeout);
+  }
+
+  /** Waits for the outcome of a proposal that was, or will be, submitted. */
+  public CompletableFuture<VerifiedReceipt> awaitOutcome(Digest proposalId, Duration timeout) {
+    return tracker.track(proposalId, null, timeout);
+  }
+
+  /** Hands a proposal to one node. That is not a commit, and a crash of the node can lose it. */
+  public CompletableFuture<SubmissionResult> submit(SignedProposal proposal, Duration timeout) {
+    return post("/v1/proposals", proposal, SubmissionResult.class, timeout);
+  }
+
+  /** Hands a withdrawal to one node. The proposal's outcome shows whether it came in time. */
+  public CompletableFuture<SubmissionResult> submitWithdrawal(
+      Withdrawal withdrawal, Duration timeout) {
+    return post("/v1/withdrawals", withdrawal, SubmissionResult.class, timeout);
+  }
+
+  /** Hands evidence to one node. */
+  public CompletableFuture<SubmissionResult> submitEvidence(Evidence evidence, Duration timeout) {
+    return post("/v1/evidence", evidence, SubmissionResult.class, timeout);
+  }
+
+  /** Returns a receipt that holds all transitions since genesis, or fails with NOT_FOUND. */
+  public CompletableFuture<VerifiedReceipt> getReceipt(Digest proposalId, Duration timeout) {
+    return get(
+        new RequestTarget("/v1/proposals/" + proposalId + "/receipt"),
+        Receipt.class,
+        timeout,
+        receipt -> answers.verifyReceipt(checkSelfContained(receipt), proposalId));
+  }
+
+  private static Receipt checkSelfContained(Receipt receipt) {
+    check(
+        receipt.transitions().size() == receipt.head().header().epoch(),
+        "the receipt's transitions do not start at genesis");
+    return receipt;
+  }
+
+  /**
+   * Proves {@code receipt} against {@code head}, with all transitions since genesis. Fails with
+   * {@link VerificationException} if the head is not authentic.
+   */
+  public CompletableFuture<VerifiedReceipt> proveAgainstHead(
+      Receipt receipt, Head head, Duration timeout) {
+    BlockHeader header = head.header();
+    long ledgerIndex = receipt.entry().index();
+    checkArgument(
+        ledgerIndex < header.ledgerSize(),
+        "the head has ledger_size %s, so it does not cover ledger index %s",
+        header.ledgerSize(),
+        ledgerIndex);
+    return getTransitions(header.epoch(), timeout)
+        .thenComposeAsync(
+            transitions -> {
+              context.getVerifier().verifyHead(head, transitions);
+              return getInclusionProof(receipt.entry(), head, timeout)
+                  .thenApplyAsync(
+                      path ->
+                          context
+                              .getVerifier()
+                              .verify(
+                                  new Receipt(
+                                      receipt.proposal(),
+                                      receipt.openingHeader(),
+                                      receipt.batchPath(),
+                                      receipt.ballots(),
+                                      receipt.entry(),
+                                      path,
+                                      head,
+                                      transitions)),
+                      context.getVerifierThreads());
+            },
+            context.getVerifierThreads());
+  }
+
+  /** Returns the newest head. It is never older than one that this context had verified. */
+  public CompletableFuture<HeadResponse> getHead(Duration timeout) {
+    long minLedgerSize = context.getVerifiedLedgerSize();
+    return get(
+        createTarget("/v1/head"),
+        HeadResponse.class,
+        timeout,
+        response -> answers.verifyHead(response, minLedgerSize));
+  }
+
+  public CompletableFuture<EntryList> listEntries(EntryQuery query, Duration timeout) {
+    return listEntries(query, Duration.ZERO, timeout);
+  }
+
+  /** Lets the node wait up to {@code wait} for the ledger to reach the query's first index. */
+  public CompletableFuture<EntryList> listEntries(
+      EntryQuery query, Duration wait, Duration timeout) {
+    RequestTarget target =
+        query.toTarget().add("wait_ms", wait.toMillis()).add("known_epoch", getKnownEpoch());
+    return requests.execute(
+        target.toGet(),
+        wait,
+        timeout,
+        body -> answers.verifyEntries(Json.parse(body, EntryList.class), query));
+  }
+
+  /** Returns the path from {@code entry} to the ledger root of {@code head}. */
+  public CompletableFuture<List<Digest>> getInclusionProof(
+      Entry entry, Head head, Duration timeout) {
+    BlockHeader header = head.header();
+    return get(
+        new RequestTarget("/v1/proofs/inclusion")
+            .add("index", entry.index())
+            .add("size", header.ledgerSize()),
+        MerklePath.class,
+        timeout,
+        proof -> {
+          check(
+              MerkleProofs.verifyInclusion(
+                  entry.computeHash(),
+                  entry.index(),
+                  header.ledgerSize(),
+                  proof.path(),
+                  header.ledgerRoot()),
+              "the proof does not lead from entry %s to the head's ledger_root",
+              entry.index());
+          return proof.path();
+        });
+  }
+
+  /** Returns the proof that the non-empty ledger of {@code older} is a prefix of the newer one. */
+  public CompletableFuture<List<Digest>> getConsistencyProof(
+      Head older, Head newer, Duration timeout) {
+    BlockHeader first = older.header();
+    BlockHeader second = newer.header();
+    return get(
+        new RequestTarget("/v1/proofs/consistency")
+            .add("old_size", first.ledgerSize())
+            .add("new_size", second.ledgerSize()),
+        MerklePath.class,
+        timeout,
+        proof -> {
+          check(
+              MerkleProofs.verifyConsistency(
+                  first.ledgerSize(),
+                  first.ledgerRoot(),
+                  second.ledgerSize(),
+                  second.ledgerRoot(),
+                  proof.path()),
+              "the proof does not link the ledger sizes %s and %s",
+              first.ledgerSize(),
+              second.ledgerSize());
+          return proof.path();
+        });
+  }
+
+  public CompletableFuture<Epoch> getCurrentEpoch(Duration timeout) {
+    long minNumber = context.getKnownEpoch();
+    return get(
+        createTarget("/v1/epochs/current"),
+        EpochResponse.class,
+        timeout,
+        response -> {
+          check(
+              response.snapshot().epoch() >= minNumber,
+              "epoch %s is before the verified epoch %s",
+              response.snapshot().epoch(),
+              minNumber);
+          return answers.verifyEpoch(response);
+        });
+  }
+
+  public CompletableFuture<Epoch> getEpoch(long number, Duration timeout) {
+    return context
+        .getVerifier()
+        .findEpoch(number)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () ->
+                getEpochResponse(
+                    number,
+                    number > getKnownEpoch() ? getKnownEpoch() : 0,
+                    timeout,
+                    (_, epoch) -> epoch));
+  }
+
+  /** Returns the transitions from genesis to the epoch {@code number}. */
+  public CompletableFuture<List<EpochTransition>> getTransitions(long number, Duration timeout) {
+    return number == 0
+        ? CompletableFuture.completedFuture(List.of())
+        : getEpochResponse(number, 0, timeout, (response, _) -> response.transitions());
+  }
+
+  private <T> CompletableFuture<T> getEpochResponse(
+      long number, long knownEpoch, Duration timeout, BiFunction<EpochResponse, Epoch, T> select) {
+    return get(
+        new RequestTarget("/v1/epochs/" + number).add("known_epoch", knownEpoch),
+        EpochResponse.class,
+        timeout,
+        response -> {
+          check(
+              response.snapshot().epoch() == number
+                  && response.transitions().size() == number - knownEpoch,
+              "the response is not of epoch %s",
+              number);
+          return select.apply(response, answers.verifyEpoch(response));
+        });
+  }
+
+  /**
+   * Returns finalized blocks from {@code fromHeight} on, or fails with NOT_FOUND at the end of the
+   * chain. It checks that they are final, and does not execute them.
+   *
+   * @param epoch the epoch of the block at {@code fromHeight}
+   */
+  public CompletableFuture<ChainSegment> getBlocks(long fromHeight, Epoch epoch, Duration timeout) {
+    return requests.execute(
+        new RequestTarget("/v1/blocks").add("from_height", fromHeight).toGet(),
+        Duration.ZERO,
+        timeout,
+        body -> {
+          ChainSegment segment =
+              ByteReader.decode(
+                  body,
+                  reader -> {
+                    check(
+                        reader.readByte() == Domain.FORMAT_VERSION,
+                        "the blocks have an unknown format version");
+                    return ChainSegment.read(reader);
+                  });
+          check(
+              segment.blocks().getFirst().header().height() == fromHeight,
+              "the first block is not at height %s",
+              fromHeight);
+          check(
+              segment.verify(NativeSignatureScheme.INSTANCE, epoch),
+              "the blocks from height %s are not final",
+              fromHeight);
+          return segment;
+        });
+  }
+
+  /**
+   * Returns the self-contained receipt of the decision that last set a key, or fails with
+   * NOT_FOUND.
+   */
+  public CompletableFuture<VerifiedReceipt> getValue(String type, String key, Duration timeout) {
+    return get(
+        new RequestTarget("/v1/values").add("type", type).add("key", key),
+        ValueResponse.class,
+        timeout,
+        response -> {
+          checkSelfContained(response.receipt());
+          return answers.verifyValue(response, type, key);
+        });
+  }
+
+  /** Returns a node's report on its own process, which cannot be verified. */
+  public CompletableFuture<NodeDiagnostics> getDiagnostics(Duration timeout) {
+    return get(
+        new RequestTarget("/v1/diagnostics"), NodeDiagnostics.class, timeout, Function.identity());
+  }
+
+  /**
+   * Calls an operator route, with POST if there is a {@code body}. A token is valid at one node, so
+   * use a client of that node alone.
+   */
+  public CompletableFuture<JsonNode> callOperatorRoute(
+      String target, @Nullable Object body, String operatorToken, Duration timeout) {
+    return requests.execute(
+        new HttpTransport.Request(target, body == null ? null : Json.toBytes(body), operatorToken),
+        Duration.ZERO,
+        timeout,
+        bytes -> Json.parse(bytes, JsonNode.class));
+  }
+
+  private long getKnownEpoch() {
+    return context.getKnownEpoch();
+  }
+
+  private RequestTarget createTarget(String path) {
+    return new RequestTarget(path).add("known_epoch", getKnownEpoch());
+  }
+
+  private <R, T> CompletableFuture<T> get(
+      RequestTarget target, Class<R> responseType, Duration timeout, Function<R, T> verify) {
+    return requests.execute(
+        target.toGet(),
+        Duration.ZERO,
+        timeout,
+        body -> verify.apply(Json.parse(body, responseType)));
+  }
+
+  private <R> CompletableFuture<R> post(
+      String path, Object body, Class<R> responseType, Duration timeout) {
+    return requests.execute(
+        HttpTransport.Request.createPost(path, body),
+        Duration.ZERO,
+        timeout,
+        bytes -> Json.parse(bytes, responseType));
+  }
+
+  /** Fails the pending calls and closes the connections. The context stays open. */
+  @Override
+  public void close() {
+    tracker.close();
+    requests.close();
+  }
+}

@@ -1,0 +1,142 @@
+package coop.cirrane.client;
+
+import com.google.common.base.Suppliers;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The threads and the verifier that any number of {@link CirraneClient}s share. Thread-safe. */
+public final class ClientContext implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
+
+  private final ReceiptVerifier verifier;
+  private final EventLoopGroup eventLoops;
+  private final ExecutorService verifierThreads;
+  private final Supplier<SslContext> tlsContext;
+  private final AtomicLong verifiedLedgerSize = new AtomicLong();
+
+  /** Uses one I/O thread and one verifier thread. */
+  public ClientContext(Genesis genesis) {
+    this(new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 1);
+  }
+
+  public ClientContext(ReceiptVerifier verifier, int ioThreadCount, int verifierThreadCount) {
+    this(verifier, ioThreadCount, verifierThreadCount, null);
+  }
+
+  /**
+   * @param trustedCertificatesFile PEM certificates that HTTPS servers are checked against, or null
+   *     for the JDK's trust store
+   */
+  public ClientContext(
+      ReceiptVerifier verifier,
+      int ioThreadCount,
+      int verifierThreadCount,
+      @Nullable Path trustedCertificatesFile) {
+    this.verifier = verifier;
+    tlsContext = Suppliers.memoize(() -> createTlsContext(trustedCertificatesFile));
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            ioThreadCount,
+            new DefaultThreadFactory("cirrane-client", true),
+            NioIoHandler.newFactory());
+    verifierThreads =
+        Executors.newFixedThreadPool(
+            verifierThreadCount,
+            Thread.ofPlatform().name("cirrane-verifier-", 0).daemon().factory());
+  }
+
+  private static SslContext createTlsContext(@Nullable Path trustedCertificatesFile) {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    if (trustedCertificatesFile != null) {
+      builder.trustManager(trustedCertificatesFile.toFile());
+    }
+    try {
+      return builder.build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public ReceiptVerifier getVerifier() {
+    return verifier;
+  }
+
+  long getKnownEpoch() {
+    return verifier.getLatestEpoch().number();
+  }
+
+  /** Returns the greatest ledger size of a verified head. */
+  long getVerifiedLedgerSize() {
+    return verifiedLedgerSize.get();
+  }
+
+  void recordVerifiedHead(Head head) {
+    verifiedLedgerSize.accumulateAndGet(head.header().ledgerSize(), Math::max);
+  }
+
+  EventLoop selectEventLoop() {
+    return eventLoops.next();
+  }
+
+  Executor getVerifierThreads() {
+    return verifierThreads;
+  }
+
+  ChannelFuture connect(EventLoop eventLoop, URI node, ChannelHandler... handlers) {
+    boolean isTls = node.getScheme().equals("https");
+    int port = node.getPort() >= 0 ? node.getPort() : isTls ? 443 : 80;
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                if (isTls) {
+                  channel
+                      .pipeline()
+                      .addLast(tlsContext.get().newHandler(channel.alloc(), node.getHost(), port));
+                }
+                channel.pipeline().addLast(handlers);
+              }
+            })
+        .connect(node.getHost(), port);
+  }
+
+  /** Stops the threads. Close the clients first, so that their pending calls fail. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    verifierThreads.shutdown();
+  }
+}

@@ -1,0 +1,145 @@
+package coop.cirrane.client;
+
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.json.Json;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends HTTP requests over reused connections. The state is confined to one event loop. */
+final class HttpTransport {
+  private static final int MAX_IDLE_CONNECTIONS_PER_NODE = 8;
+
+  /** {@code target} is a path with its query. A request with a body is a POST. */
+  record Request(String target, byte @Nullable [] jsonBody, @Nullable String operatorToken) {
+    static Request createGet(String target) {
+      return new Request(target, null, null);
+    }
+
+    static Request createPost(String target, Object body) {
+      return new Request(target, Json.toBytes(body), null);
+    }
+  }
+
+  record Response(int status, byte[] body) {}
+
+  private final ClientContext context;
+  private final EventLoop eventLoop;
+  private final Map<URI, Deque<Channel>> idleChannelsByNode = new HashMap<>();
+
+  HttpTransport(ClientContext context, EventLoop eventLoop) {
+    this.context = context;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Cancelling the result closes its connection. */
+  CompletableFuture<Response> send(URI node, Request request) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    Deque<Channel> idleChannels = idleChannelsByNode.computeIfAbsent(node, _ -> new ArrayDeque<>());
+    idleChannels.removeIf(channel -> !channel.isActive());
+    ChannelFuture connected =
+        idleChannels.isEmpty()
+            ? context.connect(
+                eventLoop,
+                node,
+                new HttpClientCodec(),
+                new HttpObjectAggregator(ApiLimits.MAX_RESPONSE_BYTES))
+            : idleChannels.pop().newSucceededFuture();
+    Channel channel = connected.channel();
+    ResponseHandler handler = new ResponseHandler(result);
+    connected.addListener(
+        future -> {
+          if (future.isSuccess()) {
+            channel.pipeline().addLast(handler);
+            channel.writeAndFlush(encodeRequest(node, request), channel.voidPromise());
+          } else {
+            result.completeExceptionally(future.cause());
+          }
+        });
+    // Only the event loop completes the result normally.
+    result.whenComplete(
+        (_, failure) -> {
+          if (failure == null && idleChannels.size() < MAX_IDLE_CONNECTIONS_PER_NODE) {
+            channel.pipeline().remove(handler);
+            idleChannels.push(channel);
+          } else {
+            channel.close();
+          }
+        });
+    return result;
+  }
+
+  private static FullHttpRequest encodeRequest(URI node, Request request) {
+    byte[] body = request.jsonBody();
+    FullHttpRequest message =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            body == null ? HttpMethod.GET : HttpMethod.POST,
+            request.target(),
+            body == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
+    message.headers().set(HttpHeaderNames.HOST, node.getRawAuthority());
+    if (body != null) {
+      message
+          .headers()
+          .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    }
+    if (request.operatorToken() != null) {
+      message.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.operatorToken());
+    }
+    return message;
+  }
+
+  void close() {
+    idleChannelsByNode.values().forEach(channels -> channels.forEach(Channel::close));
+  }
+
+  private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final CompletableFuture<Response> result;
+
+    ResponseHandler(CompletableFuture<Response> result) {
+      this.result = result;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext handlerContext, FullHttpResponse response) {
+      if (response.decoderResult().isSuccess()) {
+        result.complete(
+            new Response(response.status().code(), ByteBufUtil.getBytes(response.content())));
+      } else {
+        result.completeExceptionally(new IOException("the response is not valid HTTP"));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) {
+      result.completeExceptionally(new IOException("the connection closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+      result.completeExceptionally(cause);
+    }
+  }
+}

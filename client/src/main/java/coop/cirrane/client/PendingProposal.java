@@ -1,0 +1,43 @@
+package coop.cirrane.client;
+
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A proposal whose receipt a client waits for. Confined to the client's event loop. */
+final class PendingProposal {
+  /** One call that waits. Several calls can wait for one proposal, each with its own timeout. */
+  record Caller(CompletableFuture<VerifiedReceipt> result, long deadlineNs) {}
+
+  final Digest id;
+  final List<Caller> callers = new ArrayList<>(1);
+
+  /** The connections that hold a subscription, in the order of sending. */
+  final List<StreamConnection> holders = new ArrayList<>(1);
+
+  /** The nodes that called the proposal invalid. */
+  final List<StreamConnection> refusers = new ArrayList<>(0);
+
+  /** Null if the client only waits for the outcome. */
+  @Nullable SignedProposal proposal;
+
+  @Nullable ApiError lastError;
+
+  /** The index of the node at which the search for a connection starts. */
+  int firstNodeIndex;
+
+  int retryCount;
+  long retryTimeNs;
+  int hedgeCount;
+  long hedgeTimeNs;
+
+  PendingProposal(Digest id, long nowNs) {
+    this.id = id;
+    retryTimeNs = nowNs;
+  }
+}

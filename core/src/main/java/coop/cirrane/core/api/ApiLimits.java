@@ -1,0 +1,26 @@
+package coop.cirrane.core.api;
+
+/** The limits of the HTTP API that clients must observe. */
+public final class ApiLimits {
+  /** A request body or a stream frame from a client. */
+  public static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** A response body or a stream frame from a node. */
+  public static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  /** Proposals or proposal IDs in one request or frame. */
+  public static final int MAX_ITEMS_PER_REQUEST = 1_024;
+
+  /** Items in one page of a list. */
+  public static final int MAX_PAGE_SIZE = 1_000;
+
+  /** The longest time for which one HTTP request waits for an outcome. */
+  public static final int MAX_WAIT_MS = 60_000;
+
+  public static final String STREAM_PATH = "/v1/stream";
+
+  /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */
+  public static final String STREAM_SUBPROTOCOL = "cirrane.v1";
+
+  private ApiLimits() {}
+}

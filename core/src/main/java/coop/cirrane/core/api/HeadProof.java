@@ -1,0 +1,8 @@
+package coop.cirrane.core.api;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.EpochTransition;
+import java.util.List;
+
+/** A head that a response is proved against. It need not be the newest head. */
+public record HeadProof(Head head, List<EpochTransition> transitions) {}

@@ -1,0 +1,99 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One HTTP request. A getter throws {@link IllegalArgumentException} for a malformed value. */
+public record ApiRequest(
+    InetAddress clientAddress,
+    HttpHeaders headers,
+    Map<String, String> pathParameters,
+    Map<String, List<String>> queryParameters,
+    byte[] body) {
+
+  /** Returns a path parameter or a query parameter. */
+  public Optional<String> findText(String name) {
+    if (pathParameters.containsKey(name)) {
+      return Optional.of(pathParameters.get(name));
+    }
+    List<String> values = queryParameters.getOrDefault(name, List.of());
+    checkArgument(values.size() <= 1, "parameter %s appears more than once", name);
+    return values.stream().findFirst();
+  }
+
+  public String getText(String name) {
+    return findText(name)
+        .orElseThrow(() -> new IllegalArgumentException("parameter " + name + " is missing"));
+  }
+
+  public long getInteger(String name, long min, long max) {
+    return parseInteger(name, getText(name), min, max);
+  }
+
+  public long getInteger(String name, long min, long max, long defaultValue) {
+    return findText(name).map(text -> parseInteger(name, text, min, max)).orElse(defaultValue);
+  }
+
+  static long parseInteger(String name, String text, long min, long max) {
+    Long value = Longs.tryParse(text);
+    if (value == null || value < min || value > max) {
+      throw new IllegalArgumentException(
+          "%s must be an integer in %d..%d, got \"%s\"".formatted(name, min, max, text));
+    }
+    return value;
+  }
+
+  /** Returns a ledger index, a size, a height or an epoch number. */
+  public long getIndex(String name, long defaultValue) {
+    return getInteger(name, 0, Limits.MAX_JSON_INTEGER, defaultValue);
+  }
+
+  public Digest getDigest(String name) {
+    return Digest.parseHex(name, getText(name));
+  }
+
+  public <E extends Enum<E>> Optional<E> findEnum(String name, E[] values) {
+    return findText(name)
+        .map(
+            text ->
+                Arrays.stream(values)
+                    .filter(value -> Json.toName(value).equals(text))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            new IllegalArgumentException(
+                                name
+                                    + " must be one of "
+                                    + Arrays.stream(values).map(Json::toName).toList()
+                                    + ", got \""
+                                    + text
+                                    + "\"")));
+  }
+
+  public <T> T parseBody(Class<T> type) {
+    return Json.parse(body, type);
+  }
+
+  long getWaitMs() {
+    return getInteger("wait_ms", 0, ApiLimits.MAX_WAIT_MS, 0);
+  }
+
+  long getKnownEpoch() {
+    return getIndex("known_epoch", 0);
+  }
+
+  int getPageSize() {
+    return (int) getInteger("limit", 1, ApiLimits.MAX_PAGE_SIZE, 100);
+  }
+}

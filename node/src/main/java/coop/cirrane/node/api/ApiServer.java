@@ -1,0 +1,180 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.config.SecretFiles;
+import coop.cirrane.node.transport.Addresses;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's HTTP API. Add {@link #getListeners} to the replica before it starts, register further
+ * routes with {@link #getRouter}, and then call {@link #start}.
+ */
+public final class ApiServer implements AutoCloseable {
+  private static final int MAX_REQUEST_COUNT = 2_048;
+  private static final int MAX_SUBSCRIPTION_COUNT = 131_072;
+  private static final long IDLE_TIMEOUT_MS = ApiLimits.MAX_WAIT_MS + 30_000;
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+  private final InetSocketAddress address;
+  private final @Nullable SslContext tlsContext;
+  private final Router router = new Router();
+  private final ConnectionGuard.Totals connectionTotals = new ConnectionGuard.Totals();
+  private final ExecutorService requestThreads =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("api-request").factory());
+  private final ExecutorService receiptThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("api-receipts").daemon().factory());
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api-io", true), NioIoHandler.newFactory());
+  private final ReplicaGateway gateway;
+  private final NodeMonitor monitor;
+  private final Subscriptions subscriptions;
+  private final ProposalIntake intake;
+  private final HttpConnection.Services httpServices;
+
+  public ApiServer(ApiConfig config, NodeAccess node) throws IOException {
+    address = Addresses.resolve(config.listenAddress());
+    checkArgument(
+        !address.isUnresolved(),
+        "cannot resolve the API's listen_address %s",
+        config.listenAddress());
+    tlsContext = createTlsContext(config);
+    ApiMetrics metrics = new ApiMetrics(node.meterRegistry());
+    gateway = new ReplicaGateway(node);
+    monitor = new NodeMonitor(node, gateway);
+    subscriptions = new Subscriptions(node.archive(), receiptThread);
+    intake = new ProposalIntake(node, gateway, monitor, subscriptions, metrics);
+    var streamServices =
+        new StreamSession.Services(
+            node.archive(),
+            monitor,
+            intake,
+            subscriptions,
+            new FairLimiter<>(MAX_SUBSCRIPTION_COUNT),
+            receiptThread,
+            metrics);
+
+    AccessPolicy accessPolicy =
+        new AccessPolicy(
+            address.getAddress().isLoopbackAddress(),
+            config.allowedHosts(),
+            SecretFiles.read(config.operatorTokenFile()).strip());
+    httpServices =
+        new HttpConnection.Services(
+            router,
+            accessPolicy,
+            new FairLimiter<>(MAX_REQUEST_COUNT),
+            requestThreads,
+            monitor,
+            metrics,
+            streamServices);
+    new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
+    new LedgerRoutes(node, gateway).register(router);
+    new EntryRoutes(node.archive(), gateway, monitor).register(router);
+    new DiagnosticRoutes(node, monitor, connectionTotals).register(router);
+  }
+
+  public Router getRouter() {
+    return router;
+  }
+
+  public ReplicaGateway getGateway() {
+    return gateway;
+  }
+
+  public List<ReplicaListener> getListeners() {
+    return List.of(subscriptions, monitor);
+  }
+
+  /** Starts to listen, and returns the bound address. */
+  public InetSocketAddress start() throws IOException {
+
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    ConnectionGuard guard =
+                        new ConnectionGuard(connectionTotals, channel.remoteAddress().getAddress());
+                    channel
+                        .pipeline()
+                        .addLast(
+                            guard,
+                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                    if (tlsContext != null) {
+                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new RequestAggregator(),
+                            new HttpConnection(httpServices, guard));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on the API address " + address + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    intake.start();
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  private static @Nullable SslContext createTlsContext(ApiConfig config) throws SSLException {
+    if (config.tlsCertificateFile() == null || config.tlsKeyFile() == null) {
+      return null;
+    }
+    return SslContextBuilder.forServer(
+            config.tlsCertificateFile().toFile(), config.tlsKeyFile().toFile())
+        .protocols("TLSv1.3", "TLSv1.2")
+        .build();
+  }
+
+  /** Returns once no thread of the API reads the archive any more. */
+  @Override
+  public void close() {
+    intake.close();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    requestThreads.shutdownNow();
+    requestThreads.close();
+    receiptThread.close();
+  }
+}

@@ -1,0 +1,85 @@
+package coop.cirrane.node.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.net.InetAddress;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The first handler of a connection. It closes the connection if its address exceeds a fair share
+ * of the connections or of the bytes in incomplete messages, and counts the bytes sent.
+ */
+final class ConnectionGuard extends ChannelDuplexHandler {
+  private static final int MAX_CONNECTION_COUNT = 4_096;
+  private static final int MAX_BUFFERED_BYTES = 64 << 20;
+
+  /** The state that all connections of a server share. */
+  static final class Totals {
+    private final FairLimiter<InetAddress> connections = new FairLimiter<>(MAX_CONNECTION_COUNT);
+    private final FairLimiter<InetAddress> bufferedBytes = new FairLimiter<>(MAX_BUFFERED_BYTES);
+    private final AtomicLong sentByteCount = new AtomicLong();
+
+    long getSentByteCount() {
+      return sentByteCount.get();
+    }
+  }
+
+  private final Totals totals;
+  private final InetAddress clientAddress;
+  private boolean isAdmitted;
+  private long bufferedByteCount;
+
+  ConnectionGuard(Totals totals, InetAddress clientAddress) {
+    this.totals = totals;
+    this.clientAddress = clientAddress;
+  }
+
+  InetAddress getClientAddress() {
+    return clientAddress;
+  }
+
+  /** Records that the bytes read so far have left the decoders as a complete message. */
+  void releaseBufferedBytes() {
+    totals.bufferedBytes.release(clientAddress, bufferedByteCount);
+    bufferedByteCount = 0;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    isAdmitted = totals.connections.tryAcquire(clientAddress, 1);
+    if (isAdmitted) {
+      context.fireChannelActive();
+    } else {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (totals.bufferedBytes.tryAcquire(clientAddress, bytes.readableBytes())) {
+      bufferedByteCount += bytes.readableBytes();
+      context.fireChannelRead(message);
+    } else {
+      bytes.release();
+      context.close();
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    totals.sentByteCount.addAndGet(((ByteBuf) message).readableBytes());
+    context.write(message, promise);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (isAdmitted) {
+      totals.connections.release(clientAddress, 1);
+    }
+    releaseBufferedBytes();
+    context.fireChannelInactive();
+  }
+}

@@ -1,0 +1,85 @@
+package coop.cirrane.node.api;
+
+import com.google.common.collect.ImmutableSet;
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.core.json.Json;
+import java.nio.charset.StandardCharsets;
+
+/** The routes that describe this process. None of them is a view of the ledger. */
+final class DiagnosticRoutes {
+  static final ImmutableSet<String> PATHS_SERVED_WHILE_HALTED =
+      ImmutableSet.of("/metrics", "/v1/diagnostics");
+
+  private final NodeAccess node;
+  private final NodeMonitor monitor;
+  private final ConnectionGuard.Totals connectionTotals;
+  private final ProcessUsage usage;
+
+  DiagnosticRoutes(NodeAccess node, NodeMonitor monitor, ConnectionGuard.Totals connectionTotals) {
+    this.node = node;
+    this.monitor = monitor;
+    this.connectionTotals = connectionTotals;
+    usage = new ProcessUsage(node.dataDirectory());
+  }
+
+  void register(Router router) {
+    router.addPublicRoute(
+        "GET",
+        "/metrics",
+        _ ->
+            ApiResponse.createContent(
+                200,
+                "text/plain; version=0.0.4; charset=utf-8",
+                node.meterRegistry().scrape().getBytes(StandardCharsets.UTF_8)));
+    router.addPublicRoute("GET", "/v1/health", _ -> describePhase(monitor.fetchStatus().join()));
+    router.addPublicRoute("GET", "/v1/ready", _ -> checkReadiness());
+    router.addPublicRoute(
+        "GET", "/v1/diagnostics", _ -> ApiResponse.createJson(collectDiagnostics()));
+  }
+
+  private ApiResponse describePhase(ReplicaStatus status) {
+    return ApiResponse.createJson(
+        Json.MAPPER
+            .createObjectNode()
+            .put("node_id", node.nodeId())
+            .put("ledger_id", node.genesis().ledgerId().toHex())
+            .put("phase", Json.toName(status.phase())));
+  }
+
+  private ApiResponse checkReadiness() {
+    ReplicaStatus status = monitor.fetchStatus().join();
+    if (status.phase() != ReplicaStatus.Phase.READY) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "node " + node.nodeId() + " is " + Json.toName(status.phase()));
+    }
+    return describePhase(status);
+  }
+
+  private NodeDiagnostics collectDiagnostics() {
+    ReplicaStatus status = monitor.fetchStatus().join();
+    NodeMonitor.Progress progress = monitor.getProgress();
+    ProcessUsage.Sample sample = usage.getSample();
+    return new NodeDiagnostics(
+        node.nodeId(),
+        Json.toName(status.phase()),
+        status.epoch(),
+        status.view(),
+        status.leaderId(),
+        status.finalizedView(),
+        status.finalizedHeight(),
+        status.pendingProposalCount(),
+        status.nullifiedWindowCount(),
+        node.archive().getLedgerSize(),
+        progress.commitTimeMs(),
+        progress.blockTimeMs(),
+        progress.recordedBallotCount(),
+        sample.cpuTimeMs(),
+        sample.residentBytes(),
+        node.peerBytesSent().getAsLong(),
+        connectionTotals.getSentByteCount(),
+        usage.getDiskBytes());
+  }
+}

@@ -1,0 +1,162 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.HeadProof;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryFilter;
+import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that list entries. */
+final class EntryRoutes {
+  private static final int MAX_PAGE_VALUE_BYTES = 2 << 20;
+  private static final int EVENTS_PER_WRITE = 256;
+  private static final long HEARTBEAT_INTERVAL_MS = 10_000;
+
+  private final LedgerArchive archive;
+  private final ReplicaGateway gateway;
+  private final NodeMonitor monitor;
+
+  EntryRoutes(LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor) {
+    this.archive = archive;
+    this.gateway = gateway;
+    this.monitor = monitor;
+  }
+
+  void register(Router router) {
+    router.addPublicRoute(
+        "GET", "/v1/entries", request -> listEntries(request, parseFilter(request)));
+    router.addPublicRoute(
+        "GET", "/v1/evidence", request -> listEntries(request, EntryFilter.OFFENSES));
+    router.addPublicRoute("GET", "/v1/events", this::streamEvents);
+  }
+
+  private static EntryFilter parseFilter(ApiRequest request) {
+    return new EntryFilter(
+        request.findEnum("kind", EntryFilter.Kind.values()).orElse(null),
+        request.findText("member_id").orElse(null),
+        request.findText("type").orElse(null),
+        request.findText("key").orElse(null),
+        request.findEnum("outcome", Outcome.values()).orElse(null));
+  }
+
+  private ApiResponse listEntries(ApiRequest request, EntryFilter filter)
+      throws InterruptedException {
+    long fromIndex = request.getIndex("from", 0);
+    int pageSize = request.getPageSize();
+    long knownEpoch = request.getKnownEpoch();
+    monitor.awaitEntry(fromIndex, request.getWaitMs());
+    long searchedSize = archive.getLedgerSize();
+    EntryPage page = searchEntries(filter, fromIndex, pageSize);
+    List<EntryDetails> entries = new ArrayList<>(page.entries());
+    if (page.nextIndex().isEmpty()) {
+      gateway.awaitBarrier();
+      long resumeIndex =
+          Math.max(
+              Math.max(fromIndex, searchedSize),
+              entries.isEmpty() ? 0 : entries.getLast().entry().index() + 1);
+      page =
+          entries.size() < pageSize
+              ? searchEntries(filter, resumeIndex, pageSize - entries.size())
+              : new EntryPage(
+                  List.of(),
+                  resumeIndex < archive.getLedgerSize()
+                      ? OptionalLong.of(resumeIndex)
+                      : OptionalLong.empty());
+      entries.addAll(page.entries());
+    }
+    return ApiResponse.createJson(createList(entries, page.nextIndex(), knownEpoch));
+  }
+
+  private EntryPage searchEntries(EntryFilter filter, long fromIndex, int maxCount) {
+    return fromIndex >= archive.getLedgerSize()
+        ? new EntryPage(List.of(), OptionalLong.empty())
+        : archive.listEntries(filter, fromIndex, maxCount);
+  }
+
+  private EntryList createList(List<EntryDetails> entries, OptionalLong endIndex, long knownEpoch) {
+    int count = 0;
+    for (long byteCount = 0; count < entries.size() && byteCount < MAX_PAGE_VALUE_BYTES; count++) {
+      byteCount +=
+          entries.get(count).proposal().map(signed -> signed.proposal().value().length()).orElse(0);
+    }
+    OptionalLong next =
+        count < entries.size() ? OptionalLong.of(entries.get(count).entry().index()) : endIndex;
+    Long nextIndex = next.isPresent() ? next.getAsLong() : null;
+    if (count == 0) {
+      return new EntryList(List.of(), nextIndex, null);
+    }
+    Head head = archive.findLatestHead().orElseThrow();
+    List<ProvenEntry> proven = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      long ledgerIndex = entries.get(index).entry().index();
+      boolean isLinked =
+          index + 1 < count && entries.get(index + 1).entry().index() == ledgerIndex + 1;
+      proven.add(
+          toProvenEntry(
+              entries.get(index),
+              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize())));
+    }
+    return new EntryList(
+        proven,
+        nextIndex,
+        new HeadProof(
+            head, LedgerRoutes.readTransitions(archive, knownEpoch, head.header().epoch())));
+  }
+
+  private static ProvenEntry toProvenEntry(
+      EntryDetails details, @Nullable List<Digest> inclusionPath) {
+    return new ProvenEntry(
+        details.entry(),
+        details.proposal().orElse(null),
+        details.evidence().orElse(null),
+        inclusionPath);
+  }
+
+  private ApiResponse streamEvents(ApiRequest request) {
+    String lastEventId = request.headers().get("last-event-id");
+    long fromIndex =
+        lastEventId == null
+            ? request.getIndex("from", -1)
+            : ApiRequest.parseInteger("Last-Event-ID", lastEventId, 0, Limits.MAX_JSON_INTEGER) + 1;
+    EntryFilter filter = parseFilter(request);
+    if (fromIndex < 0) {
+      gateway.awaitBarrier();
+      fromIndex = archive.getLedgerSize();
+    }
+    AtomicLong nextIndex = new AtomicLong(fromIndex);
+    return new ApiResponse.EventStream(() -> readEvents(nextIndex, filter));
+  }
+
+  /** A quiet stream says nothing about the end of the ledger, so it needs no read barrier. */
+  private String readEvents(AtomicLong nextIndex, EntryFilter filter) throws InterruptedException {
+    monitor.awaitEntry(nextIndex.get(), HEARTBEAT_INTERVAL_MS);
+    StringBuilder text = new StringBuilder();
+    if (nextIndex.get() < archive.getLedgerSize()) {
+      for (EntryDetails details : archive.readEntryDetails(nextIndex.get(), EVENTS_PER_WRITE)) {
+        long ledgerIndex = nextIndex.getAndIncrement();
+        if (filter.matches(details)) {
+          text.append("id: ")
+              .append(ledgerIndex)
+              .append("\nevent: entry\ndata: ")
+              .append(
+                  new String(Json.toBytes(toProvenEntry(details, null)), StandardCharsets.UTF_8))
+              .append("\n\n");
+        }
+      }
+    }
+    return text.isEmpty() ? ":\n\n" : text.toString();
+  }
+}

@@ -1,0 +1,218 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.json.Json;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one connection in turn, each on a virtual thread. */
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+  private static final int BODY_BYTES_PER_REQUEST_UNIT = 16_384;
+
+  /** What all connections of a server share. */
+  record Services(
+      Router router,
+      AccessPolicy accessPolicy,
+      FairLimiter<InetAddress> requestLimiter,
+      ExecutorService requestThreads,
+      NodeMonitor monitor,
+      ApiMetrics metrics,
+      StreamSession.Services streamServices) {}
+
+  private final Services services;
+  private final ConnectionGuard guard;
+  private boolean isBusy;
+  private boolean closesAfterResponse;
+
+  HttpConnection(Services services, ConnectionGuard guard) {
+    this.services = services;
+    this.guard = guard;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+    guard.releaseBufferedBytes();
+    if (isBusy) {
+      closesAfterResponse = true; // A client that pipelines repeats its unanswered requests.
+      return;
+    }
+    isBusy = true;
+    closesAfterResponse = !HttpUtil.isKeepAlive(message) || message.decoderResult().isFailure();
+    try {
+      startRequest(context, message);
+    } catch (RuntimeException e) {
+      sendContent(context, ApiResponse.createError(ApiErrors.fromFailure(e)));
+    }
+  }
+
+  private void startRequest(ChannelHandlerContext context, FullHttpRequest message) {
+    checkArgument(
+        message.decoderResult().isSuccess(),
+        "the request is not valid HTTP/1.1, or its first line or headers are too long");
+    QueryStringDecoder target =
+        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(message.uri());
+    if (target.rawPath().equals(ApiLimits.STREAM_PATH)) {
+      services.accessPolicy().checkRequest(message.headers(), false);
+      services.monitor().checkNotHalted();
+      new StreamSession(services.streamServices(), guard, context.channel())
+          .upgrade(context, message);
+      return;
+    }
+    Router.Match match = services.router().match(message.method().name(), target.rawPath());
+    services.accessPolicy().checkRequest(message.headers(), match.route().isOperatorOnly());
+    if (!DiagnosticRoutes.PATHS_SERVED_WHILE_HALTED.contains(target.rawPath())) {
+      services.monitor().checkNotHalted();
+    }
+    InetAddress clientAddress = guard.getClientAddress();
+    ApiRequest request =
+        new ApiRequest(
+            clientAddress,
+            message.headers(),
+            match.pathParameters(),
+            target.parameters(),
+            ByteBufUtil.getBytes(message.content()));
+    int cost = 1 + request.body().length / BODY_BYTES_PER_REQUEST_UNIT;
+    if (!services.requestLimiter().tryAcquire(clientAddress, cost)) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          "too many requests from " + clientAddress.getHostAddress() + " are in progress");
+    }
+    services
+        .requestThreads()
+        .execute(
+            () -> {
+              try {
+                serve(context, match.route(), request);
+              } catch (InterruptedException e) {
+                context.close();
+              } finally {
+                services.requestLimiter().release(clientAddress, cost);
+              }
+            });
+  }
+
+  /**
+   * Returns once the socket has taken the response, so that a slow reader keeps its share in use.
+   */
+  private void serve(ChannelHandlerContext context, Router.Route route, ApiRequest request)
+      throws InterruptedException {
+    ApiResponse response;
+    try {
+      response = route.handler().handle(request);
+    } catch (RuntimeException e) {
+      response = ApiResponse.createError(ApiErrors.fromFailure(e));
+    }
+    switch (response) {
+      case ApiResponse.Content content -> {
+        CountDownLatch sent = new CountDownLatch(1);
+        context
+            .executor()
+            .execute(() -> sendContent(context, content).addListener(_ -> sent.countDown()));
+        sent.await();
+      }
+      case ApiResponse.EventStream stream -> sendEvents(context, stream.source());
+    }
+  }
+
+  private ChannelFuture sendContent(ChannelHandlerContext context, ApiResponse.Content content) {
+    services.metrics().countResponse(content.status());
+    FullHttpResponse response = encodeResponse(content);
+    HttpUtil.setKeepAlive(response, !closesAfterResponse);
+    return context
+        .writeAndFlush(response)
+        .addListener(
+            _ -> {
+              isBusy = false;
+              if (closesAfterResponse) {
+                context.close();
+              }
+            });
+  }
+
+  private void sendEvents(ChannelHandlerContext context, ApiResponse.EventSource source)
+      throws InterruptedException {
+    services.metrics().countResponse(200);
+    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    addCommonHeaders(response.headers()).set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+    HttpUtil.setTransferEncodingChunked(response, true);
+    try {
+      Object message = response;
+      while (context.writeAndFlush(message).await().isSuccess()) {
+        services.monitor().checkNotHalted();
+        message =
+            new DefaultHttpContent(
+                Unpooled.copiedBuffer(source.readEvents(), StandardCharsets.UTF_8));
+      }
+    } catch (RuntimeException e) {
+      String error = new String(Json.toBytes(ApiErrors.fromFailure(e)), StandardCharsets.UTF_8);
+      context.write(
+          new DefaultHttpContent(
+              Unpooled.copiedBuffer(
+                  "event: error\ndata: " + error + "\n\n", StandardCharsets.UTF_8)));
+      context
+          .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+          .addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  static FullHttpResponse encodeResponse(ApiResponse.Content content) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(content.status()),
+            Unpooled.wrappedBuffer(content.body()));
+    addCommonHeaders(response.headers())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, content.body().length);
+    content.headers().forEach(response.headers()::set);
+    return response;
+  }
+
+  private static HttpHeaders addCommonHeaders(HttpHeaders headers) {
+    return headers
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set("x-content-type-options", "nosniff");
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the API connection of {}", guard.getClientAddress(), cause);
+    context.close();
+  }
+}

@@ -1,0 +1,184 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.EpochResponse;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.MerklePath;
+import coop.cirrane.core.api.ValueResponse;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.ledger.KeyValue;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The routes that return heads, proofs, epochs, blocks and values. */
+final class LedgerRoutes {
+  private static final int MAX_SEGMENT_BYTES = 2 << 20;
+
+  private final NodeAccess node;
+  private final LedgerArchive archive;
+  private final ReplicaGateway gateway;
+
+  LedgerRoutes(NodeAccess node, ReplicaGateway gateway) {
+    this.node = node;
+    archive = node.archive();
+    this.gateway = gateway;
+  }
+
+  void register(Router router) {
+    router.addPublicRoute("GET", "/v1/genesis", _ -> ApiResponse.createJson(node.genesis()));
+    router.addPublicRoute("GET", "/v1/head", this::getHead);
+    router.addPublicRoute("GET", "/v1/proofs/inclusion", this::getInclusionProof);
+    router.addPublicRoute("GET", "/v1/proofs/consistency", this::getConsistencyProof);
+    router.addPublicRoute("GET", "/v1/epochs/{epoch}", this::getEpoch);
+    router.addPublicRoute("GET", "/v1/blocks", this::getBlocks);
+    router.addPublicRoute("GET", "/v1/values", this::getValue);
+  }
+
+  /**
+   * Returns the transitions that a client with {@code knownEpoch} needs to verify {@code epoch}.
+   */
+  static List<EpochTransition> readTransitions(LedgerArchive archive, long knownEpoch, long epoch) {
+    return archive.readTransitions(Math.min(knownEpoch, epoch), epoch);
+  }
+
+  private ApiResponse getHead(ApiRequest request) {
+    long knownEpoch = request.getKnownEpoch();
+    gateway.awaitBarrier();
+    return ApiResponse.createJson(
+        archive
+            .findLatestHead()
+            .map(
+                head ->
+                    HeadResponse.create(
+                        head, readTransitions(archive, knownEpoch, head.header().epoch())))
+            .orElse(HeadResponse.EMPTY));
+  }
+
+  private ApiResponse getInclusionProof(ApiRequest request) {
+    long size = request.getInteger("size", 1, Limits.MAX_JSON_INTEGER);
+    long index = request.getInteger("index", 0, size - 1);
+    requireLedgerSize(size);
+    return ApiResponse.createJson(new MerklePath(archive.proveInclusion(index, size)));
+  }
+
+  private ApiResponse getConsistencyProof(ApiRequest request) {
+    long newSize = request.getInteger("new_size", 1, Limits.MAX_JSON_INTEGER);
+    long oldSize = request.getInteger("old_size", 1, newSize);
+    requireLedgerSize(newSize);
+    return ApiResponse.createJson(new MerklePath(archive.proveConsistency(oldSize, newSize)));
+  }
+
+  private void requireLedgerSize(long size) {
+    findOrConfirmAbsence(
+        () -> Optional.of(archive.getLedgerSize()).filter(actual -> actual >= size),
+        () ->
+            "the ledger has " + archive.getLedgerSize() + " entries, fewer than the size " + size);
+  }
+
+  private ApiResponse getEpoch(ApiRequest request) {
+    long knownEpoch = request.getKnownEpoch();
+    Epoch epoch;
+    if (request.getText("epoch").equals("current")) {
+      gateway.awaitBarrier();
+      epoch = gateway.readState(LedgerState::epoch);
+    } else {
+      long number = request.getIndex("epoch", 0);
+      epoch =
+          findOrConfirmAbsence(
+              () -> archive.findEpoch(number), () -> "the ledger has no epoch " + number);
+    }
+    return ApiResponse.createJson(
+        new EpochResponse(
+            epoch.getCommitQuorum(),
+            epoch.snapshot().totalWeight(),
+            epoch.snapshot(),
+            readTransitions(archive, knownEpoch, epoch.number())));
+  }
+
+  private ApiResponse getBlocks(ApiRequest request) {
+    long height = request.getInteger("from_height", 1, Limits.MAX_JSON_INTEGER);
+    ChainSegment segment =
+        findOrConfirmAbsence(
+            () -> readChain(height), () -> "the chain has no block at height " + height);
+    return ApiResponse.createContent(
+        200,
+        "application/octet-stream",
+        new ByteWriter().writeByte(Domain.FORMAT_VERSION).write(segment).toBytes());
+  }
+
+  private Optional<ChainSegment> readChain(long height) {
+    boolean isCovered =
+        archive.findLatestHead().filter(head -> head.header().height() >= height).isPresent();
+    return !isCovered
+        ? Optional.empty()
+        : Optional.of(
+            node.ledger()
+                .readChain(height, MAX_SEGMENT_BYTES)
+                .orElseThrow(
+                    () ->
+                        new HistoryUnavailableException(
+                            "this node does not hold the block at height " + height)));
+  }
+
+  private ApiResponse getValue(ApiRequest request) throws InterruptedException {
+    String type = request.getText("type");
+    String key = request.getText("key");
+    long knownEpoch = request.getKnownEpoch();
+    checkArgument(
+        node.genesis().findType(type).isPresent(),
+        "type must be one of %s, got \"%s\"",
+        Lists.transform(node.genesis().types(), ProposalType::name),
+        type);
+    checkArgument(
+        Utf8.encodedLength(key) <= Limits.MAX_KEY_BYTES,
+        "key must have at most %s bytes",
+        Limits.MAX_KEY_BYTES);
+    gateway.awaitBarrier();
+    KeyValue value =
+        gateway
+            .readState(state -> state.findValue(type, key))
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        ErrorCode.NOT_FOUND,
+                        "no passed " + type + " proposal has set the key \"" + key + "\""));
+    Head head =
+        archive
+            .findLatestHead()
+            .filter(latest -> latest.header().ledgerSize() > value.ledgerIndex())
+            .orElseThrow(() -> new HistoryUnavailableException("this node is catching up"));
+    return ApiResponse.createJson(
+        new ValueResponse(
+            value.value(),
+            value.version(),
+            value.ledgerIndex(),
+            archive.createReceipt(value.ledgerIndex(), head, knownEpoch)));
+  }
+
+  /** Final data needs no read barrier, but its absence does. */
+  private <T> T findOrConfirmAbsence(Supplier<Optional<T>> find, Supplier<String> describeAbsence) {
+    return find.get()
+        .or(
+            () -> {
+              gateway.awaitBarrier();
+              return find.get();
+            })
+        .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, describeAbsence.get()));
+  }
+}

@@ -1,0 +1,21 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/** The parts of a running node that the API uses. */
+public record NodeAccess(
+    String nodeId,
+    Genesis genesis,
+    SignatureScheme scheme,
+    ReplicaCaller replica,
+    Ledger ledger,
+    LedgerArchive archive,
+    PrometheusMeterRegistry meterRegistry,
+    Path dataDirectory,
+    LongSupplier peerBytesSent) {}

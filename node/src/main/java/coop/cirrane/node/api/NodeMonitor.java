@@ -1,0 +1,124 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Follows the replica's progress, so that other threads can read it or wait for it. */
+final class NodeMonitor implements ReplicaListener {
+  private static final long PHASE_REFRESH_INTERVAL_NS = 100_000_000L;
+
+  /** The newest commit, and the ballots of all commits since the process started. */
+  record Progress(long commitTimeMs, long blockTimeMs, long recordedBallotCount) {}
+
+  private final LedgerArchive archive;
+  private final ReplicaGateway gateway;
+  private final ReentrantLock headLock = new ReentrantLock();
+  private final Condition headAdvanced = headLock.newCondition();
+  private volatile Epoch epoch;
+  private volatile Progress progress = new Progress(0, 0, 0);
+  private volatile boolean isHalted;
+  private volatile boolean isReady;
+  private volatile long phaseRefreshTimeNs = System.nanoTime();
+
+  NodeMonitor(NodeAccess node, ReplicaGateway gateway) {
+    archive = node.archive();
+    this.gateway = gateway;
+    epoch = Epoch.createFirst(node.genesis());
+  }
+
+  @Override
+  public void onEpochStarted(Epoch startedEpoch) {
+    epoch = startedEpoch;
+  }
+
+  @Override
+  public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    long ballotCount = progress.recordedBallotCount();
+    for (BatchBallots ballots : block.block().getBody().ballots()) {
+      for (BallotRecord record : ballots.records()) {
+        int signerCount =
+            record.attestation() instanceof Attestation.Aggregate aggregate
+                ? aggregate.signers().size()
+                : 1;
+        ballotCount += (long) signerCount * record.choices().countBallots();
+      }
+    }
+    progress =
+        new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
+    if (head.isPresent()) {
+      headLock.lock();
+      try {
+        headAdvanced.signalAll();
+      } finally {
+        headLock.unlock();
+      }
+    }
+  }
+
+  @Override
+  public void onFork(Epoch forkEpoch, Certificate first, Certificate second) {
+    isHalted = true;
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  Progress getProgress() {
+    return progress;
+  }
+
+  void checkNotHalted() {
+    if (isHalted) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "this node saw conflicting finalizations and has halted");
+    }
+  }
+
+  CompletableFuture<ReplicaStatus> fetchStatus() {
+    return gateway.call(
+        replica -> {
+          ReplicaStatus status = replica.getStatus();
+          isReady = status.phase() == ReplicaStatus.Phase.READY;
+          return status;
+        });
+  }
+
+  /** Returns the last known readiness without waiting for the replica thread, and refreshes it. */
+  boolean pollReadiness() {
+    long nowNs = System.nanoTime();
+    if (nowNs - phaseRefreshTimeNs >= PHASE_REFRESH_INTERVAL_NS) {
+      phaseRefreshTimeNs = nowNs;
+      fetchStatus();
+    }
+    return isReady;
+  }
+
+  /** Blocks until the archive holds the entry at {@code ledgerIndex}, or {@code waitMs} passes. */
+  void awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
+    long remainingNs = TimeUnit.MILLISECONDS.toNanos(waitMs);
+    headLock.lock();
+    try {
+      while (remainingNs > 0 && archive.getLedgerSize() <= ledgerIndex) {
+        remainingNs = headAdvanced.awaitNanos(remainingNs);
+      }
+    } finally {
+      headLock.unlock();
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package coop.cirrane.node.api;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Rejection;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * Admits proposals, checks their signatures on its own thread and hands them to the replica. The
+ * proposals of one member from one address form a flow with a fair share of the queue and of the
+ * thread. Thread-safe.
+ */
+final class ProposalIntake implements AutoCloseable {
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int PROPOSAL_OVERHEAD_BYTES = 1_024;
+  private static final int TURN_SIZE = 32;
+  private static final int PROPOSALS_PER_REPLICA_TASK = 128;
+
+  /** How long the replica's overload refusal stands for a member's further proposals. */
+  private static final long OVERLOAD_INTERVAL_NS = 100_000_000L;
+
+  /** Receives the result on any thread, the replica thread included. Empty means received. */
+  @FunctionalInterface
+  interface ResultListener {
+    void onResult(Digest proposalId, Optional<ApiError> error);
+  }
+
+  /** Before the signature check a member ID is only a claim, so the address is part of the key. */
+  private record Flow(InetAddress clientAddress, String memberId) {}
+
+  private record Submission(
+      Flow flow, SignedProposal proposal, ResultListener listener, boolean isAfterBarrier) {
+    int computeCost() {
+      return PROPOSAL_OVERHEAD_BYTES + proposal.proposal().value().length();
+    }
+  }
+
+  private record Overload(ApiError error, long endTimeNs) {}
+
+  private final NodeAccess node;
+  private final ReplicaGateway gateway;
+  private final NodeMonitor monitor;
+  private final Subscriptions subscriptions;
+  private final ApiMetrics metrics;
+  private final FairLimiter<Flow> queuedBytes = new FairLimiter<>(MAX_QUEUED_BYTES);
+  private final FairQueue<Flow, Submission> queue = new FairQueue<>(TURN_SIZE);
+  private final Map<String, Overload> overloadsByMember = new ConcurrentHashMap<>();
+  private final Thread thread =
+      Thread.ofPlatform().name("api-intake").daemon().unstarted(this::processQueue);
+
+  ProposalIntake(
+      NodeAccess node,
+      ReplicaGateway gateway,
+      NodeMonitor monitor,
+      Subscriptions subscriptions,
+      ApiMetrics metrics) {
+    this.node = node;
+    this.gateway = gateway;
+    this.monitor = monitor;
+    this.subscriptions = subscriptions;
+    this.metrics = metrics;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Never blocks. An overload is reported before it returns. */
+  void submit(InetAddress clientAddress, SignedProposal signed, ResultListener listener) {
+    Proposal proposal = signed.proposal();
+    boolean isMember =
+        monitor
+            .getEpoch()
+            .snapshot()
+            .findMember(proposal.memberId())
+            .filter(member -> member.key().equals(proposal.memberKey()))
+            .isPresent();
+    Submission submission =
+        new Submission(
+            new Flow(clientAddress, isMember ? proposal.memberId() : ""), signed, listener, false);
+    Overload overload = overloadsByMember.get(submission.flow().memberId());
+    if (overload != null && System.nanoTime() - overload.endTimeNs() < 0) {
+      report(submission, Optional.of(overload.error()));
+    } else if (queuedBytes.tryAcquire(submission.flow(), submission.computeCost())) {
+      queue.add(submission.flow(), submission);
+    } else {
+      report(
+          submission,
+          Optional.of(
+              new ApiError(
+                  ErrorCode.OVERLOADED,
+                  "too many proposals of member "
+                      + proposal.memberId()
+                      + " wait for a signature check")));
+    }
+  }
+
+  private void processQueue() {
+    try {
+      while (true) {
+        processTurns(queue.takeTurns(PROPOSALS_PER_REPLICA_TASK));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Waits for the replica, so that a backlog stays in the fair queue and out of the replica's. */
+  private void processTurns(List<List<Submission>> turns) throws InterruptedException {
+    List<Submission> undecided = new ArrayList<>();
+    for (List<Submission> turn : turns) {
+      boolean areAllValid =
+          turn.size() > 1
+              && SignedProposal.verifyAll(
+                  node.scheme(),
+                  node.genesis().ledgerId(),
+                  Lists.transform(turn, Submission::proposal));
+      for (Submission submission : turn) {
+        try {
+          checkSignature(submission.proposal(), areAllValid || submission.isAfterBarrier());
+          if (subscriptions.notifyIfDecided(submission.proposal().id())) {
+            finish(submission, Optional.empty());
+          } else {
+            undecided.add(submission);
+          }
+        } catch (RuntimeException e) {
+          finish(submission, Optional.of(ApiErrors.fromFailure(e)));
+        }
+      }
+    }
+    if (undecided.isEmpty()) {
+      return;
+    }
+    try {
+      applyRejections(
+          undecided,
+          gateway
+              .call(
+                  replica ->
+                      undecided.stream()
+                          .map(submission -> replica.submitProposal(submission.proposal()))
+                          .toList())
+              .get());
+    } catch (ExecutionException | RejectedExecutionException e) {
+      finishAll(undecided, Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private void checkSignature(SignedProposal signed, boolean isKnownValid) {
+    if (!isKnownValid && !signed.verify(node.scheme(), node.genesis().ledgerId())) {
+      throw new ApiException(
+          ErrorCode.INVALID_SIGNATURE,
+          "the signature of proposal "
+              + signed.id()
+              + " does not match its member_key and the ledger ID "
+              + node.genesis().ledgerId());
+    }
+  }
+
+  private void applyRejections(List<Submission> submissions, List<Optional<Rejection>> rejections) {
+    List<Submission> unconfirmed = new ArrayList<>();
+    for (int index = 0; index < submissions.size(); index++) {
+      Submission submission = submissions.get(index);
+      Optional<Rejection> rejection = rejections.get(index);
+      if (rejection.filter(ProposalIntake::dependsOnState).isPresent()
+          && !submission.isAfterBarrier()) {
+        unconfirmed.add(submission);
+        continue;
+      }
+      Optional<ApiError> error = rejection.map(ApiErrors::fromRejection);
+      if (error.isPresent() && error.get().code() == ErrorCode.OVERLOADED) {
+        overloadsByMember.put(
+            submission.flow().memberId(),
+            new Overload(error.get(), System.nanoTime() + OVERLOAD_INTERVAL_NS));
+      }
+      finish(submission, error);
+    }
+    if (!unconfirmed.isEmpty()) {
+      repeatAfterBarrier(unconfirmed);
+    }
+  }
+
+  /**
+   * Returns whether a node that lags could be wrong: the member is new, or the proposal decided.
+   */
+  private static boolean dependsOnState(Rejection rejection) {
+    return rejection.code() == Rejection.Code.UNKNOWN_MEMBER
+        || rejection.code() == Rejection.Code.DEADLINE_PASSED;
+  }
+
+  private void repeatAfterBarrier(List<Submission> submissions) {
+    gateway
+        .startBarrier()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                submissions.forEach(
+                    each ->
+                        queue.add(
+                            each.flow(),
+                            new Submission(each.flow(), each.proposal(), each.listener(), true)));
+              } else {
+                finishAll(submissions, failure);
+              }
+            });
+  }
+
+  private void finishAll(List<Submission> submissions, Throwable failure) {
+    Optional<ApiError> error = Optional.of(ApiErrors.fromFailure(failure));
+    submissions.forEach(submission -> finish(submission, error));
+  }
+
+  private void finish(Submission submission, Optional<ApiError> error) {
+    queuedBytes.release(submission.flow(), submission.computeCost());
+    report(submission, error);
+  }
+
+  private void report(Submission submission, Optional<ApiError> error) {
+    metrics.countSubmission(error);
+    submission.listener().onResult(submission.proposal().id(), error);
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

@@ -1,0 +1,198 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The routes that take signed submissions and return receipts. */
+final class ProposalRoutes {
+  private final NodeAccess node;
+  private final ReplicaGateway gateway;
+  private final ProposalIntake intake;
+  private final Subscriptions subscriptions;
+
+  ProposalRoutes(
+      NodeAccess node, ReplicaGateway gateway, ProposalIntake intake, Subscriptions subscriptions) {
+    this.node = node;
+    this.gateway = gateway;
+    this.intake = intake;
+    this.subscriptions = subscriptions;
+  }
+
+  void register(Router router) {
+    router.addPublicRoute("POST", "/v1/proposals", this::submitProposal);
+    router.addPublicRoute("POST", "/v1/proposals/batch", this::submitBatch);
+    router.addPublicRoute("GET", "/v1/proposals/{proposal_id}/receipt", this::getReceipt);
+    router.addPublicRoute("POST", "/v1/withdrawals", this::submitWithdrawal);
+    router.addPublicRoute("POST", "/v1/evidence", this::submitEvidence);
+  }
+
+  private ApiResponse submitProposal(ApiRequest request) throws InterruptedException {
+    SignedProposal proposal = request.parseBody(SignedProposal.class);
+    long waitMs = request.getWaitMs();
+    long knownEpoch = request.getKnownEpoch();
+    SubmissionResult result = startSubmission(request, proposal).join();
+    if (result.error() != null) {
+      throw new ApiException(result.error());
+    }
+    OptionalLong ledgerIndex =
+        waitMs == 0 ? OptionalLong.empty() : awaitDecision(proposal.id(), waitMs);
+    return ledgerIndex.isPresent()
+        ? createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch)
+        : ApiResponse.createJson(202, result);
+  }
+
+  private ApiResponse submitBatch(ApiRequest request) {
+    JsonNode items = request.parseBody(JsonNode.class);
+    checkArgument(
+        items.isArray() && !items.isEmpty() && items.size() <= ApiLimits.MAX_ITEMS_PER_REQUEST,
+        "the body must be an array of 1 to %s proposals",
+        ApiLimits.MAX_ITEMS_PER_REQUEST);
+    List<CompletableFuture<SubmissionResult>> submissions = new ArrayList<>();
+    for (JsonNode item : items) {
+      try {
+        checkArgument(item.isObject(), "a proposal must be an object");
+        submissions.add(
+            startSubmission(request, Json.MAPPER.convertValue(item, SignedProposal.class)));
+      } catch (IllegalArgumentException e) {
+        submissions.add(
+            CompletableFuture.completedFuture(
+                SubmissionResult.create(null, Optional.of(ApiErrors.fromFailure(e)))));
+      }
+    }
+    List<SubmissionResult> results = submissions.stream().map(CompletableFuture::join).toList();
+    List<ApiError> overloads =
+        results.stream()
+            .flatMap(result -> Stream.ofNullable(result.error()))
+            .filter(error -> error.code() == ErrorCode.OVERLOADED)
+            .toList();
+    return overloads.size() == results.size()
+        ? ApiResponse.createError(overloads.getFirst())
+        : ApiResponse.createJson(202, results);
+  }
+
+  private CompletableFuture<SubmissionResult> startSubmission(
+      ApiRequest request, SignedProposal proposal) {
+    CompletableFuture<SubmissionResult> result = new CompletableFuture<>();
+    intake.submit(
+        request.clientAddress(),
+        proposal,
+        (id, error) -> result.complete(SubmissionResult.create(id, error)));
+    return result.orTimeout(30, TimeUnit.SECONDS);
+  }
+
+  private ApiResponse getReceipt(ApiRequest request) throws InterruptedException {
+    Digest proposalId = request.getDigest("proposal_id");
+    long knownEpoch = request.getKnownEpoch();
+    OptionalLong ledgerIndex = awaitDecision(proposalId, request.getWaitMs());
+    if (ledgerIndex.isEmpty()) {
+      gateway.awaitBarrier();
+      ledgerIndex = node.archive().findDecisionIndex(proposalId);
+    }
+    if (ledgerIndex.isEmpty()) {
+      throw createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome");
+    }
+    return createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch);
+  }
+
+  /** Reports that a proposal is absent, unless it could be in the entries that this node lacks. */
+  static ApiException createAbsenceError(LedgerArchive archive, String message) {
+    long firstIndex = archive.getFirstHeldIndex();
+    return firstIndex == 0
+        ? new ApiException(ErrorCode.NOT_FOUND, message)
+        : new ApiException(
+            ErrorCode.UNAVAILABLE,
+            message
+                + " from ledger index "
+                + firstIndex
+                + " on, and this node lacks the earlier entries");
+  }
+
+  private OptionalLong awaitDecision(Digest proposalId, long waitMs) throws InterruptedException {
+    CountDownLatch decided = new CountDownLatch(1);
+    Subscriptions.Subscriber subscriber = _ -> decided.countDown();
+    subscriptions.add(proposalId, subscriber);
+    try {
+      boolean isDecided =
+          subscriptions.notifyIfDecided(proposalId) || decided.await(waitMs, TimeUnit.MILLISECONDS);
+      return isDecided ? node.archive().findDecisionIndex(proposalId) : OptionalLong.empty();
+    } finally {
+      subscriptions.remove(proposalId, subscriber);
+    }
+  }
+
+  private ApiResponse createReceiptResponse(long ledgerIndex, long knownEpoch) {
+    LedgerArchive archive = node.archive();
+    return ApiResponse.createJson(
+        archive.createReceipt(ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch));
+  }
+
+  private ApiResponse submitWithdrawal(ApiRequest request) {
+    Withdrawal withdrawal = request.parseBody(Withdrawal.class);
+    if (!withdrawal.verify(node.scheme(), node.genesis().ledgerId())) {
+      throw new ApiException(
+          ErrorCode.INVALID_SIGNATURE,
+          "the signature of the withdrawal does not match its member_key and the ledger ID "
+              + node.genesis().ledgerId());
+    }
+    submitToReplica(replica -> replica.submitWithdrawal(withdrawal));
+    return ApiResponse.createJson(
+        202, SubmissionResult.create(withdrawal.proposalId(), Optional.empty()));
+  }
+
+  private ApiResponse submitEvidence(ApiRequest request) {
+    Evidence evidence = request.parseBody(Evidence.class);
+    if (node.archive().findEpoch(evidence.epoch()).isEmpty()) {
+      gateway.awaitBarrier();
+    }
+    Epoch epoch =
+        node.archive()
+            .findEpoch(evidence.epoch())
+            .orElseThrow(
+                () -> new IllegalArgumentException("the ledger has no epoch " + evidence.epoch()));
+    if (!evidence.verify(node.scheme(), epoch)) {
+      throw new ApiException(
+          ErrorCode.INVALID_SIGNATURE,
+          "a signature of the evidence is invalid in epoch " + epoch.number());
+    }
+    submitToReplica(replica -> replica.submitEvidence(evidence));
+    return ApiResponse.createJson(202, SubmissionResult.create(null, Optional.empty()));
+  }
+
+  /**
+   * Confirms a permanent rejection with a read barrier, because a node that lags could be wrong.
+   */
+  private void submitToReplica(Function<Replica, Optional<Rejection>> submit) {
+    Optional<Rejection> rejection = gateway.call(submit).join();
+    if (rejection.isPresent() && !rejection.get().code().isRetryable()) {
+      gateway.awaitBarrier();
+      rejection = gateway.call(submit).join();
+    }
+    if (rejection.isPresent()) {
+      throw new ApiException(ApiErrors.fromRejection(rejection.get()));
+    }
+  }
+}
