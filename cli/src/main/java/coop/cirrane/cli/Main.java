@@ -30,6 +30,7 @@ public final class Main {
           .put("receipt", "member.ReceiptCommand")
           .put("head", "member.HeadCommand")
           .put("policy", "policy.PolicyCommand")
+          .put("signer", "node.SignerCommand")
           .buildOrThrow();
 
   @Option(

@@ -39,10 +39,6 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("blocks");
   }
 
-  public Path getLedgerDirectory() {
-    return root.resolve("ledger");
-  }
-
   public Path getForkFile() {
     return root.resolve("fork.json");
   }

@@ -1,0 +1,41 @@
+package coop.cirrane.cli.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ExitCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of a process that runs one service. */
+final class ServiceProcess {
+  /**
+   * A stalled disk must not keep the process alive. Exiting without a close is safe, like a crash.
+   */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private ServiceProcess() {}
+
+  /** Waits for a signal or a failure. The service is closed when the JVM exits. */
+  static int runUntilStopped(CompletableFuture<Void> termination, Runnable close) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          LoggerFactory.getLogger(ServiceProcess.class)
+              .error("thread {} failed", thread.getName(), failure);
+          termination.completeExceptionally(failure);
+        });
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeWithTimeout(close)));
+    try {
+      termination.join();
+      return ExitCode.SUCCESS;
+    } catch (CompletionException e) {
+      throw new CommandException(ExitCode.UNAVAILABLE, "stopped: " + e.getMessage(), e);
+    }
+  }
+
+  private static void closeWithTimeout(Runnable close) {
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("shutdown").start(close), CLOSE_TIMEOUT);
+  }
+}

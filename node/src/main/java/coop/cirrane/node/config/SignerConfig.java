@@ -1,0 +1,38 @@
+package coop.cirrane.node.config;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The content of signer.json. Paths follow the rules of {@link NodeConfig}.
+ *
+ * @param nodeTlsKeyHash the TLS key of the only node that may connect
+ */
+public record SignerConfig(
+    String listenAddress,
+    Digest nodeTlsKeyHash,
+    Path dataDirectory,
+    Path tlsKeyFile,
+    Path signingKeyFile) {
+  public static final String FILE_NAME = "signer.json";
+
+  public SignerConfig {
+    ConfigFiles.checkPresent("listen_address", listenAddress);
+    ConfigFiles.checkPresent("node_tls_key_hash", nodeTlsKeyHash);
+    ConfigFiles.checkPresent("data_directory", dataDirectory);
+    ConfigFiles.checkPresent("tls_key_file", tlsKeyFile);
+    ConfigFiles.checkPresent("signing_key_file", signingKeyFile);
+    Addresses.check("listen_address", listenAddress);
+  }
+
+  public static SignerConfig read(Path file) throws IOException {
+    return ConfigFiles.read(file, SignerConfig.class, Map.of());
+  }
+
+  public void write(Path file) throws IOException {
+    ConfigFiles.write(file, this, Map.of());
+  }
+}

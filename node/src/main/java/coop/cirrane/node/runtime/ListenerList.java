@@ -1,0 +1,46 @@
+package coop.cirrane.node.runtime;
+
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Rejection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Passes each result of the replica to several listeners, in the order of their addition. */
+public final class ListenerList implements ReplicaListener {
+  private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
+
+  public void add(ReplicaListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    listeners.forEach(listener -> listener.onCommitted(block, head));
+  }
+
+  @Override
+  public void onEpochStarted(Epoch epoch) {
+    listeners.forEach(listener -> listener.onEpochStarted(epoch));
+  }
+
+  @Override
+  public void onProposalDropped(Digest proposalId, Rejection rejection) {
+    listeners.forEach(listener -> listener.onProposalDropped(proposalId, rejection));
+  }
+
+  @Override
+  public void onEvent(String description) {
+    listeners.forEach(listener -> listener.onEvent(description));
+  }
+
+  @Override
+  public void onFork(Epoch epoch, Certificate first, Certificate second) {
+    listeners.forEach(listener -> listener.onFork(epoch, first, second));
+  }
+}

@@ -1,0 +1,138 @@
+package coop.cirrane.node.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.NodeIdentity;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.Rejection;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consensus metrics of docs/monitoring.md. The replica thread publishes what a scrape reads.
+ */
+public final class NodeMetrics implements ReplicaListener {
+  private static final long SAMPLE_INTERVAL_MS = 250;
+
+  private final MeterRegistry registry;
+  private final Counter blockCount;
+  private final Counter offenseCount;
+  private final Counter droppedProposalCount;
+  private final Map<Outcome, Counter> decisionCounts = new EnumMap<>(Outcome.class);
+  private final Timer threadDelay;
+  private volatile @Nullable ReplicaStatus status;
+  private volatile long ledgerSize;
+  private volatile long blockTimeMs;
+  private volatile long totalWeight;
+  private volatile long commitQuorum;
+  private volatile long nodeWeight;
+  private final NodeIdentity identity;
+
+  public NodeMetrics(MeterRegistry registry, NodeIdentity identity, Path dataDirectory) {
+    this.registry = registry;
+    this.identity = identity;
+    new JvmMemoryMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+    blockCount = registry.counter("cirrane.committed.blocks");
+    offenseCount = registry.counter("cirrane.offenses");
+    droppedProposalCount = registry.counter("cirrane.dropped.proposals");
+    threadDelay = registry.timer("cirrane.replica.delay");
+    for (Outcome outcome : Outcome.values()) {
+      decisionCounts.put(
+          outcome, registry.counter("cirrane.decisions", "outcome", Json.toName(outcome)));
+    }
+    for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
+      Gauge.builder("cirrane.phase", () -> readStatus(current -> current.phase() == phase ? 1 : 0))
+          .tag("phase", Json.toName(phase))
+          .register(registry);
+    }
+    addGauge("epoch", () -> readStatus(ReplicaStatus::epoch));
+    addGauge("view", () -> readStatus(ReplicaStatus::view));
+    addGauge("finalized.height", () -> readStatus(ReplicaStatus::finalizedHeight));
+    addGauge("pending.proposals", () -> readStatus(ReplicaStatus::pendingProposalCount));
+    addGauge("ledger.entries", () -> ledgerSize);
+    addGauge("block.timestamp.seconds", () -> blockTimeMs / 1e3);
+    addGauge("total.weight", () -> totalWeight);
+    addGauge("commit.quorum.weight", () -> commitQuorum);
+    addGauge("node.weight", () -> nodeWeight);
+    FunctionCounter.builder(
+            "cirrane.nullified.windows",
+            this,
+            metrics -> metrics.readStatus(ReplicaStatus::nullifiedWindowCount))
+        .register(registry);
+  }
+
+  private void addGauge(String name, Supplier<Number> getValue) {
+    Gauge.builder("cirrane." + name, getValue).register(registry);
+  }
+
+  private double readStatus(ToDoubleFunction<ReplicaStatus> getValue) {
+    ReplicaStatus current = status;
+    return current == null ? 0 : getValue.applyAsDouble(current);
+  }
+
+  /** Samples the replica now and periodically. The lateness of a sample is the thread's delay. */
+  public void startSampling(ReplicaThread thread, Replica replica, Ledger ledger) {
+    status = replica.getStatus();
+    ledgerSize = ledger.getFinalizedState().ledgerSize();
+    blockTimeMs = ledger.getFinalizedState().timestampMs();
+    long dueTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS);
+    thread.schedule(
+        SAMPLE_INTERVAL_MS,
+        () -> {
+          threadDelay.record(Duration.ofNanos(System.nanoTime() - dueTimeNs));
+          startSampling(thread, replica, ledger);
+        });
+  }
+
+  @Override
+  public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    blockCount.increment();
+    for (Entry entry : block.entries()) {
+      if (entry.content() instanceof Entry.Decision decision) {
+        requireNonNull(decisionCounts.get(decision.outcome())).increment();
+      } else if (entry.content() instanceof Entry.Offense) {
+        offenseCount.increment();
+      }
+    }
+  }
+
+  @Override
+  public void onEpochStarted(Epoch epoch) {
+    totalWeight = epoch.snapshot().totalWeight();
+    commitQuorum = epoch.getCommitQuorum();
+    int index = identity.findIndex(epoch.snapshot());
+    nodeWeight = index < 0 ? 0 : epoch.snapshot().getWeight(index);
+  }
+
+  @Override
+  public void onProposalDropped(Digest proposalId, Rejection rejection) {
+    droppedProposalCount.increment();
+  }
+}

@@ -1,0 +1,88 @@
+package coop.cirrane.node.signer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.crypto.BlsPublicKey;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.node.config.RemoteSignerConfig;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.transport.Addresses;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+
+/**
+ * The node's end of the channel to a signer process. It never reconnects: a restarted signer may
+ * have an older journal, which only the recovery at a node's start detects.
+ */
+public final class RemoteSigner implements SigningService {
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
+  private static final int REPLY_TIMEOUT_MS = 60_000;
+
+  private final String address;
+  private final SignerChannel channel;
+  private final SignerChannel.Greeting greeting;
+
+  private RemoteSigner(String address, SignerChannel channel) throws IOException {
+    this.address = address;
+    this.channel = channel;
+    greeting = channel.receive(SignerChannel.Greeting::read);
+  }
+
+  public static RemoteSigner connect(RemoteSignerConfig config, TlsKey nodeKey) throws IOException {
+    Socket socket = new Socket();
+    try {
+      socket.connect(Addresses.resolve(config.address()), CONNECT_TIMEOUT_MS);
+      socket.setSoTimeout(REPLY_TIMEOUT_MS);
+      return new RemoteSigner(
+          config.address(),
+          new SignerChannel(
+              SignerChannel.createContext(nodeKey, config.tlsKeyHash()), socket, true));
+    } catch (IOException | DecodingException e) {
+      socket.close();
+      throw new IOException(
+          "cannot connect to the signer at " + config.address() + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public Ed25519PublicKey getEd25519Key() {
+    return greeting.ed25519Key();
+  }
+
+  @Override
+  public BlsPublicKey getBlsKey() {
+    return greeting.blsKey();
+  }
+
+  @Override
+  public List<JournalRecord> getRecords() {
+    return greeting.records();
+  }
+
+  @Override
+  public List<SigningResult> process(List<SigningRequest> requests) throws IOException {
+    try {
+      channel.send(writer -> writer.writeList(requests));
+      List<SigningResult> results =
+          channel.receive(reader -> reader.readList(requests.size(), SigningResult::read));
+      checkState(
+          results.size() == requests.size(),
+          "the signer returned %s results for %s requests",
+          results.size(),
+          requests.size());
+      return results;
+    } catch (IOException e) {
+      throw new IOException("lost the connection to the signer at " + address + ": " + e, e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

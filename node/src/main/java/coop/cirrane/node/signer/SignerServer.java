@@ -1,0 +1,147 @@
+package coop.cirrane.node.signer;
+
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.node.config.SignerConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.transport.Addresses;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a node's signing keys and journal, and signs for that node alone. A newly authenticated
+ * connection replaces the previous one.
+ */
+public final class SignerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SignerServer.class);
+  private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
+  private static final int MAX_CONNECTION_COUNT = 64;
+
+  private final Resources resources = new Resources();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+  private final SSLContext tlsContext;
+  private final LocalSigner signer;
+  private final ServerSocket listener;
+  private @Nullable SignerChannel activeChannel;
+
+  public SignerServer(SignerConfig config) throws IOException {
+    try {
+      tlsContext =
+          SignerChannel.createContext(TlsKey.read(config.tlsKeyFile()), config.nodeTlsKeyHash());
+      DataDirectory directory = resources.add(DataDirectory.lock(config.dataDirectory()));
+      signer =
+          resources.add(
+              new LocalSigner(
+                  SigningKeys.read(config.signingKeyFile()), directory.getJournalFile()));
+      listener = resources.add(new ServerSocket());
+      listener.setReuseAddress(true);
+      listener.bind(Addresses.resolve(config.listenAddress()));
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+    Thread.ofPlatform().name("signer-listener").daemon().start(this::acceptConnections);
+    LOG.info("signer listens on {}", listener.getLocalSocketAddress());
+  }
+
+  public int getPort() {
+    return listener.getLocalPort();
+  }
+
+  /** Completes after {@link #close}, or exceptionally if the journal cannot be written. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        if (connectionPermits.tryAcquire()) {
+          Thread.ofPlatform()
+              .name("signer-connection")
+              .daemon()
+              .start(() -> serveConnection(socket));
+        } else {
+          socket.close();
+        }
+      }
+    } catch (IOException e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    try (socket) {
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+      SignerChannel channel = new SignerChannel(tlsContext, socket, false);
+      socket.setSoTimeout(0);
+      channel.send(activate(channel));
+      LOG.info("the node connected from {}", socket.getRemoteSocketAddress());
+      while (true) {
+        List<SigningResult> results =
+            process(
+                channel,
+                channel.receive(
+                    reader -> reader.readList(SignerChannel.MAX_LIST_SIZE, SigningRequest::read)));
+        channel.send(writer -> writer.writeList(results));
+      }
+    } catch (IOException | DecodingException e) {
+      LOG.warn("closed the connection from {}: {}", socket.getRemoteSocketAddress(), e.toString());
+    } finally {
+      connectionPermits.release();
+    }
+  }
+
+  private synchronized SignerChannel.Greeting activate(SignerChannel channel) throws IOException {
+    if (activeChannel != null) {
+      activeChannel.close();
+    }
+    activeChannel = channel;
+    checkActive(channel);
+    return new SignerChannel.Greeting(
+        signer.getEd25519Key(), signer.getBlsKey(), signer.getRecords());
+  }
+
+  private synchronized List<SigningResult> process(
+      SignerChannel channel, List<SigningRequest> requests) throws IOException {
+    checkActive(channel);
+    try {
+      List<SigningResult> results = signer.process(requests);
+      results.forEach(
+          result -> result.refusal().ifPresent(reason -> LOG.warn("refused to sign: {}", reason)));
+      return results;
+    } catch (RuntimeException e) {
+      termination.completeExceptionally(e);
+      throw new IOException("the signer failed", e);
+    }
+  }
+
+  private void checkActive(SignerChannel channel) throws IOException {
+    if (termination.isDone() || !channel.equals(activeChannel)) {
+      throw new IOException("the signer has stopped, or a newer connection has replaced this one");
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    termination.complete(null);
+    if (activeChannel != null) {
+      resources.add(activeChannel);
+    }
+    resources.close();
+  }
+}

@@ -1,0 +1,36 @@
+package coop.cirrane.node;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.node.runtime.Resources;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Helpers for tests with real sockets and threads. */
+public final class TestSupport {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  private TestSupport() {}
+
+  public static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertTrue(System.nanoTime() < deadlineNs, "timeout while waiting until " + description);
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    }
+  }
+
+  /**
+   * Returns a loopback address that refuses connections until a test listens on it. The port stays
+   * bound until {@code resources} is closed, so the system gives it to no other process.
+   */
+  public static String reserveAddress(Resources resources) throws IOException {
+    Socket socket = resources.add(new Socket());
+    socket.setReuseAddress(true);
+    socket.bind(new InetSocketAddress("127.0.0.1", 0));
+    return "127.0.0.1:" + socket.getLocalPort();
+  }
+}

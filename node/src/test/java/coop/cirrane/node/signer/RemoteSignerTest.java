@@ -1,0 +1,118 @@
+package coop.cirrane.node.signer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.NodeInitializer;
+import coop.cirrane.node.config.RemoteSignerConfig;
+import coop.cirrane.node.config.SignerConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RemoteSignerTest {
+  private static final EpochId EPOCH_ID =
+      new EpochId(new Digest(1, 1, 1, 1), 0, new Digest(2, 2, 2, 2));
+
+  @TempDir Path directory;
+  private final Resources resources = new Resources();
+  private final TlsKey nodeKey = TlsKey.generate();
+  private final TlsKey signerKey = TlsKey.generate();
+  private SignerConfig config;
+  private RemoteSignerConfig remoteConfig;
+  private SignerServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    config =
+        new SignerConfig(
+            TestSupport.reserveAddress(resources),
+            nodeKey.computeKeyHash(),
+            directory.resolve("data"),
+            directory.resolve("tls.key"),
+            directory.resolve("signing.key"));
+    signerKey.write(config.tlsKeyFile());
+    SigningKeys.generate().write(config.signingKeyFile());
+    NodeInitializer.createJournal(config.dataDirectory());
+    server = resources.add(new SignerServer(config));
+    remoteConfig = new RemoteSignerConfig(config.listenAddress(), signerKey.computeKeyHash());
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  private RemoteSigner connect() throws IOException {
+    return resources.add(RemoteSigner.connect(remoteConfig, nodeKey));
+  }
+
+  private static Statement createStatement(long blockNumber) {
+    return new Statement(VoteKind.NOTARIZE, 5, new Digest(blockNumber, 0, 0, 1));
+  }
+
+  private static SigningResult sign(RemoteSigner signer, long blockNumber) throws IOException {
+    return signer
+        .process(
+            List.of(
+                new SigningRequest.SignVote(
+                    EPOCH_ID, createStatement(blockNumber), Optional.empty())))
+        .getFirst();
+  }
+
+  @Test
+  void signsAndRefusesConflictingVoteAfterRestart() throws IOException {
+    RemoteSigner signer = connect();
+    assertTrue(
+        NativeSignatureScheme.INSTANCE.verifyBls(
+            List.of(signer.getBlsKey()),
+            createStatement(1).toSignedBytes(EPOCH_ID),
+            sign(signer, 1).bls().orElseThrow()));
+    server.close();
+    assertThrows(IOException.class, () -> sign(signer, 1));
+    resources.add(new SignerServer(config));
+
+    RemoteSigner restarted = connect();
+    assertEquals(2, restarted.getRecords().size());
+    SigningResult conflicting = sign(restarted, 2);
+    assertTrue(
+        conflicting.bls().isEmpty() && conflicting.refusal().orElseThrow().contains("conflicts"));
+  }
+
+  @Test
+  void newConnectionReplacesPreviousOne() throws IOException {
+    RemoteSigner first = connect();
+    RemoteSigner second = connect();
+    assertThrows(IOException.class, () -> sign(first, 1));
+    assertTrue(sign(second, 2).bls().isPresent());
+  }
+
+  @Test
+  void bothEndsRefuseUnpinnedKeyAndKeepTheActiveConnection() throws IOException {
+    RemoteSigner signer = connect();
+    assertThrows(IOException.class, () -> RemoteSigner.connect(remoteConfig, TlsKey.generate()));
+    assertThrows(
+        IOException.class,
+        () ->
+            RemoteSigner.connect(
+                new RemoteSignerConfig(remoteConfig.address(), Digest.ZERO), nodeKey));
+    assertTrue(sign(signer, 1).bls().isPresent());
+  }
+}

@@ -1,0 +1,73 @@
+package coop.cirrane.node.transport;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.RandomValues;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class FrameDecoderTest {
+  @Property(tries = 200, seed = "1")
+  void queuedFramesSurviveAnySplitOfTheStream(@ForAll long seed) {
+    RandomValues values = new RandomValues(new Random(seed));
+    List<byte[]> payloads =
+        values.nextList(
+            1,
+            8,
+            () -> values.nextBytes(values.random().nextInt(1 << values.random().nextInt(18))));
+    OutboundQueue.Totals totals = new OutboundQueue.Totals();
+    OutboundQueue queue = new OutboundQueue(totals);
+    payloads.forEach(payload -> queue.add(new Frame(3, writer -> writer.writeFixed(payload))));
+    FrameDecoder decoder = new FrameDecoder();
+    List<byte[]> decoded = new ArrayList<>();
+    while (queue.getByteCount() > 0) {
+      ByteBuf chunk = Unpooled.buffer();
+      queue.transferTo(
+          chunk,
+          Math.min(
+              queue.getByteCount(), 1 + values.random().nextInt(1 << values.random().nextInt(16))));
+      while (chunk.isReadable()) {
+        FrameDecoder.Payload payload = decoder.decode(chunk, Frame.MAX_PAYLOAD_BYTES);
+        if (payload != null) {
+          assertEquals(3, payload.channel());
+          decoded.add(payload.bytes());
+        }
+      }
+    }
+    assertArrayEquals(payloads.toArray(), decoded.toArray());
+    assertEquals(0, totals.byteCount);
+  }
+
+  @Property(tries = 2_000, seed = "2")
+  void acceptsExactlyTheValidHeaders(
+      @ForAll int length, @ForAll byte version, @ForAll byte channel) {
+    ByteBuf input = Unpooled.buffer().writeInt(length).writeByte(version % 3).writeByte(channel);
+    FrameDecoder decoder = new FrameDecoder();
+    if (version % 3 == Frame.VERSION && length >= 0 && length <= Frame.MAX_PAYLOAD_BYTES) {
+      assertEquals(length == 0, decoder.decode(input, Frame.MAX_PAYLOAD_BYTES) != null);
+      assertEquals(0, decoder.getBufferedByteCount());
+    } else {
+      assertThrows(DecodingException.class, () -> decoder.decode(input, Frame.MAX_PAYLOAD_BYTES));
+    }
+  }
+
+  @Test
+  void queueDropsStaleFramesButFinishesStartedOne() {
+    OutboundQueue queue = new OutboundQueue(new OutboundQueue.Totals());
+    Frame frame = new Frame(0, writer -> writer.writeLong(1));
+    queue.add(frame);
+    queue.add(frame);
+    queue.transferTo(Unpooled.buffer(), 4);
+    queue.dropStaleFrames(frame.creationTimeNs + OutboundQueue.MAX_AGE_NS + 1);
+    assertEquals(frame.bytes.length - 4, queue.getByteCount());
+  }
+}
