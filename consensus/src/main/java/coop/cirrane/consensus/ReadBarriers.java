@@ -113,18 +113,11 @@ final class ReadBarriers {
     roundsByNonce.put(round.nonce, round);
     EpochContext context = round.instance.context;
     long totalWeight = context.epoch.snapshot().totalWeight();
-    long remainingWeight =
+    long queriedWeight =
         isProbe
             ? totalWeight
             : context.epoch.getCommitQuorum() + totalWeight * SPARE_WEIGHT_PERCENT / 100;
-    IntStream.Builder targets = IntStream.builder();
-    for (int nodeIndex : context.schedule.streamNodesByWeight().toArray()) {
-      if (remainingWeight > 0 || nodeIndex == context.selfIndex) {
-        targets.add(nodeIndex);
-        remainingWeight -= context.getWeight(nodeIndex);
-      }
-    }
-    query(round, targets.build(), FIRST_RETRY_MS);
+    query(round, context.streamHeaviestNodes(queriedWeight), FIRST_RETRY_MS);
   }
 
   private void query(Round round, IntStream nodeIndexes, long retryDelayMs) {

@@ -29,8 +29,6 @@ import java.util.function.BiConsumer;
  * records. Any holder compares them with the chain, and passes on those that stay unrecorded.
  */
 final class SheetPool {
-  /** Smaller groups cost less to verify as Ed25519 signatures than as one pairing check. */
-  private static final int MIN_GROUP_SIZE = 16;
 
   private static final int MAX_SHEETS_PER_SIGNER = 64;
   private static final long FORWARD_AFTER_MS = 2_000;
@@ -209,7 +207,7 @@ final class SheetPool {
     Sheet sheet = group.getFirst().sheet;
     List<BallotRecord> records = new ArrayList<>();
     List<HeldSheet> singles = group;
-    if (group.size() >= MIN_GROUP_SIZE) {
+    if (group.size() >= context.environment.config().minBallotGroupSize()) {
       SignatureScheme scheme = context.environment.scheme();
       List<HeldSheet> members =
           group.stream()

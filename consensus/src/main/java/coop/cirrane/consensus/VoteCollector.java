@@ -9,7 +9,6 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ final class VoteCollector {
 
   private final EpochContext context;
   private final CertificateStore certificates;
+  private final VoteRoutes routes;
   private final Consumer<Certificate> onCertificate;
   private final NavigableMap<Long, Map<VoteKind, Round>> roundsByView = new TreeMap<>();
 
@@ -44,6 +44,7 @@ final class VoteCollector {
     this.context = context;
     this.certificates = certificates;
     this.onCertificate = onCertificate;
+    routes = new VoteRoutes(context);
   }
 
   /** Requires a vote that is at most one window ahead of the current one. */
@@ -148,22 +149,9 @@ final class VoteCollector {
 
   private void publish(Certificate certificate) {
     Statement statement = certificate.statement();
-    Message message = new Message.Certificates(context.getEpochNumber(), List.of(certificate));
-    int selfIndex = context.selfIndex;
-    // A certificate that arrived meanwhile may have come from a collector that sent it to nobody
-    // else.
-    if (context.schedule.streamCollectors(statement).anyMatch(index -> index == selfIndex)) {
-      context.send(
-          Arrays.stream(context.schedule.getZone(selfIndex).nodesByWeight())
-              .filter(index -> index != selfIndex),
-          message);
-    } else if (certificates.isNeeded(statement)
-        && context
-            .schedule
-            .streamBackupCollectors(statement, Voter.MAX_BACKUP_COLLECTOR_COUNT)
-            .anyMatch(index -> index == selfIndex)) {
-      context.send(context.streamPeers(), message);
-    }
+    context.send(
+        routes.streamCertificateRecipients(statement, certificates.isNeeded(statement)),
+        new Message.Certificates(context.getEpochNumber(), List.of(certificate)));
     onCertificate.accept(certificate);
   }
 }

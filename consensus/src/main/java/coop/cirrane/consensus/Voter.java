@@ -16,17 +16,13 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * Casts this node's notarize, finalize and nullify votes, and resends those that yield no
  * certificate.
  */
 final class Voter {
-  static final int MAX_BACKUP_COLLECTOR_COUNT = 16;
 
-  private static final int FIRST_BACKUP_COLLECTOR_COUNT = 4;
-  private static final int BROADCAST_ATTEMPT = 3;
   private static final long MAX_RESEND_INTERVAL_MS = 2_000;
   private static final long MAX_BLOCK_TIME_LEAD_MS = 5_000;
   private static final long MAX_BLOCK_TIME_LAG_MS = 60_000;
@@ -45,6 +41,7 @@ final class Voter {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
+  private final VoteRoutes routes;
   private final Runnable onProgress;
   private final NavigableMap<Long, Digest> notarizeVotes = new TreeMap<>();
   private final NavigableSet<Long> nullifiedWindows = new TreeSet<>();
@@ -59,6 +56,7 @@ final class Voter {
     this.certificates = certificates;
     this.tree = tree;
     this.onProgress = onProgress;
+    routes = new VoteRoutes(context);
   }
 
   /** Starts voting. The votes in the journal still bind this node, and may never have been sent. */
@@ -198,7 +196,7 @@ final class Voter {
           Message.Vote vote =
               new Message.Vote(context.getEpochNumber(), statement, result.bls().orElseThrow());
           sentVotes.add(new SentVote(vote, context.getNowMs()));
-          context.send(streamRecipients(statement, 0), vote);
+          context.send(routes.streamVoteRecipients(statement, 0), vote);
         });
   }
 
@@ -214,7 +212,7 @@ final class Voter {
           >= Math.min(MAX_RESEND_INTERVAL_MS, viewTimeoutMs * (sent.attempt + 1) / 2)) {
         sent.attempt++;
         sent.sentMs = context.getNowMs();
-        context.send(streamRecipients(sent.vote.statement(), sent.attempt), sent.vote);
+        context.send(routes.streamVoteRecipients(sent.vote.statement(), sent.attempt), sent.vote);
       }
     }
   }
@@ -231,31 +229,5 @@ final class Voter {
               && statement.window() >= certificates.getCurrentWindow() - 1;
       case NULLIFY -> view >= certificates.getCurrentView();
     };
-  }
-
-  private IntStream streamRecipients(Statement statement, int attempt) {
-    Schedule schedule = context.schedule;
-    long window = statement.window();
-    boolean isNullify = statement.kind() == VoteKind.NULLIFY;
-    if (attempt >= BROADCAST_ATTEMPT || (isNullify && context.isLeader(window))) {
-      return schedule.streamNodesByWeight();
-    }
-    IntStream.Builder recipients = IntStream.builder();
-    if (isNullify
-        || (statement.kind() == VoteKind.NOTARIZE
-            && statement.view() == Views.getLastView(window))) {
-      recipients.add(schedule.getLeader(window + 1)); // It waits for this certificate.
-    }
-    schedule.streamCollectors(statement).forEach(recipients);
-    if (isNullify || attempt > 0) {
-      recipients.add(schedule.getLeader(window));
-    }
-    if (attempt > 0) {
-      schedule
-          .streamBackupCollectors(
-              statement, attempt == 1 ? FIRST_BACKUP_COLLECTOR_COUNT : MAX_BACKUP_COLLECTOR_COUNT)
-          .forEach(recipients);
-    }
-    return recipients.build();
   }
 }
