@@ -31,9 +31,10 @@ kinds of fault. Quint was not tried: Spin is one Debian package.
 
 ## Findings
 
-No safety violation was found. One deadlock was found by reasoning while writing the model, which then
-reproduced the missing certificate (`FAULT_NULLIFY_WITHOUT_ENTRY_CERTIFICATE`). The first rules
-journaled a notarization only with a finalize vote:
+No safety violation was found. Two deadlocks were found by reasoning, and `power-loss.pml` then
+reproduced both. They arise because only the notarization behind a finalize vote is journaled.
+
+The first (`FAULT_ENTER_WINDOW_ACROSS_GAP`) occurs if any nullification moves a node to the next window:
 
 1. All nodes notarize view v, time out and sign nullify(v), but too few of those votes arrive.
 2. They see the notarization of v. They may not finalize, so none journals it. They sign nullify(v+1).
@@ -41,7 +42,20 @@ journaled a notarization only with a finalize vote:
 4. No node holds a notarization of v or a nullification that covers it, and none returns to that
    window. No later block can be valid.
 
-The rule now is to journal, with each nullify, the certificate that entered its view.
+One fix is to journal, with each nullify, the certificate that entered its view. The chosen fix stores
+nothing more: a node leaves a window only when its own certificates cover the rest of it, so in step 3
+the nodes stay at v and nullify it again.
+
+The second (`FAULT_REJOINED_NODE_CANNOT_NULLIFY`) occurs if a rejoined node signs nothing at all in the
+window of its rejoin:
+
+1. A wiped node rejoins at view r. The others nullify the rest of that window, and the node journals
+   the next window as its floor.
+2. All restart, except one of those signers. The nullification is lost, so all are back at r+1.
+3. The rejoined node refuses nullify(r+1), and the others are no quorum without it.
+
+A nullify conflicts only with finalize votes, and every finalize vote that the node lost is below r.
+The specification therefore lets it nullify the views above r.
 
 Rejoin relies on three rules that look unrelated to it: pipelining stops at the end of a window, a node
 never nullifies a window that it has not entered, and descendants of a boundary block hold no rejoin

@@ -33,7 +33,6 @@ bool is_barrier_in_next_epoch;
 byte barrier_repliers;
 byte barrier_target;
 
-#define get_maximum(first, second) (first > second -> first : second)
 #define is_epoch_quorum(is_next_epoch, signers) \
   (is_next_epoch -> is_next_epoch_quorum(signers) : is_quorum(signers))
 
@@ -70,15 +69,14 @@ byte barrier_target;
 #define may_answer(node) (!has_member(recovering_nodes, node))
 #endif
 
-/* A node in a later epoch than the barrier's answers with the certificate that closed that epoch. */
-#ifdef FAULT_REPLY_VIEW_WITHOUT_EPOCH
-#define get_later_epoch_reply(node) (highest_notarized[node] - BOUNDARY)
+/* Views restart in each epoch, so the reader does not count a reply from a later epoch. */
+#define is_in_later_epoch(node) (!is_barrier_in_next_epoch && highest_notarized[node] > BOUNDARY)
+#ifdef FAULT_COUNT_REPLY_OF_LATER_EPOCH
+#define is_reply_counted(node) true
 #else
-#define get_later_epoch_reply(node) BOUNDARY
+#define is_reply_counted(node) (!is_in_later_epoch(node))
 #endif
-#define get_reply(node) \
-  (!is_barrier_in_next_epoch && highest_notarized[node] > BOUNDARY -> \
-   get_later_epoch_reply(node) : highest_notarized[node])
+#define get_reply(node) (highest_notarized[node] - (is_in_later_epoch(node) -> BOUNDARY : 0))
 
 #define may_finalize(node, position) \
   (!has_member(recovering_nodes, node) && committed_position < position && \
@@ -109,7 +107,8 @@ active [HONEST_COUNT] proctype run_node() {
   :: d_step { may_finalize(_pid, 2) -> sign_finalize(_pid, 2) }
   :: d_step { may_finalize(_pid, 3) -> sign_finalize(_pid, 3) }
   :: d_step { /* Answer the barrier. */
-      is_barrier_started && may_answer(_pid) && !has_member(barrier_repliers, _pid) ->
+      is_barrier_started && may_answer(_pid) && is_reply_counted(_pid) &&
+      !has_member(barrier_repliers, _pid) ->
       add_member(barrier_repliers, _pid);
       barrier_target = get_maximum(barrier_target, get_reply(_pid))
     }

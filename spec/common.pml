@@ -7,6 +7,7 @@
  */
 
 #define HONEST_COUNT 4
+#define ALL_HONEST_NODES ((1 << HONEST_COUNT) - 1)
 
 #ifdef FAULT_BYZANTINE_ABOVE_ONE_THIRD
 #define HEAVIEST_WEIGHT 2
@@ -24,6 +25,7 @@
 #define QUORUM_WEIGHT (2 * TOTAL_WEIGHT / 3 + 1)
 #endif
 
+#define get_maximum(first, second) (first > second -> first : second)
 #define has_member(set, index) (((set) >> (index)) & 1)
 #define add_member(set, index) set = set | (1 << (index))
 

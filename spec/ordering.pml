@@ -6,7 +6,7 @@
  * sorted this way. The state holds no view number and any view may end its window, so the search
  * covers any number of windows of any length. Every leader is Byzantine and proposes two blocks.
  *
- * -DEPOCH, -DREJOIN and -DPOWER_LOSS add the rules and assertions of the included files.
+ * -DEPOCH and -DREJOIN add the rules and assertions of the included files.
  */
 
 #include "common.pml"
@@ -71,9 +71,6 @@ byte index;
 
 #include "epoch.pml"
 #include "rejoin.pml"
-#include "power-loss.pml"
-
-#define ALL_HONEST_NODES ((1 << HONEST_COUNT) - 1)
 
 /* Chooses any quorum or no node: fewer nullify votes would only restrict their signers. */
 inline choose_nullify_signers() {
@@ -123,7 +120,6 @@ inline sign_notarize_votes() {
 inline sign_nullify_votes() {
   choose_nullify_signers();
   is_view_nullified = signers != 0;
-  check_entry_certificate_is_journaled();
   check_votes_before_journal_loss();
   is_window_nullified = is_window_nullified || is_view_nullified;
   is_view_entered = false;
@@ -171,7 +167,6 @@ inline sign_finalize_votes() {
       :: signers = ALL_HONEST_NODES & ~window_nullify_signers
       :: signers = 0
       fi;
-      journal_notarization();
       if
       :: is_quorum(signers) -> finalize_block(index)
       :: else

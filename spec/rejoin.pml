@@ -71,7 +71,10 @@ inline start_rejoin_window() {
   is_signing_resumed = is_rejoined
 }
 
-/* barrier.pml assumes that the rejoin's finalization is above every lost notarization. */
+/*
+ * The rejoin's finalization is above every lost notarization, and so above every lost finalize vote.
+ * The node may therefore answer barriers, and nullify the later views of the rejoin's own window.
+ */
 inline check_rejoin_is_highest(properties) {
   check_property(lost_votes_precede_rejoin, !is_rejoined || (properties & HAS_NONCE))
 }
