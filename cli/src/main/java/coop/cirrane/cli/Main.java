@@ -25,10 +25,15 @@ public final class Main {
    */
   private static final ImmutableMap<String, String> SUBCOMMAND_CLASS_NAMES =
       ImmutableMap.<String, String>builder()
-          // .put("name", "subpackage.NameCommand")
+          .put("demo", "devnet.DemoCommand")
           .put("propose", "member.ProposeCommand")
           .put("receipt", "member.ReceiptCommand")
           .put("head", "member.HeadCommand")
+          .put("devnet", "devnet.DevnetCommand")
+          .put("bench", "bench.BenchCommand")
+          .put("bench-merge", "bench.MergeCommand")
+          .put("bench-plot", "bench.PlotCommand")
+          .put("weights", "weights.WeightsCommand")
           .put("policy", "policy.PolicyCommand")
           .put("signer", "node.SignerCommand")
           .buildOrThrow();

@@ -1,0 +1,36 @@
+# Load generator
+
+## Problem
+
+One tool has to give the same figures on one machine and from several, during faults and epoch changes, without being
+the bottleneck beside 64 nodes on the same cores.
+
+## Raw samples, not histograms
+
+Per-shard histograms were the first plan. They were dropped before being built, because three figures cannot be merged
+from them:
+
+- The longest commit gap is a property of the union of all shards' receipt times.
+- Whether a proposal was undecidable depends on outages of nodes that other shards probe, and on the proposal's ballots.
+- Lag compares a node with the earliest commit on any node.
+
+Every shard could probe every node instead, at 1,200 requests/s per shard for 600 nodes. Keeping one 32-byte row per
+proposal is cheaper, and a single run becomes the merge of one shard, so there is one code path. Expected outcomes (600
+hashes per proposal) are computed after the run, off the measured path.
+
+## What counts as unreachable
+
+Comparing the threshold with the running weight is not enough. With 22% paused and independent votes, the running nodes
+give about 70% yes and 8% no, so a 75% proposal neither passes nor fails although 75% is below 78%. The generator
+therefore recomputes the running nodes' ballots for each proposal. The risk is that a slow node is taken for a stopped
+one and excuses slow proposals. A probe has 2 s, and the result lists the outages, so such a run is visible.
+
+## The vote pattern is in the key
+
+A node setting would need a restart for each pattern, which also discards the JIT's work. A key prefix and a hash of the
+proposal ID let one network serve all patterns, and each node still evaluates and signs its own ballots.
+
+## Members use all their nodes
+
+Submitting only to a member's heaviest node would need fewer receipt bundles, but it would hide light nodes that get
+blocks late. The default spreads the load over all of them, and `--nodes-per-member 1` gives the other case.
