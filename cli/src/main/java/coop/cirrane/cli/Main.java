@@ -36,6 +36,8 @@ public final class Main {
           .put("weights", "weights.WeightsCommand")
           .put("policy", "policy.PolicyCommand")
           .put("signer", "node.SignerCommand")
+          .put("ceremony", "ceremony.CeremonyCommand")
+          .put("membership", "ceremony.MembershipCommand")
           .buildOrThrow();
 
   @Option(

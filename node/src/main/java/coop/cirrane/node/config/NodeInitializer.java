@@ -43,12 +43,19 @@ public final class NodeInitializer {
     TlsKey tlsKey = TlsKey.generate();
     NodeInfo node = request.toNodeInfo(keys, tlsKey);
     keys.write(configDirectory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME));
+    writeNodeSecrets(configDirectory, tlsKey);
+    return node;
+  }
+
+  /**
+   * Writes the secrets that a node needs also with a separate signer: TLS key and operator token.
+   */
+  public static void writeNodeSecrets(Path configDirectory, TlsKey tlsKey) throws IOException {
     tlsKey.write(configDirectory.resolve(NodeConfig.TLS_KEY_FILE_NAME));
     SecretFiles.write(
         configDirectory.resolve(
             ApiConfig.createDefault(ApiConfig.DEFAULT_LISTEN_ADDRESS).operatorTokenFile()),
         SecretFiles.generateSecret() + "\n");
-    return node;
   }
 
   /** Writes an empty journal. This is safe only for keys that have never signed. */

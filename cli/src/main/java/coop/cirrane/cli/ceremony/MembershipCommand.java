@@ -1,0 +1,134 @@
+package coop.cirrane.cli.ceremony;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints the key and value of a membership_change proposal. It contacts no node. */
+@Command(name = "membership", description = "Produce the value of a membership_change proposal.")
+public final class MembershipCommand {
+  @Mixin private Output output;
+
+  @Command(name = "add-member", description = "Add a member, without its nodes.")
+  int addMember(
+      @Parameters(paramLabel = "MEMBER_DESCRIPTOR", description = "From 'ceremony describe'.")
+          Path file)
+      throws IOException {
+    return printMemberChange("add_member", file);
+  }
+
+  @Command(name = "rotate-member-key", description = "Replace a member's key.")
+  int rotateMemberKey(
+      @Parameters(paramLabel = "MEMBER_DESCRIPTOR", description = "Signed with the new key.")
+          Path file)
+      throws IOException {
+    return printMemberChange("update_member", file);
+  }
+
+  @Command(name = "remove-member", description = "Remove a member that has no nodes.")
+  int removeMember(
+      @Parameters(paramLabel = "MEMBER_ID", description = "The member.") String memberId) {
+    return printProposal(memberId, createValue("remove_member"));
+  }
+
+  @Command(name = "add-node", description = "Add a node.")
+  int addNode(
+      @Parameters(paramLabel = "NODE_DESCRIPTOR", description = "From 'ceremony node'.") Path file)
+      throws IOException {
+    NodeInfo node = NodeDescriptor.read(file).node();
+    return printProposal(
+        node.nodeId(), createValue("add_node").set("node", Json.MAPPER.valueToTree(node)));
+  }
+
+  @Command(name = "rotate-keys", description = "Create new signing and TLS keys for a node.")
+  int rotateKeys(
+      @Parameters(paramLabel = "NODE_ID", description = "The node.") String nodeId,
+      @Option(
+              names = "--output-dir",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = "Receives the new signing.key and tls.key.")
+          Path directory)
+      throws IOException {
+    Limits.checkIdentifier("NODE_ID", nodeId);
+    SigningKeys keys = SigningKeys.generate();
+    TlsKey tlsKey = TlsKey.generate();
+    keys.write(directory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME));
+    tlsKey.write(directory.resolve(NodeConfig.TLS_KEY_FILE_NAME));
+    ObjectNode value = createValue("update_node");
+    value
+        .putObject("node")
+        .put("bls_key", keys.toBlsKey().getPublicKey().toHex())
+        .put("proof_of_possession", keys.toBlsKey().provePossession().toHex())
+        .put("ed25519_key", keys.toEd25519Key().getPublicKey().toHex())
+        .put("tls_key_hash", tlsKey.computeKeyHash().toHex());
+    Json.writeFile(directory.resolve("value.json"), value);
+    return printProposal(nodeId, value);
+  }
+
+  @Command(name = "change-address", description = "Change the address that peers dial.")
+  int changeAddress(
+      @Parameters(paramLabel = "NODE_ID", description = "The node.") String nodeId,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its new address.") String address,
+      @Option(names = "--region", paramLabel = "NAME", description = "Its new region.")
+          @Nullable String region) {
+    Addresses.check("address", address);
+    ObjectNode value = createValue("update_node");
+    ObjectNode node = value.putObject("node").put("address", address);
+    if (region != null) {
+      Limits.checkIdentifier("region", region);
+      node.put("region", region);
+    }
+    return printProposal(nodeId, value);
+  }
+
+  @Command(name = "remove-node", description = "Remove a node.")
+  int removeNode(@Parameters(paramLabel = "NODE_ID", description = "The node.") String nodeId) {
+    return printProposal(nodeId, createValue("remove_node"));
+  }
+
+  private int printMemberChange(String action, Path file) throws IOException {
+    MemberInfo member = MemberDescriptor.read(file).member();
+    return printProposal(member.memberId(), createValue(action).put("key", member.key().toHex()));
+  }
+
+  private static ObjectNode createValue(String action) {
+    return Output.createObject().put("action", action);
+  }
+
+  /** As text, prints the value alone, so that a shell can pass it to {@code propose --value}. */
+  private int printProposal(String key, ObjectNode value) {
+    Limits.checkIdentifier("ID", key);
+    if (output.isJson()) {
+      output.printResult(
+          Output.createObject()
+              .put("type", ProposalType.MEMBERSHIP_CHANGE)
+              .put("key", key)
+              .set("value", value));
+    } else {
+      output.printProgress(
+          "the --value for: cirrane propose --type "
+              + ProposalType.MEMBERSHIP_CHANGE
+              + " --key "
+              + key);
+      output.getStdout().println(value);
+    }
+    return ExitCode.SUCCESS;
+  }
+}
