@@ -15,6 +15,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+      <version>5.0.0</version>
+    </dependency>
+    <dependency>
       <groupId>coop.cirrane</groupId>
       <artifactId>cirrane-core</artifactId>
       <version>${project.version}</version>

@@ -12,9 +12,15 @@ import java.util.Optional;
  * @param batch the batch after the deciding block; one instance for all of its outcomes there
  * @param withdrawal present exactly if the outcome is withdrawn; signed with the key that the
  *     proposer has in the entry's epoch
+ * @param previousIndex for a passed proposal, the entry that last set its key; otherwise or if none
+ *     did, -1
  */
 public record DecidedProposal(
-    Entry entry, SignedProposal proposal, Batch batch, Optional<Withdrawal> withdrawal) {
+    Entry entry,
+    SignedProposal proposal,
+    Batch batch,
+    Optional<Withdrawal> withdrawal,
+    long previousIndex) {
   public Entry.Decision decision() {
     return (Entry.Decision) entry.content();
   }

@@ -25,6 +25,9 @@ public interface ExecutedBlock {
   /** Returns the batch that the block opens. It is empty for a boundary block, which opens none. */
   Optional<Batch> openedBatch();
 
+  /** Returns the batches for which the body records ballots, by opening height. */
+  List<Batch> votedBatches();
+
   /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
   List<MerkleNode> merkleNodes();
 

@@ -1,4 +1,43 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
 /** The current value of a key of one proposal type, and the entry that set it. */
-public record KeyValue(String value, long version, long ledgerIndex) {}
+public record KeyValue(String value, long version, long ledgerIndex) {
+  /** Reads a key of the finalized state from a store. Thread-safe. */
+  public static Optional<KeyValue> find(StateReader store, String type, String key) {
+    return findInTable(StateTable.openActive(store), type, key);
+  }
+
+  static Optional<KeyValue> findInTable(StateReader table, String type, String key) {
+    return Optional.ofNullable(table.getState(StateKeys.forValue(type, key)))
+        .map(row -> ByteReader.decode(row, KeyValue::read));
+  }
+
+  private static KeyValue read(ByteReader reader) {
+    long version = reader.readLong();
+    long ledgerIndex = reader.readLong();
+    return new KeyValue(reader.readString(Limits.MAX_VALUE_BYTES), version, ledgerIndex);
+  }
+
+  /** Returns the version in a row without decoding its value. */
+  static long readVersion(byte[] row) {
+    return ByteBuffer.wrap(row).getLong(0);
+  }
+
+  static long readLedgerIndex(byte[] row) {
+    return ByteBuffer.wrap(row).getLong(Long.BYTES);
+  }
+
+  byte[] encodeRow() {
+    return new ByteWriter(value.length() + 19)
+        .writeLong(version)
+        .writeLong(ledgerIndex)
+        .writeString(value)
+        .toBytes();
+  }
+}

@@ -11,6 +11,7 @@ import java.util.Optional;
  * noted.
  */
 public interface Ledger {
+  /** Callable from any thread; see {@link LedgerState} for the use of the result. */
   LedgerState getFinalizedState();
 
   /** Returns the newest stored head. During catch-up it can be below the finalized state. */

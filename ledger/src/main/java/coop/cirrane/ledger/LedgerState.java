@@ -35,6 +35,12 @@ public interface LedgerState {
   int getOpenProposalCount();
 
   /**
+   * Returns whether a proposal whose ID has the same first 8 bytes is open or waits to be carried
+   * over. It scans the open proposals in memory, so it is thread-safe and valid for any state.
+   */
+  boolean isProposalOpen(Digest proposalId);
+
+  /**
    * Returns why a block with time {@code timestampMs} cannot open the proposal. Checks no
    * signature.
    */

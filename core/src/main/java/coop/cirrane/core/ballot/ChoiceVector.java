@@ -78,6 +78,48 @@ public final class ChoiceVector implements Encodable {
     return new ChoiceVector(size, merged);
   }
 
+  /** Returns whether this vector has a ballot where {@code earlier}, of the same size, is blank. */
+  public boolean fillsBlankOf(ChoiceVector earlier) {
+    for (int index = 0; index < packed.length; index++) {
+      if ((packed[index] & ~maskBallots(earlier.packed[index])) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Adds {@code weight} to {@code weights[4 * i + get(i).ordinal()]} for every position i. */
+  public void addWeight(long[] weights, long weight) {
+    for (int index = 0; index < size; index++) {
+      weights[4 * index + ((packed[index >> 2] >> ((index & 3) << 1)) & 3)] += weight;
+    }
+  }
+
+  /**
+   * Returns four vectors with one choice per row: those at the positions 4 * {@code groupIndex} to
+   * 4 * {@code groupIndex} + 3. A position past the end of the rows is blank.
+   */
+  public static ChoiceVector[] extractColumns(ChoiceVector[] rows, int groupIndex) {
+    byte[][] columns = new byte[4][Math.ceilDiv(rows.length, 4)];
+    for (int byteIndex = 0; byteIndex < columns[0].length; byteIndex++) {
+      int matrix = 0;
+      for (int row = 4 * byteIndex; row < Math.min(4 * byteIndex + 4, rows.length); row++) {
+        matrix |= Byte.toUnsignedInt(rows[row].packed[groupIndex]) << ((row & 3) << 3);
+      }
+      // Transposes 4x4 two-bit cells: first within each 2x2 block, then the blocks.
+      int difference = (matrix ^ (matrix >>> 6)) & 0x00cc00cc;
+      matrix ^= difference ^ (difference << 6);
+      difference = (matrix ^ (matrix >>> 12)) & 0x0000f0f0;
+      matrix ^= difference ^ (difference << 12);
+      for (int column = 0; column < 4; column++) {
+        columns[column][byteIndex] = (byte) (matrix >>> (column << 3));
+      }
+    }
+    ChoiceVector[] vectors = new ChoiceVector[4];
+    Arrays.setAll(vectors, column -> new ChoiceVector(rows.length, columns[column]));
+    return vectors;
+  }
+
   /** Returns whether some position holds two different choices, neither of them blank. */
   public boolean conflictsWith(ChoiceVector other) {
     for (int index = 0; index < Math.min(packed.length, other.packed.length); index++) {

@@ -1,0 +1,116 @@
+package coop.cirrane.ledger;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the proposals and tallies of batches, and keeps the recent ones within a memory bound. */
+final class BatchCache {
+  private static final int MAX_PROPOSAL_BYTES = 24 << 20;
+  private static final int MAX_TALLY_BYTES = 16 << 20;
+  private static final int OBJECT_BYTES_PER_PROPOSAL = 320;
+
+  private final Cache<Digest, List<SignedProposal>> proposals =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_PROPOSAL_BYTES)
+          .weigher((Digest _, List<SignedProposal> list) -> estimateByteCount(list))
+          .build();
+  private final Cache<Object, Tally> tallies =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_TALLY_BYTES)
+          .weigher((Object _, Tally tally) -> tally.estimateByteCount())
+          .build();
+
+  List<SignedProposal> getProposals(BatchSummary batch, Overlay overlay) {
+    List<SignedProposal> list = proposals.getIfPresent(batch.hash());
+    if (list == null) {
+      list = loadProposals(batch, overlay);
+      putProposals(batch, list);
+    }
+    return list;
+  }
+
+  /** The caller must not modify the result. */
+  Tally getTally(BatchSummary batch, Overlay overlay) {
+    Tally tally = tallies.getIfPresent(batch.tallyKey());
+    if (tally == null) {
+      tally =
+          new Tally(
+              overlay.getEpoch(batch.header().epoch()).snapshot(), batch.header().batchSize());
+      for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
+        readRecords(batch, rowIndex, overlay).forEach(tally::addRecord);
+      }
+      putTally(batch, tally);
+    }
+    return tally;
+  }
+
+  void putProposals(BatchSummary batch, List<SignedProposal> list) {
+    proposals.put(batch.hash(), list);
+  }
+
+  void putTally(BatchSummary batch, Tally tally) {
+    tallies.put(batch.tallyKey(), tally);
+  }
+
+  /** Evicts what no descendant of the finalized state needs, given a batch before and after it. */
+  void evictReplaced(BatchSummary previous, @Nullable BatchSummary current) {
+    if (current == null || !current.tallyKey().equals(previous.tallyKey())) {
+      tallies.invalidate(previous.tallyKey());
+    }
+    if (current == null || !current.hasOpenProposals()) {
+      proposals.invalidate(previous.hash());
+    }
+  }
+
+  static List<BallotRecord> readRecords(BatchSummary batch, int rowIndex, Overlay overlay) {
+    return ByteReader.decode(
+        overlay.getRequiredRow(StateKeys.forBallotRecords(batch.height(), rowIndex)),
+        reader -> reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BallotRecord::read));
+  }
+
+  private static List<SignedProposal> loadProposals(BatchSummary batch, Overlay overlay) {
+    Optional<Block> block = overlay.findBlock(batch.height());
+    checkState(
+        block.isPresent() && block.get().hash().equals(batch.hash()),
+        "the store lacks block %s at height %s, which opened a batch",
+        batch.hash(),
+        batch.height());
+    BlockBody body = block.get().getBody();
+    if (body.carryOverCount() == 0) {
+      return body.proposals();
+    }
+    List<SignedProposal> carried =
+        ByteReader.decode(
+            overlay.getRequiredRow(StateKeys.forCarriedProposals(batch.height())),
+            reader -> reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
+    return ImmutableList.copyOf(Iterables.concat(carried, body.proposals()));
+  }
+
+  private static int estimateByteCount(List<SignedProposal> list) {
+    int byteCount = 0;
+    for (SignedProposal signed : list) {
+      byteCount +=
+          OBJECT_BYTES_PER_PROPOSAL
+              + signed.proposal().key().length()
+              + signed.proposal().value().length()
+              + 48 * signed.signature().path().size();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,199 @@
+package coop.cirrane.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the open proposals of one block's batches, and applies those that pass. */
+final class OutcomeEvaluator {
+  final List<DecidedProposal> decisions = new ArrayList<>();
+  final List<SnapshotChange> pendingChanges;
+  private final ChainState parent;
+  private final Overlay overlay;
+  private final EntryLog.Appender appender;
+  private final long timestampMs;
+  private final long expiryTimeMs;
+  private final Map<String, Long> requiredWeightsByType = new HashMap<>();
+  private @Nullable Snapshot pendingSnapshot;
+
+  OutcomeEvaluator(
+      ChainState parent,
+      Overlay overlay,
+      EntryLog.Appender appender,
+      long timestampMs,
+      long expiryTimeMs) {
+    this.parent = parent;
+    this.overlay = overlay;
+    this.appender = appender;
+    this.timestampMs = timestampMs;
+    this.expiryTimeMs = expiryTimeMs;
+    pendingChanges = new ArrayList<>(parent.root.pendingChanges());
+    for (ProposalType type : parent.epoch().genesis().types()) {
+      requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
+    }
+  }
+
+  /** Appends the batch's new outcomes, and returns {@code batch} without those proposals. */
+  BatchSummary decideBatch(BatchSummary batch, BatchUpdate update) {
+    if (!batch.hasOpenProposals()) {
+      return batch;
+    }
+    List<SignedProposal> proposals = parent.getProposals(batch);
+    BitSet remaining = (BitSet) batch.open().positions().clone();
+    Outcome[] outcomes = new Outcome[proposals.size()];
+    for (int position = remaining.nextSetBit(0);
+        position >= 0;
+        position = remaining.nextSetBit(position + 1)) {
+      Outcome outcome = findOutcome(update, position, proposals.get(position).proposal());
+      if (outcome != null) {
+        outcomes[position] = outcome;
+        remaining.clear(position);
+      }
+    }
+    if (remaining.cardinality() == batch.open().count()) {
+      return batch;
+    }
+    BatchSummary decided =
+        batch.withOpen(
+            OpenProposals.create(proposals, remaining, batch.header().timestampMs()), timestampMs);
+    Batch view = new BatchView(decided, overlay, parent.context.batchCache);
+    IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
+    for (int position = 0; position < outcomes.length; position++) {
+      if (outcomes[position] != null) {
+        appendDecision(
+            update,
+            view,
+            position,
+            proposals.get(position),
+            outcomes[position],
+            ballotsHasher.apply(position));
+      }
+    }
+    return decided;
+  }
+
+  private @Nullable Outcome findOutcome(BatchUpdate update, int position, Proposal proposal) {
+    Tally tally = update.getTally();
+    long requiredWeight = requireNonNull(requiredWeightsByType.get(proposal.type()));
+    if (tally.getWeight(position, Choice.YES) >= requiredWeight) {
+      return Outcome.PASSED;
+    }
+    long dissentWeight =
+        tally.getWeight(position, Choice.NO) + tally.getWeight(position, Choice.ABSTAIN);
+    if (parent.epoch().snapshot().totalWeight() - dissentWeight < requiredWeight) {
+      return Outcome.REJECTED;
+    }
+    if (update.withdrawalsByPosition.containsKey(position)) {
+      return Outcome.WITHDRAWN;
+    }
+    // A proposal that is carried over after its deadline still gets three leaders for its ballots.
+    return Math.max(proposal.deadlineMs(), update.batch.header().timestampMs()) < expiryTimeMs
+        ? Outcome.EXPIRED
+        : null;
+  }
+
+  private void appendDecision(
+      BatchUpdate update,
+      Batch view,
+      int position,
+      SignedProposal signed,
+      Outcome outcome,
+      Digest ballotsHash) {
+    Application application =
+        outcome == Outcome.PASSED ? applyProposal(signed.proposal()) : Application.NONE;
+    Tally tally = update.getTally();
+    Entry entry =
+        appender.appendEntry(
+            new Entry.Decision(
+                signed.id(),
+                application.refusal.isEmpty() ? outcome : Outcome.SUPERSEDED,
+                application.refusal,
+                update.batch.hash(),
+                position,
+                ballotsHash,
+                tally.getWeight(position, Choice.YES),
+                tally.getWeight(position, Choice.NO),
+                tally.getWeight(position, Choice.ABSTAIN),
+                application.keyVersion));
+    Withdrawal withdrawal =
+        outcome == Outcome.WITHDRAWN ? update.withdrawalsByPosition.get(position) : null;
+    decisions.add(
+        new DecidedProposal(
+            entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex));
+  }
+
+  /** The result of applying an approved proposal; {@code refusal} is empty if it took effect. */
+  private record Application(String refusal, long keyVersion, long previousIndex) {
+    static final Application NONE = new Application("", 0, -1);
+  }
+
+  private Application applyProposal(Proposal proposal) {
+    byte[] key = StateKeys.forValue(proposal.type(), proposal.key());
+    byte[] previousRow = overlay.getState(key);
+    long version = previousRow == null ? 0 : KeyValue.readVersion(previousRow);
+    if (proposal.expectedVersion() != Proposal.ANY_VERSION
+        && proposal.expectedVersion() != version) {
+      return new Application(
+          "expected_version is "
+              + proposal.expectedVersion()
+              + ", but the key has version "
+              + version,
+          0,
+          -1);
+    }
+    if (Governance.isGovernanceType(proposal.type())) {
+      try {
+        queueChange(proposal);
+      } catch (IllegalArgumentException e) {
+        return new Application(requireNonNull(e.getMessage()), 0, -1);
+      }
+    }
+    byte[] row = new KeyValue(proposal.value(), version + 1, appender.getNextIndex()).encodeRow();
+    if (previousRow == null) {
+      overlay.insertRow(key, row);
+      return new Application("", 1, -1);
+    }
+    overlay.updateRow(key, row);
+    return new Application("", version + 1, KeyValue.readLedgerIndex(previousRow));
+  }
+
+  private void queueChange(Proposal proposal) {
+    checkArgument(
+        pendingChanges.size() < EpochTransition.MAX_CHANGE_COUNT,
+        "the next epoch already has %s changes",
+        EpochTransition.MAX_CHANGE_COUNT);
+    Snapshot pending = getPendingSnapshot();
+    SnapshotChange change =
+        Governance.parseEffect(proposal).createChange(pending, parent.context.scheme);
+    pendingSnapshot = SnapshotChange.applyAll(pending, pending.epoch(), List.of(change));
+    pendingChanges.add(change);
+  }
+
+  /** Returns the next epoch's snapshot with the changes that have passed so far. */
+  Snapshot getPendingSnapshot() {
+    if (pendingSnapshot == null) {
+      Snapshot current = parent.epoch().snapshot();
+      pendingSnapshot = SnapshotChange.applyAll(current, current.epoch() + 1, pendingChanges);
+    }
+    return pendingSnapshot;
+  }
+}

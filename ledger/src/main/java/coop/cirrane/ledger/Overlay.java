@@ -1,0 +1,221 @@
+package coop.cirrane.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that one block changes, above those of its parent. It is written only while the block
+ * executes. Once the block is final, reads go straight to the store.
+ */
+final class Overlay implements StateReader {
+  /** Marks a deletion. No committed row is empty. */
+  static final byte[] DELETED = new byte[0];
+
+  private final StateContext context;
+  private final long height;
+  private final Epoch epoch;
+  private @Nullable Overlay parent;
+  private @Nullable Block block;
+  private NavigableMap<byte[], byte[]> rows = createRowMap();
+  private Set<Digest> openedIds = new HashSet<>();
+  private int insertedRowCount;
+
+  Overlay(StateContext context, long height, Epoch epoch, @Nullable Overlay parent) {
+    this.context = context;
+    this.height = height;
+    this.epoch = epoch;
+    this.parent = parent;
+  }
+
+  static boolean isDeleted(byte[] value) {
+    return value.length == 0;
+  }
+
+  static NavigableMap<byte[], byte[]> createRowMap() {
+    return new TreeMap<>(Arrays::compareUnsigned);
+  }
+
+  /** Writes a row that does not exist yet. */
+  void insertRow(byte[] key, byte[] value) {
+    insertedRowCount++;
+    rows.put(key, value);
+  }
+
+  void updateRow(byte[] key, byte[] value) {
+    rows.put(key, value);
+  }
+
+  void deleteRow(byte[] key) {
+    rows.put(key, DELETED);
+  }
+
+  /** Returns false if this block already opens the proposal. */
+  boolean addOpenedId(Digest proposalId) {
+    return openedIds.add(proposalId);
+  }
+
+  void setBlock(Block executedBlock) {
+    block = executedBlock;
+  }
+
+  NavigableMap<byte[], byte[]> getRows() {
+    return rows;
+  }
+
+  int getInsertedRowCount() {
+    return insertedRowCount;
+  }
+
+  /** Drops everything that the store now holds. */
+  void release() {
+    parent = null;
+    block = null;
+    rows = createRowMap();
+    openedIds = Set.of();
+  }
+
+  /** Returns whether this overlay's block is {@code finalizedHash} or descends from it. */
+  boolean descendsFrom(Digest ownHash, Digest finalizedHash) {
+    Digest hash = ownHash;
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      hash = requireNonNull(layer.block).header().parentHash();
+    }
+    return hash.equals(finalizedHash);
+  }
+
+  @Override
+  public byte @Nullable [] getState(byte[] key) {
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      byte[] value = layer.rows.get(key);
+      if (value != null) {
+        return isDeleted(value) ? null : value;
+      }
+    }
+    return context.table.getState(key);
+  }
+
+  byte[] getRequiredRow(byte[] key) {
+    byte[] value = getState(key);
+    if (value == null) {
+      throw new IllegalStateException(
+          "state at height " + height + " lacks row " + HexFormat.of().formatHex(key));
+    }
+    return value;
+  }
+
+  @Override
+  public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    List<RowMerger> mergers = new ArrayList<>();
+    BiPredicate<byte[], byte[]> lowestVisitor = visitor;
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      RowMerger merger = new RowMerger(layer.rows.subMap(fromKey, toKey), lowestVisitor);
+      mergers.add(merger);
+      lowestVisitor = merger;
+    }
+    context.table.scanState(fromKey, toKey, lowestVisitor);
+    mergers.reversed().forEach(merger -> merger.visitRowsBefore(toKey));
+  }
+
+  /** Requires that the proposal's deadline is not before this state's time. */
+  boolean hasOpened(SignedProposal signed) {
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      if (layer.openedIds.contains(signed.id())) {
+        return true;
+      }
+    }
+    return context.table.getState(
+            StateKeys.forOpenedId(signed.proposal().deadlineMs(), signed.id()))
+        != null;
+  }
+
+  Optional<Block> findBlock(long blockHeight) {
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      if (layer.height == blockHeight) {
+        return Optional.ofNullable(layer.block);
+      }
+    }
+    byte[] imported = context.table.getState(StateKeys.forImportedBlock(blockHeight));
+    return imported == null
+        ? context.store.findBlock(blockHeight)
+        : Optional.of(ByteReader.decode(imported, Block::read));
+  }
+
+  /** Requires that this block or an ancestor belongs to the epoch. */
+  Epoch getEpoch(long epochNumber) {
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      if (layer.epoch.number() == epochNumber) {
+        return layer.epoch;
+      }
+    }
+    return context.epochs.getEpoch(epochNumber);
+  }
+
+  private boolean isPending() {
+    return height > context.finalizedHeight;
+  }
+
+  private Overlay getParent() {
+    return requireNonNull(parent);
+  }
+
+  /** Merges one overlay's rows into the ordered rows of the layers below it. */
+  private static final class RowMerger implements BiPredicate<byte[], byte[]> {
+    private final Iterator<Map.Entry<byte[], byte[]>> rows;
+    private final BiPredicate<byte[], byte[]> visitor;
+    private Map.@Nullable Entry<byte[], byte[]> nextRow;
+    private boolean isActive = true;
+
+    RowMerger(Map<byte[], byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
+      this.rows = rows.entrySet().iterator();
+      this.visitor = visitor;
+      nextRow = Iterators.getNext(this.rows, null);
+    }
+
+    @Override
+    public boolean test(byte[] key, byte[] value) {
+      visitRowsBefore(key);
+      if (nextRow != null && Arrays.equals(nextRow.getKey(), key)) {
+        visitOwnRow(nextRow);
+      } else {
+        visitRow(key, value);
+      }
+      return isActive;
+    }
+
+    void visitRowsBefore(byte[] key) {
+      while (isActive && nextRow != null && Arrays.compareUnsigned(nextRow.getKey(), key) < 0) {
+        visitOwnRow(nextRow);
+      }
+    }
+
+    private void visitOwnRow(Map.Entry<byte[], byte[]> row) {
+      visitRow(row.getKey(), row.getValue());
+      nextRow = Iterators.getNext(rows, null);
+    }
+
+    private void visitRow(byte[] key, byte[] value) {
+      if (isActive && !isDeleted(value)) {
+        isActive = visitor.test(key, value);
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.OffenseKind;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The key layout of the state table. Rows from {@link #COMMITTED_START} to {@link #COMMITTED_END}
+ * are covered by the {@link StateLog}. The others follow from those or from the tip's header.
+ */
+final class StateKeys {
+  private static final byte TIP = 0x01;
+  private static final byte LOG_SEGMENT = 0x02;
+  private static final byte OPENED_ID = 0x03;
+  private static final byte IMPORTED_BLOCK = 0x04;
+  private static final byte BATCH = 0x10;
+  private static final byte CARRIED_PROPOSALS = 0x11;
+  private static final byte BALLOT_RECORDS = 0x12;
+  private static final byte OPENED_LIST = 0x13;
+  private static final byte VALUE = 0x14;
+  private static final byte OFFENSE = 0x15;
+  private static final byte OFFENDER = 0x16;
+  private static final byte REJOIN = 0x17;
+  private static final byte SNAPSHOT = 0x18;
+
+  static final byte[] COMMITTED_START = {BATCH};
+  static final byte[] COMMITTED_END = {0x20};
+
+  private StateKeys() {}
+
+  static byte[] forTip() {
+    return new byte[] {TIP};
+  }
+
+  static byte[] forLogSegment(long height) {
+    return createKey(LOG_SEGMENT, height);
+  }
+
+  /** The deadline comes first, so that one range deletion drops the IDs that cannot recur. */
+  static byte[] forOpenedId(long deadlineMs, Digest proposalId) {
+    return new ByteWriter(41)
+        .writeByte(OPENED_ID)
+        .writeLong(deadlineMs)
+        .write(proposalId)
+        .toBytes();
+  }
+
+  static byte[] forImportedBlock(long height) {
+    return createKey(IMPORTED_BLOCK, height);
+  }
+
+  static byte[] forBatch(long height) {
+    return createKey(BATCH, height);
+  }
+
+  static byte[] forCarriedProposals(long height) {
+    return createKey(CARRIED_PROPOSALS, height);
+  }
+
+  static byte[] forBallotRecords(long height, int rowIndex) {
+    return ByteBuffer.allocate(13).put(BALLOT_RECORDS).putLong(height).putInt(rowIndex).array();
+  }
+
+  static byte[] forOpenedList(long lastDeadlineMs, long height) {
+    return ByteBuffer.allocate(17).put(OPENED_LIST).putLong(lastDeadlineMs).putLong(height).array();
+  }
+
+  static boolean isOpenedList(byte[] key) {
+    return key[0] == OPENED_LIST;
+  }
+
+  /** Returns whether the row lists only proposals whose deadline is before {@code timestampMs}. */
+  static boolean isObsolete(byte[] key, long timestampMs) {
+    return isOpenedList(key) && ByteBuffer.wrap(key).getLong(1) < timestampMs;
+  }
+
+  static byte[] forValue(String type, String key) {
+    return startKey(VALUE, type).writeFixed(key.getBytes(StandardCharsets.UTF_8)).toBytes();
+  }
+
+  static byte[] forOffense(String nodeId, long epoch, OffenseKind kind) {
+    return startKey(OFFENSE, nodeId).writeLong(epoch).writeEnum(kind).toBytes();
+  }
+
+  static byte[] forOffender(String nodeId) {
+    return startKey(OFFENDER, nodeId).toBytes();
+  }
+
+  static byte[] forRejoin(String nodeId) {
+    return startKey(REJOIN, nodeId).toBytes();
+  }
+
+  static byte[] forSnapshot() {
+    return new byte[] {SNAPSHOT};
+  }
+
+  /** Returns the least key above {@code key}. */
+  static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Returns the number that follows the prefix of a batch, block or log segment key. */
+  static long readHeight(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  private static byte[] createKey(byte prefix, long number) {
+    return ByteBuffer.allocate(9).put(prefix).putLong(number).array();
+  }
+
+  private static ByteWriter startKey(byte prefix, String identifier) {
+    return new ByteWriter(64).writeByte(prefix).writeString(identifier);
+  }
+}

@@ -1,0 +1,172 @@
+package coop.cirrane.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.Optional;
+
+/** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
+public final class StateMachine implements Ledger {
+  private final StateContext context;
+  private volatile ChainState finalizedState;
+
+  /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
+  public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
+    this(new StateContext(genesis, scheme, store, StateTable.openActive(store)));
+  }
+
+  StateMachine(StateContext context) {
+    this.context = context;
+    finalizedState = ChainState.load(context);
+    context.finalizedHeight = finalizedState.height();
+    context.epochs.cacheEpoch(finalizedState.epoch());
+  }
+
+  @Override
+  public LedgerState getFinalizedState() {
+    return finalizedState;
+  }
+
+  @Override
+  public Optional<Head> findLatestHead() {
+    return context.store.findLatestHead();
+  }
+
+  @Override
+  public Optional<Epoch> findEpoch(long epochNumber) {
+    Epoch current = finalizedState.epoch();
+    if (epochNumber < 0 || epochNumber > current.number()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        epochNumber == current.number() ? current : context.epochs.getEpoch(epochNumber));
+  }
+
+  @Override
+  public ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException {
+    ChainState state = checkCurrent(parent);
+    BlockHeader header = block.header();
+    if (!header.parentHash().equals(state.blockHash())
+        || header.parentView() != state.view()
+        || header.epoch() != state.epoch().number()) {
+      throw new InvalidBlockException(block + " is not a child of block " + state.blockHash());
+    }
+    Optional<String> error = checkPosition(state, header.leaderIndex(), header.timestampMs());
+    if (error.isPresent()) {
+      throw new InvalidBlockException(error.get());
+    }
+    BlockBody body;
+    try {
+      body = block.getBody();
+    } catch (DecodingException e) {
+      throw new InvalidBlockException("the body is malformed: " + e.getMessage());
+    }
+    return new BlockAssembler(state, header.view(), header.leaderIndex(), header.timestampMs())
+        .replayBlock(block, body);
+  }
+
+  @Override
+  public BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs) {
+    ChainState state = checkCurrent(parent);
+    Optional<String> error = checkPosition(state, leaderIndex, timestampMs);
+    checkArgument(error.isEmpty(), "%s", error.orElse(""));
+    return new BlockAssembler(state, view, leaderIndex, timestampMs);
+  }
+
+  private static Optional<String> checkPosition(
+      ChainState parent, int leaderIndex, long timestampMs) {
+    if (timestampMs < parent.timestampMs()) {
+      return Optional.of(
+          "timestampMs " + timestampMs + " is before the parent's " + parent.timestampMs());
+    }
+    return leaderIndex < 0 || leaderIndex >= parent.epoch().snapshot().nodeCount()
+        ? Optional.of("leaderIndex " + leaderIndex + " names no node")
+        : Optional.empty();
+  }
+
+  private ChainState checkCurrent(LedgerState parent) {
+    ChainState state = (ChainState) parent;
+    checkArgument(
+        state.context.equals(context)
+            && state.overlay.descendsFrom(state.blockHash(), finalizedState.blockHash()),
+        "the state at height %s does not descend from the finalized state at height %s",
+        state.height(),
+        finalizedState.height());
+    return state;
+  }
+
+  @Override
+  public boolean verifySignatures(Epoch epoch, Block block) {
+    BlockBody body;
+    try {
+      body = block.getBody();
+    } catch (DecodingException e) {
+      return false;
+    }
+    SignatureScheme scheme = context.scheme;
+    Digest ledgerId = context.genesis.ledgerId();
+    long ballotCost =
+        body.ballots().stream()
+            .flatMap(batch -> batch.records().stream())
+            .mapToLong(LedgerLimits::getVerificationCost)
+            .sum();
+    return ballotCost <= LedgerLimits.MAX_BALLOT_COST
+        && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
+        && body.ballots().stream()
+            .allMatch(
+                batch ->
+                    batch.records().stream()
+                        .allMatch(record -> record.verify(scheme, epoch, batch.openingHash())))
+        && body.withdrawals().stream().allMatch(withdrawal -> withdrawal.verify(scheme, ledgerId))
+        && body.rejoins().stream().allMatch(rejoin -> rejoin.verify(scheme, epoch))
+        && body.evidence().stream().allMatch(evidence -> verifyEvidence(epoch, evidence));
+  }
+
+  private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
+    Optional<Epoch> offenseEpoch =
+        evidence.epoch() >= epoch.number() ? Optional.of(epoch) : findEpoch(evidence.epoch());
+    return offenseEpoch.isPresent() && evidence.verify(context.scheme, offenseEpoch.get());
+  }
+
+  @Override
+  public void commit(ExecutedBlock block, Optional<Head> head) {
+    BlockResult result = (BlockResult) block;
+    ChainState state = result.state();
+    BlockHeader header = result.block().header();
+    checkArgument(
+        state.context.equals(context) && header.parentHash().equals(finalizedState.blockHash()),
+        "%s is not a child of the finalized block %s",
+        result.block(),
+        finalizedState.blockHash());
+    checkArgument(
+        head.isPresent()
+            ? head.get().header().computeChainHash().equals(state.blockHash())
+            : !header.closesEpoch(),
+        "head must finalize %s, and is required for a boundary block",
+        result.block());
+    context.store.append(result, head);
+    context.finalizedHeight = state.height();
+    state.overlay.release();
+    for (BatchSummary previous : result.previousBatches()) {
+      context.batchCache.evictReplaced(previous, state.batches.byHeight().get(previous.height()));
+    }
+    context.epochs.cacheEpoch(state.epoch());
+    finalizedState = state;
+  }
+
+  @Override
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    return context.store.readChain(fromHeight, maxByteCount);
+  }
+}

@@ -1,0 +1,52 @@
+package coop.cirrane.ledger;
+
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one state, under a one-byte namespace of the store's state table. A checkpoint is
+ * staged in a spare namespace and then activated by rewriting the directory row.
+ */
+record StateTable(StateReader reader, byte namespace) implements StateReader {
+  static final int FORMAT_VERSION = 1;
+  private static final byte[] DIRECTORY_KEY = {0};
+  private static final byte FIRST_NAMESPACE = 1;
+
+  static StateTable openActive(StateReader reader) {
+    byte[] directory = reader.getState(DIRECTORY_KEY);
+    return new StateTable(reader, directory == null ? FIRST_NAMESPACE : directory[0]);
+  }
+
+  @Override
+  public byte @Nullable [] getState(byte[] key) {
+    return reader.getState(qualifyKey(key));
+  }
+
+  @Override
+  public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    reader.scanState(
+        qualifyKey(fromKey),
+        qualifyKey(toKey),
+        (key, value) -> visitor.test(Arrays.copyOfRange(key, 1, key.length), value));
+  }
+
+  StateChange createPut(byte[] key, byte[] value) {
+    return new StateChange.Put(qualifyKey(key), value);
+  }
+
+  StateChange createDelete(byte[] key) {
+    return new StateChange.Delete(qualifyKey(key));
+  }
+
+  StateChange createDeleteRange(byte[] fromKey, byte[] toKey) {
+    return new StateChange.DeleteRange(qualifyKey(fromKey), qualifyKey(toKey));
+  }
+
+  private byte[] qualifyKey(byte[] key) {
+    byte[] qualified = new byte[key.length + 1];
+    qualified[0] = namespace;
+    System.arraycopy(key, 0, qualified, 1, key.length);
+    return qualified;
+  }
+}

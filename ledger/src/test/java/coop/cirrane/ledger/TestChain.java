@@ -1,0 +1,131 @@
+package coop.cirrane.ledger;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Builds and finalizes a validly signed chain on any store, without consensus. */
+public final class TestChain {
+  public static final long START_TIME_MS = 1_800_000_000_000L;
+
+  private final TestNetwork network;
+  private final LedgerStore store;
+  private StateMachine ledger;
+  private long timeMs;
+  private int leaderIndex;
+
+  public TestChain(TestNetwork network) {
+    this(network, new InMemoryLedgerStore());
+  }
+
+  public TestChain(TestNetwork network, LedgerStore store) {
+    this.network = network;
+    this.store = store;
+    ledger = new StateMachine(network.genesis(), network.scheme(), store);
+    timeMs = Math.max(START_TIME_MS, getState().timestampMs());
+  }
+
+  public TestNetwork network() {
+    return network;
+  }
+
+  public LedgerStore store() {
+    return store;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public LedgerState getState() {
+    return ledger.getFinalizedState();
+  }
+
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  public void advanceTime(long intervalMs) {
+    timeMs += intervalMs;
+  }
+
+  public void setLeader(int index) {
+    leaderIndex = index;
+  }
+
+  /** Discards all memory of the state machine and loads it from the store. */
+  public void restart() {
+    ledger = new StateMachine(network.genesis(), network.scheme(), store);
+  }
+
+  public BlockBuilder startBlock(LedgerState parent) {
+    return ledger.startBlock(parent, parent.view() + 1, leaderIndex, timeMs);
+  }
+
+  /** Builds a child of the finalized state and commits it with a head. */
+  public ExecutedBlock commitBlock(Consumer<BlockBuilder> addInputs) {
+    BlockBuilder builder = startBlock(getState());
+    addInputs.accept(builder);
+    return commit(builder.build());
+  }
+
+  public ExecutedBlock commit(ExecutedBlock block) {
+    ledger.commit(block, Optional.of(network.signHead(block.epoch(), block.block().header())));
+    return block;
+  }
+
+  public ExecutedBlock commitEmptyBlock() {
+    return commitBlock(_ -> {});
+  }
+
+  /** Returns a proposal of member 0 with a deadline in 60 s. */
+  public SignedProposal createProposal(String type, String key, String value) {
+    return network.createProposal(type, key, value, timeMs + 60_000);
+  }
+
+  /** Commits a block that opens {@code proposals}, and returns its batch's opening hash. */
+  public Digest openBatch(SignedProposal... proposals) {
+    return commitBlock(
+            builder -> {
+              for (SignedProposal proposal : proposals) {
+                checkState(
+                    builder.addProposal(proposal),
+                    "proposal refused: %s",
+                    getState().checkProposal(proposal, timeMs));
+              }
+            })
+        .block()
+        .hash();
+  }
+
+  /** See {@link TestNetwork#parseChoices}. */
+  public BallotRecord signSheet(Digest openingHash, String choices, int... nodeIndexes) {
+    return network.signSheet(
+        getState().epoch(), openingHash, TestNetwork.parseChoices(choices), nodeIndexes);
+  }
+
+  /** Commits a block with one ballot record. */
+  public ExecutedBlock vote(Digest openingHash, String choices, int... nodeIndexes) {
+    BallotRecord record = signSheet(openingHash, choices, nodeIndexes);
+    return commitBlock(
+        builder -> checkState(builder.addBallots(openingHash, record), "record refused"));
+  }
+
+  /** Commits a block in which all nodes vote yes on the whole batch. */
+  public ExecutedBlock approveBatch(Digest openingHash) {
+    return vote(
+        openingHash,
+        "y".repeat(getState().findBatch(openingHash).orElseThrow().size()),
+        IntStream.range(0, getState().epoch().snapshot().nodeCount()).toArray());
+  }
+
+  /** Opens and approves {@code proposals} in two blocks, and returns the second. */
+  public ExecutedBlock approveProposals(SignedProposal... proposals) {
+    return approveBatch(openBatch(proposals));
+  }
+}
