@@ -34,6 +34,7 @@ public final class Main {
           .put("bench-merge", "bench.MergeCommand")
           .put("bench-plot", "bench.PlotCommand")
           .put("weights", "weights.WeightsCommand")
+          .put("ballots", "policy.BallotsCommand")
           .put("policy", "policy.PolicyCommand")
           .put("signer", "node.SignerCommand")
           .put("ceremony", "ceremony.CeremonyCommand")

@@ -41,6 +41,11 @@ public final class ClientSession implements AutoCloseable {
     return client;
   }
 
+  /** Returns a client without failover, which the caller closes. */
+  public CirraneClient createClient(URI nodeUrl) {
+    return new CirraneClient(context, List.of(nodeUrl));
+  }
+
   public ReceiptVerifier getVerifier() {
     return context.getVerifier();
   }

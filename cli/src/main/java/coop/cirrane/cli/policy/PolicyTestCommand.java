@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.KeyValue;
 import coop.cirrane.node.policy.Action;
 import coop.cirrane.node.policy.PolicyFile;
@@ -69,8 +70,7 @@ final class PolicyTestCommand implements Callable<Integer> {
       }
       String location = sampleFile + ", line " + (index + 1) + ": ";
       try {
-        evaluateSample(
-            rules, PolicyJson.MAPPER.readTree(line), rows.addObject().put("line", index + 1));
+        evaluateSample(rules, Json.MAPPER.readTree(line), rows.addObject().put("line", index + 1));
       } catch (JsonProcessingException e) {
         throw new IllegalArgumentException(location + e.getOriginalMessage(), e);
       } catch (IllegalArgumentException e) {

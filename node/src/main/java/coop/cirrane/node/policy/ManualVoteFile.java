@@ -8,12 +8,10 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.node.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /** The operator's votes on open proposals: a version byte, a list, and the SHA-256 of both. */
@@ -66,16 +64,6 @@ final class ManualVoteFile {
   /** Replaces the file atomically and durably. */
   void write(List<Vote> votes) throws IOException {
     ByteWriter writer = new ByteWriter().writeByte(VERSION).writeList(votes);
-    Path temporaryPath = path.resolveSibling(FILE_NAME + ".tmp");
-    Files.write(temporaryPath, writer.write(writer.toDigest()).toBytes());
-    sync(temporaryPath);
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    sync(path.resolveSibling("."));
-  }
-
-  private static void sync(Path target) throws IOException {
-    try (FileChannel channel = FileChannel.open(target, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    DurableFiles.replace(path, writer.write(writer.toDigest()).toBytes());
   }
 }

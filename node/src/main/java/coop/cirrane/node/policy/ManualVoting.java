@@ -3,6 +3,8 @@ package coop.cirrane.node.policy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
@@ -43,21 +45,14 @@ public final class ManualVoting {
     ACCEPTED,
     /** The operator has already cast a different vote. */
     CONFLICTING,
-    /** The proposal is unknown or decided, or this node has already voted on it automatically. */
+    /** The proposal already has an outcome. */
+    DECIDED,
+    /** The proposal is unknown, or this node has already voted on it automatically. */
     NOT_AWAITING
   }
 
   /** The {@code count} of all awaiting ballots, and a range of them. */
   public record Listing(int count, List<ObjectNode> ballots) {}
-
-  /** Reports a state that lasts only briefly. Nothing has changed, and the caller can retry. */
-  public static final class BusyException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    BusyException(String message) {
-      super(message);
-    }
-  }
 
   ManualVoting(
       String nodeId,
@@ -113,9 +108,9 @@ public final class ManualVoting {
     }
   }
 
-  private Map<Digest, Deferral> collectAwaiting(LedgerState state) {
+  Map<Digest, Deferral> collectAwaiting(LedgerState state) {
     if (state.hasQueuedWork()) {
-      throw new BusyException("an epoch change is in progress");
+      throw new ApiException(ErrorCode.UNAVAILABLE, "an epoch change is in progress");
     }
     Map<Digest, Deferral> awaiting = new LinkedHashMap<>();
     int nodeIndex = state.epoch().snapshot().indexOf(nodeId);
@@ -147,7 +142,7 @@ public final class ManualVoting {
   private CompletableFuture<Map<Digest, Result>> startVoting(
       Collection<Digest> proposalIds, Choice choice) {
     if (isWriting) {
-      throw new BusyException("another manual vote is being written");
+      throw new ApiException(ErrorCode.UNAVAILABLE, "another manual vote is being written");
     }
     LedgerState state = replica.finalizedState().get();
     Map<Digest, Deferral> awaiting = collectAwaiting(state);

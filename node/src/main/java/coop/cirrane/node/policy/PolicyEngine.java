@@ -11,6 +11,8 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -39,6 +41,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("policy").daemon().factory());
   private volatile RuleSet rules;
+  private volatile int awaitingCount;
 
   /**
    * Loads the policy and the stored manual votes. An absent or invalid policy is not an error: it
@@ -110,6 +113,18 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     return webhook.findLastError();
   }
 
+  public void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("cirrane.policy.invalid", () -> findPolicyError().isPresent() ? 1 : 0)
+        .description("1 if the policy file is unreadable or invalid")
+        .register(registry);
+    Gauge.builder("cirrane.policy.webhook.failing", () -> findWebhookError().isPresent() ? 1 : 0)
+        .description("1 if the latest webhook request failed")
+        .register(registry);
+    Gauge.builder("cirrane.policy.awaiting.ballots", () -> awaitingCount)
+        .description("Open proposals that await the webhook or the operator")
+        .register(registry);
+  }
+
   /** Waits for a manual vote that is being written. */
   @Override
   public void close() {
@@ -141,6 +156,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
    */
   void sweep() {
     if (deferrals.isEmpty()) {
+      awaitingCount = 0;
       return;
     }
     webhook.retryOmitted();
@@ -151,6 +167,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     }
     // After an epoch boundary, open proposals are in no batch until they are carried over.
     boolean mayCarryOver = state.hasQueuedWork();
+    if (!mayCarryOver) {
+      awaitingCount = manualVoting.collectAwaiting(state).size();
+    }
     boolean hasRemoved =
         deferrals
             .values()

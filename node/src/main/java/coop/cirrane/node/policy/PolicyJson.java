@@ -2,11 +2,7 @@ package coop.cirrane.node.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.proposal.Proposal;
@@ -17,13 +13,6 @@ import java.util.Optional;
 
 /** JSON handling for policies, samples, webhooks and manual votes. */
 public final class PolicyJson {
-  /** Refuses duplicate keys: a rule and the value's consumer could read different ones. */
-  public static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
-
   private PolicyJson() {}
 
   public static void checkFields(String description, JsonNode node, List<String> allowedFields) {

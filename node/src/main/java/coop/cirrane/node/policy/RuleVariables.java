@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.KeyValue;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
@@ -26,8 +27,6 @@ final class RuleVariables implements CelVariableResolver {
           "current_value", SimpleType.DYN,
           "current_version", SimpleType.INT,
           "offenders", ListType.create(SimpleType.STRING));
-
-  private static final int MAX_DEPTH = 64;
 
   private final PolicyInput input;
   private final Map<String, Object> values = new HashMap<>(4);
@@ -58,34 +57,29 @@ final class RuleVariables implements CelVariableResolver {
     };
   }
 
+  /** Refuses duplicate keys, of which a rule and the value's consumer could read different ones. */
   private static Object parseJson(String name, String text) {
     try {
-      return convert(PolicyJson.MAPPER.readTree(text), MAX_DEPTH);
+      return convert(Json.MAPPER.readTree(text));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(name + " is not valid JSON: " + e.getOriginalMessage(), e);
     }
   }
 
   /** Applies CEL's JSON mapping, in which every number is a double. */
-  private static Object convert(JsonNode node, int remainingDepth) {
-    if (remainingDepth < 0) {
-      throw new IllegalArgumentException("JSON is nested more than " + MAX_DEPTH + " levels deep");
-    }
+  private static Object convert(JsonNode node) {
     return switch (node.getNodeType()) {
       case NULL -> NullValue.NULL_VALUE;
       case BOOLEAN -> node.booleanValue();
       case NUMBER -> node.doubleValue();
       case STRING -> node.textValue();
       case ARRAY ->
-          node.valueStream()
-              .map(element -> convert(element, remainingDepth - 1))
-              .collect(ImmutableList.toImmutableList());
+          node.valueStream().map(RuleVariables::convert).collect(ImmutableList.toImmutableList());
       case OBJECT ->
           node.propertyStream()
               .collect(
                   ImmutableMap.toImmutableMap(
-                      Map.Entry::getKey,
-                      property -> convert(property.getValue(), remainingDepth - 1)));
+                      Map.Entry::getKey, property -> convert(property.getValue())));
       default -> throw new IllegalArgumentException("JSON text is empty");
     };
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,8 +34,7 @@ final class WebhookClient {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(endpoint.url())
             .header("Content-Type", "application/json")
-            .POST(
-                HttpRequest.BodyPublishers.ofByteArray(PolicyJson.MAPPER.writeValueAsBytes(body)));
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     if (endpoint.tokenFile().isPresent()) {
       String token = Files.readString(endpoint.tokenFile().get()).strip();
       // The HTTP client's own check would quote the token in its message.
@@ -63,7 +63,7 @@ final class WebhookClient {
   private static Map<Digest, Action> parseVotes(HttpResponse<byte[]> response) throws IOException {
     checkArgument(
         response.statusCode() == 200, "expected HTTP status 200, got %s", response.statusCode());
-    JsonNode votes = PolicyJson.MAPPER.readTree(response.body()).path("votes");
+    JsonNode votes = Json.MAPPER.readTree(response.body()).path("votes");
     checkArgument(votes.isObject(), "the response must have an object named votes");
     Map<Digest, Action> actions = new HashMap<>();
     votes.forEachEntry(

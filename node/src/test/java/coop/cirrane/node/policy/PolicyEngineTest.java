@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.ManualVoting.Result;
@@ -133,7 +134,7 @@ class PolicyEngineTest {
     fixture.isChangingEpoch = true;
     fixture.engine.sweep();
     assertInstanceOf(
-        ManualVoting.BusyException.class,
+        ApiException.class,
         assertThrows(CompletionException.class, this::countAwaiting).getCause());
     fixture.isChangingEpoch = false;
     assertEquals(1, countAwaiting());

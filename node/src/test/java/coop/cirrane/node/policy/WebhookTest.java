@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,7 +63,7 @@ class WebhookTest {
   }
 
   private void answerRequest(HttpExchange exchange) throws IOException {
-    JsonNode request = PolicyJson.MAPPER.readTree(exchange.getRequestBody());
+    JsonNode request = Json.MAPPER.readTree(exchange.getRequestBody());
     List<String> ids = request.findValuesAsText("proposal_id");
     String answer = vote;
     requestedIds.add(ids);

@@ -1,0 +1,104 @@
+package coop.cirrane.cli.policy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.cli.member.ClientSession;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.node.config.SecretFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A mixin that calls an operator route on every node that {@code --node} names, concurrently. */
+final class OperatorOptions {
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--token-file",
+      required = true,
+      split = ",",
+      paramLabel = "FILE",
+      description =
+          "The operator token of each node, in the order of --node, or one token for all of them.")
+  private List<Path> tokenFiles;
+
+  /** The answers and the errors, each in the order of the nodes. */
+  record Responses(List<JsonNode> answers, Map<URI, ApiError> errors) {
+    /** Returns a result object that lists the nodes that failed, if any did. */
+    ObjectNode createResult() {
+      ObjectNode result = Output.createObject();
+      errors.forEach(
+          (url, error) ->
+              result
+                  .withArrayProperty("errors")
+                  .addObject()
+                  .put("node", url.toString())
+                  .put("error", error.message()));
+      return result;
+    }
+
+    /** Returns {@code codeWithoutErrors} if every node answered. */
+    int getExitCode(int codeWithoutErrors) {
+      if (errors.isEmpty()) {
+        return codeWithoutErrors;
+      }
+      return errors.values().stream().allMatch(error -> error.code().isRetryable())
+          ? ExitCode.UNAVAILABLE
+          : ExitCode.BAD_INPUT;
+    }
+  }
+
+  /** Uses POST if there is a {@code body}. One node's failure does not affect the others. */
+  Responses callAllNodes(String target, @Nullable JsonNode body) throws IOException {
+    List<URI> nodeUrls = connection.getNodeUrls();
+    checkArgument(
+        tokenFiles.size() == 1 || tokenFiles.size() == nodeUrls.size(),
+        "expected one --token-file or one for each of the %s nodes, got %s",
+        nodeUrls.size(),
+        tokenFiles.size());
+    List<String> tokens = new ArrayList<>();
+    for (Path file : tokenFiles) {
+      String token = SecretFiles.read(file).strip();
+      checkArgument(
+          token.matches("\\p{Graph}+"), "%s must hold an operator token on one line", file);
+      tokens.add(token);
+    }
+    try (ClientSession session = new ClientSession(connection)) {
+      List<CirraneClient> clients = nodeUrls.stream().map(session::createClient).toList();
+      List<CompletableFuture<JsonNode>> calls = new ArrayList<>();
+      for (int index = 0; index < clients.size(); index++) {
+        calls.add(
+            clients
+                .get(index)
+                .callOperatorRoute(
+                    target, body, tokens.get(index % tokens.size()), session.getRemainingTime()));
+      }
+      var responses = new Responses(new ArrayList<>(), new LinkedHashMap<>());
+      for (int index = 0; index < calls.size(); index++) {
+        try {
+          responses.answers().add(ClientSession.await(calls.get(index)));
+        } catch (ApiException e) {
+          responses.errors().put(nodeUrls.get(index), e.getError());
+        } finally {
+          clients.get(index).close();
+        }
+      }
+      return responses;
+    }
+  }
+}
