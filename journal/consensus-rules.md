@@ -48,6 +48,14 @@ Rejoins and expiries need a leader change. Proposing empty blocks to the end of 
 96 blocks for one expiry. A header flag would need a new safety rule. Instead the leader broadcasts its own
 nullify vote and the others follow, which needs no new rule and writes no block.
 
+## The floor after a rejoin
+
+A wiped node first journaled the start of the window after its rejoin as its floor. The model checker found
+that this floor outlives the nullification that ended the rejoin's window: if all nodes then restart and one
+of four stays down, the cluster is back in that window, and the wiped node's signer refuses the nullify vote
+that it needs. The floor is now the view after the rejoin's finalization, and in a window that the floor
+divides a node may sign nullify and nothing else.
+
 ## A ballot must not depend on an unverified block
 
 Sheets are signed after a block is executed but before its signatures are checked, which takes 10 to 30 ms off

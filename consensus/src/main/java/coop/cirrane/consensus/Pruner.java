@@ -5,7 +5,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
-import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +34,7 @@ final class Pruner {
     long headView = head.get().closesEpoch() ? 0 : head.get().view();
     long view =
         canSign ? Math.min(headView, instance.ballotCaster.getLowestUnsignedView()) : headView;
-    EpochView floor =
-        new EpochView(instance.context.getEpochNumber(), Views.getFirstView(Views.getWindow(view)));
+    EpochView floor = new EpochView(instance.context.getEpochNumber(), view).toWindowStart();
     if (!prunedFloor.isBefore(floor)) {
       return;
     }

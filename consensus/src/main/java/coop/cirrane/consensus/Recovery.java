@@ -8,7 +8,6 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
@@ -50,8 +49,8 @@ final class Recovery {
   private final Supplier<EpochInstance> getInstance;
   private SigningHistory history;
 
-  /** The first view in which this node may sign, once it is known. */
-  private @Nullable EpochView firstSignableView;
+  /** The view of the first finalization that covers a nonce of this start. */
+  private @Nullable EpochView rejoinView;
 
   private boolean isComplete;
   private final LinkedHashSet<Digest> nonces = new LinkedHashSet<>();
@@ -123,11 +122,8 @@ final class Recovery {
     isRejoinCommitted |=
         block.getBody().rejoins().stream()
             .anyMatch(rejoin -> rejoin.nodeIndex() == selfIndex && nonces.contains(rejoin.nonce()));
-    if (isRejoinCommitted && firstSignableView == null && head.isPresent()) {
-      BlockHeader finalized = head.get().header();
-      firstSignableView =
-          new EpochView(
-              finalized.epoch(), Views.getFirstView(Views.getWindow(finalized.view()) + 1));
+    if (isRejoinCommitted && rejoinView == null && head.isPresent()) {
+      rejoinView = head.get().header().epochView();
       rejoinMs = environment.getNowMs();
     }
   }
@@ -194,20 +190,25 @@ final class Recovery {
 
   /** Completes a rejoin once its window has ended. */
   void onViewChanged() {
-    if (!isActive() || firstSignableView == null) {
+    if (!isActive() || rejoinView == null) {
       return;
     }
     EpochContext context = getContext();
-    EpochView floor = firstSignableView;
+    EpochView floor = new EpochView(rejoinView.epoch(), rejoinView.view() + 1);
+    EpochView nextWindow =
+        new EpochView(
+            rejoinView.epoch(), Views.getFirstView(Views.getWindow(rejoinView.view()) + 1));
     if (new EpochView(context.getEpochNumber(), getInstance.get().certificates.getCurrentView())
-        .isBefore(floor)) {
+        .isBefore(nextWindow)) {
       return;
     }
     if (!history.isUsable()) {
       environment.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
       history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
     }
-    complete(floor.epoch() == context.getEpochNumber() ? floor.view() : 0, "rejoined at " + floor);
+    complete(
+        nextWindow.epoch() == context.getEpochNumber() ? nextWindow.view() : 0,
+        "rejoined at " + nextWindow);
   }
 
   private void complete(long firstView, String description) {
@@ -238,7 +239,7 @@ final class Recovery {
   private void submitRejoin() {
     EpochInstance instance = getInstance.get();
     EpochContext context = instance.context;
-    boolean isRepeated = !nonces.isEmpty() && firstSignableView == null;
+    boolean isRepeated = !nonces.isEmpty() && rejoinView == null;
     Digest nonce =
         new Digest(
             context.nextRandomLong(),

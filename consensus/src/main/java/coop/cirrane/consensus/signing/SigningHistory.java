@@ -41,7 +41,8 @@ public final class SigningHistory {
   /** Returns why the node must not sign {@code vote}, if there is a reason. */
   Optional<String> check(SignedVote vote) {
     Statement statement = vote.statement();
-    if (!covers(vote.epochView())) {
+    if (!covers(vote.epochView())
+        && !(statement.kind() == VoteKind.NULLIFY && isAtOrAboveFloor(vote.epochView()))) {
       return Optional.of("the journal does not cover " + vote.epochView());
     }
     if (statement.kind() == VoteKind.FINALIZE
@@ -69,8 +70,16 @@ public final class SigningHistory {
         .map(_ -> "the sheet conflicts with an earlier one for batch " + sheet.openingHash());
   }
 
-  /** Returns whether the journal holds all of the node's votes at {@code epochView}. */
+  /**
+   * Returns whether the journal holds all of the node's votes in the window of {@code epochView}.
+   * In a window that the floor divides, the node may only nullify: that conflicts with no lower
+   * vote, and a restarted cluster may need the vote to leave the window again.
+   */
   public boolean covers(EpochView epochView) {
+    return isAtOrAboveFloor(epochView.toWindowStart());
+  }
+
+  private boolean isAtOrAboveFloor(EpochView epochView) {
     return floor != null && !isStale && !epochView.isBefore(floor);
   }
 
@@ -128,18 +137,14 @@ public final class SigningHistory {
     return new SignedSheet(earlier.opening(), new Sheet(earlier.sheet().openingHash(), choices));
   }
 
-  /** Raises the floor to a window start, since a nullify vote constrains the rest of its window. */
   void raiseFloor(EpochView requestedFloor, Set<Digest> retainedOpeningHashes) {
-    EpochView aligned =
-        new EpochView(
-            requestedFloor.epoch(), Views.getFirstView(Views.getWindow(requestedFloor.view())));
-    EpochView newFloor = floor == null || floor.isBefore(aligned) ? aligned : floor;
+    EpochView newFloor = floor == null || floor.isBefore(requestedFloor) ? requestedFloor : floor;
     votes.headMap(newFloor).clear();
     sheets
         .values()
         .removeIf(
             signed ->
-                signed.opening().isBefore(newFloor)
+                signed.opening().toWindowStart().isBefore(newFloor)
                     && (isStale || !retainedOpeningHashes.contains(signed.sheet().openingHash())));
     floor = newFloor;
     isStale = false;

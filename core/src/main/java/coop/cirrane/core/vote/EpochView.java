@@ -17,6 +17,10 @@ public record EpochView(long epoch, long view) implements Comparable<EpochView>,
     writer.writeLong(epoch).writeLong(view);
   }
 
+  public EpochView toWindowStart() {
+    return new EpochView(epoch, Views.getFirstView(Views.getWindow(view)));
+  }
+
   public boolean isBefore(EpochView other) {
     return compareTo(other) < 0;
   }
