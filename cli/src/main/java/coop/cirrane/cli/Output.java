@@ -28,7 +28,8 @@ public final class Output {
   }
 
   public boolean isJson() {
-    return ((Main) command.root().userObject()).isJson;
+    // In a nested mixin, only the command line leads to the command.
+    return ((Main) command.commandLine().getCommandSpec().root().userObject()).isJson;
   }
 
   public PrintWriter getStdout() {

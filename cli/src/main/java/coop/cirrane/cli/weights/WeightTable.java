@@ -55,10 +55,11 @@ public record WeightTable(List<Row> rows) {
   private static String readName(TableRow source, String column, Map<String, String> spellings) {
     String name = source.getIdentifier(column);
     String firstSpelling =
-        spellings.computeIfAbsent(column + " " + name.toLowerCase(Locale.ROOT), _ -> name);
+        spellings.computeIfAbsent(
+            column + " " + name.toLowerCase(Locale.ROOT).replaceFirst("\\.$", ""), _ -> name);
     if (!name.equals(firstSpelling)) {
       throw source.createError(
-          "%s \"%s\" differs from \"%s\" above only in letter case; use one spelling"
+          "%s \"%s\" differs from \"%s\" above only in letter case or a final period; use one spelling"
               .formatted(column, name, firstSpelling));
     }
     return name;
