@@ -98,7 +98,7 @@ final class BallotInputs {
     if (withdrawals.size() == Limits.MAX_WITHDRAWALS_PER_BLOCK) {
       return Optional.of("the block holds MAX_WITHDRAWALS_PER_BLOCK withdrawals");
     }
-    Optional<ChainState.Location> location = parent.findOpenProposal(withdrawal.proposalId());
+    Optional<ChainState.Location> location = parent.findLocation(withdrawal.proposalId());
     Optional<Rejection> rejection = parent.checkWithdrawal(withdrawal, location);
     if (rejection.isPresent()) {
       return rejection.map(Rejection::message);

@@ -79,7 +79,7 @@ final class BlockExecution {
             appender.toLog(),
             isBoundary ? RecentLeaders.EMPTY : leaders,
             isBoundary ? height : parent.root.boundaryHeight(),
-            isBoundary ? List.of() : List.copyOf(evaluator.pendingChanges),
+            isBoundary ? List.of() : evaluator.pendingChanges.listChanges(),
             timestampMs - timestampMs % ID_DELETION_INTERVAL_MS,
             extension.log());
   }
@@ -153,7 +153,7 @@ final class BlockExecution {
   }
 
   private Snapshot closeEpoch() {
-    Snapshot snapshot = evaluator.getPendingSnapshot();
+    Snapshot snapshot = evaluator.pendingChanges.getSnapshot();
     appender.appendEntry(new Entry.EpochChange(snapshot.hash()));
     overlay.updateRow(StateKeys.forSnapshot(), snapshot.encode());
     batches = batches.clearDeadlines();
@@ -204,7 +204,7 @@ final class BlockExecution {
         opened.map(state::createView),
         Collections.unmodifiableList(votedBatches),
         Collections.unmodifiableList(appender.nodes),
-        nextSnapshot.isPresent() ? List.copyOf(evaluator.pendingChanges) : List.of(),
+        nextSnapshot.isPresent() ? evaluator.pendingChanges.listChanges() : List.of(),
         listStateChanges(block.header()),
         previousBatches);
   }

@@ -12,6 +12,7 @@ import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.vote.Views;
@@ -151,7 +152,7 @@ final class ChainState implements LedgerState {
 
   @Override
   public Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
-    return checkWithdrawal(withdrawal, findOpenProposal(withdrawal.proposalId()));
+    return checkWithdrawal(withdrawal, findLocation(withdrawal.proposalId()));
   }
 
   Optional<Rejection> checkWithdrawal(Withdrawal withdrawal, Optional<Location> location) {
@@ -182,7 +183,24 @@ final class ChainState implements LedgerState {
         : Optional.empty();
   }
 
-  Optional<Location> findOpenProposal(Digest proposalId) {
+  @Override
+  public Optional<OpenProposal> findOpenProposal(Digest proposalId) {
+    return findLocation(proposalId)
+        .map(
+            location ->
+                new OpenProposal(
+                    getProposals(location.batch).get(location.position),
+                    findBatch(location.batch.hash()),
+                    location.position));
+  }
+
+  @Override
+  public Optional<String> findSupersededReason(Proposal proposal) {
+    long keyVersion = findValue(proposal.type(), proposal.key()).map(KeyValue::version).orElse(0L);
+    return new PendingChanges(this).applyProposal(proposal, keyVersion);
+  }
+
+  Optional<Location> findLocation(Digest proposalId) {
     return streamCandidateBatches(proposalId)
         .flatMap(
             batch -> {

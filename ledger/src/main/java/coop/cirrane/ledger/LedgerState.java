@@ -3,6 +3,7 @@ package coop.cirrane.ledger;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import java.util.Collection;
@@ -39,6 +40,14 @@ public interface LedgerState {
    * over. It scans the open proposals in memory, so it is thread-safe and valid for any state.
    */
   boolean isProposalOpen(Digest proposalId);
+
+  /** Scans 8 bytes of each open proposal. */
+  Optional<OpenProposal> findOpenProposal(Digest proposalId);
+
+  /**
+   * Returns why a proposal that {@link #checkProposal} accepts would be superseded if approved now.
+   */
+  Optional<String> findSupersededReason(Proposal proposal);
 
   /**
    * Returns why a block with time {@code timestampMs} cannot open the proposal. Checks no

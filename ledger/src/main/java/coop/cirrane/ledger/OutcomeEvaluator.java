@@ -1,16 +1,12 @@
 package coop.cirrane.ledger;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
@@ -26,14 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Decides the open proposals of one block's batches, and applies those that pass. */
 final class OutcomeEvaluator {
   final List<DecidedProposal> decisions = new ArrayList<>();
-  final List<SnapshotChange> pendingChanges;
+  final PendingChanges pendingChanges;
   private final ChainState parent;
   private final Overlay overlay;
   private final EntryLog.Appender appender;
   private final long timestampMs;
   private final long expiryTimeMs;
   private final Map<String, Long> requiredWeightsByType = new HashMap<>();
-  private @Nullable Snapshot pendingSnapshot;
 
   OutcomeEvaluator(
       ChainState parent,
@@ -46,7 +41,7 @@ final class OutcomeEvaluator {
     this.appender = appender;
     this.timestampMs = timestampMs;
     this.expiryTimeMs = expiryTimeMs;
-    pendingChanges = new ArrayList<>(parent.root.pendingChanges());
+    pendingChanges = new PendingChanges(parent);
     for (ProposalType type : parent.epoch().genesis().types()) {
       requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
     }
@@ -150,22 +145,9 @@ final class OutcomeEvaluator {
     byte[] key = StateKeys.forValue(proposal.type(), proposal.key());
     byte[] previousRow = overlay.getState(key);
     long version = previousRow == null ? 0 : KeyValue.readVersion(previousRow);
-    if (proposal.expectedVersion() != Proposal.ANY_VERSION
-        && proposal.expectedVersion() != version) {
-      return new Application(
-          "expected_version is "
-              + proposal.expectedVersion()
-              + ", but the key has version "
-              + version,
-          0,
-          -1);
-    }
-    if (Governance.isGovernanceType(proposal.type())) {
-      try {
-        queueChange(proposal);
-      } catch (IllegalArgumentException e) {
-        return new Application(requireNonNull(e.getMessage()), 0, -1);
-      }
+    Optional<String> refusal = pendingChanges.applyProposal(proposal, version);
+    if (refusal.isPresent()) {
+      return new Application(refusal.get(), 0, -1);
     }
     byte[] row = new KeyValue(proposal.value(), version + 1, appender.getNextIndex()).encodeRow();
     if (previousRow == null) {
@@ -174,26 +156,5 @@ final class OutcomeEvaluator {
     }
     overlay.updateRow(key, row);
     return new Application("", version + 1, KeyValue.readLedgerIndex(previousRow));
-  }
-
-  private void queueChange(Proposal proposal) {
-    checkArgument(
-        pendingChanges.size() < EpochTransition.MAX_CHANGE_COUNT,
-        "the next epoch already has %s changes",
-        EpochTransition.MAX_CHANGE_COUNT);
-    Snapshot pending = getPendingSnapshot();
-    SnapshotChange change =
-        Governance.parseEffect(proposal).createChange(pending, parent.context.scheme);
-    pendingSnapshot = SnapshotChange.applyAll(pending, pending.epoch(), List.of(change));
-    pendingChanges.add(change);
-  }
-
-  /** Returns the next epoch's snapshot with the changes that have passed so far. */
-  Snapshot getPendingSnapshot() {
-    if (pendingSnapshot == null) {
-      Snapshot current = parent.epoch().snapshot();
-      pendingSnapshot = SnapshotChange.applyAll(current, current.epoch() + 1, pendingChanges);
-    }
-    return pendingSnapshot;
   }
 }

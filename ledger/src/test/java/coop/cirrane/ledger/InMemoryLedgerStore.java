@@ -173,7 +173,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   @Override
   public synchronized Optional<Head> findLatestHead() {
-    return Optional.ofNullable(contents.heads.lastEntry()).map(Map.Entry::getValue);
+    return Optional.ofNullable(contents.heads.floorEntry(Long.MAX_VALUE)).map(Map.Entry::getValue);
   }
 
   @Override

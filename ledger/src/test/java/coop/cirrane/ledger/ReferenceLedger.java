@@ -1,0 +1,152 @@
+package coop.cirrane.ledger;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Derives the decisions from block bodies in the most direct way, with one ballot per map entry.
+ */
+final class ReferenceLedger {
+  private final Map<Digest, Poll> openPolls = new LinkedHashMap<>();
+  private final Deque<SignedProposal> carryOverQueue = new ArrayDeque<>();
+  private final Set<Digest> openedIds = new HashSet<>();
+  private final Map<List<String>, Long> versions = new HashMap<>();
+  private final List<BlockHeader> epochHeaders = new ArrayList<>();
+
+  private record Poll(
+      Proposal proposal,
+      SignedProposal signed,
+      Block opening,
+      int position,
+      Map<Integer, Choice> ballots) {}
+
+  /** Returns the expected decisions of the next block, with empty reasons. */
+  List<Entry.Decision> applyBlock(Block block, Epoch epoch) {
+    BlockBody body = block.getBody();
+    epochHeaders.add(block.header());
+    List<Entry.Decision> decisions = new ArrayList<>();
+    for (Poll poll : List.copyOf(openPolls.values())) {
+      countBallots(poll, body);
+      findOutcome(poll, body, epoch)
+          .ifPresent(outcome -> decisions.add(decide(poll, outcome, epoch.snapshot())));
+    }
+    for (int position = 0; position < block.header().batchSize(); position++) {
+      boolean isCarried = position < body.carryOverCount();
+      SignedProposal signed =
+          isCarried
+              ? carryOverQueue.remove()
+              : body.proposals().get(position - body.carryOverCount());
+      checkState(isCarried || openedIds.add(signed.id()), "%s was opened twice", signed);
+      openPolls.put(
+          signed.id(), new Poll(signed.proposal(), signed, block, position, new HashMap<>()));
+    }
+    if (block.header().closesEpoch()) {
+      openPolls.values().forEach(poll -> carryOverQueue.add(poll.signed));
+      openPolls.clear();
+      epochHeaders.clear();
+    }
+    return decisions;
+  }
+
+  int getOpenProposalCount() {
+    return openPolls.size() + carryOverQueue.size();
+  }
+
+  private static void countBallots(Poll poll, BlockBody body) {
+    for (BatchBallots batch : body.ballots()) {
+      for (BallotRecord record : batch.records()) {
+        if (batch.openingHash().equals(poll.opening.hash())
+            && record.choices().get(poll.position) != Choice.BLANK) {
+          record
+              .attestation()
+              .streamSigners()
+              .forEach(node -> poll.ballots.putIfAbsent(node, record.choices().get(poll.position)));
+        }
+      }
+    }
+  }
+
+  private Optional<Outcome> findOutcome(Poll poll, BlockBody body, Epoch epoch) {
+    Snapshot snapshot = epoch.snapshot();
+    long scaledThreshold =
+        epoch.genesis().findType(poll.proposal.type()).orElseThrow().thresholdPercent()
+            * snapshot.totalWeight();
+    long reachableWeight =
+        snapshot.totalWeight()
+            - sumWeight(poll, Choice.NO, snapshot)
+            - sumWeight(poll, Choice.ABSTAIN, snapshot);
+    if (100 * sumWeight(poll, Choice.YES, snapshot) >= scaledThreshold) {
+      long expectedVersion = poll.proposal.expectedVersion();
+      long version = versions.getOrDefault(getKey(poll), 0L);
+      return Optional.of(
+          expectedVersion < 0 || expectedVersion == version ? Outcome.PASSED : Outcome.SUPERSEDED);
+    }
+    if (100 * reachableWeight < scaledThreshold) {
+      return Optional.of(Outcome.REJECTED);
+    }
+    if (body.withdrawals().stream()
+        .anyMatch(withdrawal -> withdrawal.proposalId().equals(poll.signed.id()))) {
+      return Optional.of(Outcome.WITHDRAWN);
+    }
+    long deadlineMs = Math.max(poll.proposal.deadlineMs(), poll.opening.header().timestampMs());
+    long leaderCount =
+        epochHeaders.stream()
+            .filter(header -> header.timestampMs() > deadlineMs)
+            .map(BlockHeader::leaderIndex)
+            .distinct()
+            .count();
+    return leaderCount >= 3 ? Optional.of(Outcome.EXPIRED) : Optional.empty();
+  }
+
+  private Entry.Decision decide(Poll poll, Outcome outcome, Snapshot snapshot) {
+    openPolls.remove(poll.signed.id());
+    return new Entry.Decision(
+        poll.signed.id(),
+        outcome,
+        "",
+        poll.opening.hash(),
+        poll.position,
+        Entry.Decision.hashBallots(
+            ChoiceVector.create(
+                snapshot.nodeCount(), node -> poll.ballots.getOrDefault(node, Choice.BLANK))),
+        sumWeight(poll, Choice.YES, snapshot),
+        sumWeight(poll, Choice.NO, snapshot),
+        sumWeight(poll, Choice.ABSTAIN, snapshot),
+        outcome == Outcome.PASSED ? versions.merge(getKey(poll), 1L, Long::sum) : 0);
+  }
+
+  private static List<String> getKey(Poll poll) {
+    return List.of(poll.proposal.type(), poll.proposal.key());
+  }
+
+  private static long sumWeight(Poll poll, Choice choice, Snapshot snapshot) {
+    return poll.ballots.keySet().stream()
+        .filter(node -> poll.ballots.get(node) == choice)
+        .mapToLong(snapshot::getWeight)
+        .sum();
+  }
+}
