@@ -44,6 +44,16 @@ public final class Block implements Encodable {
     return new Block(header, bodyBytes, null);
   }
 
+  /** Reads what {@link #writeBody} wrote, and passes its hash to {@code createHeader}. */
+  public static Block readBody(ByteReader reader, Function<Digest, BlockHeader> createHeader) {
+    byte[] bodyBytes = reader.readBytes(Limits.MAX_BODY_BYTES);
+    return new Block(createHeader.apply(hashBody(bodyBytes)), bodyBytes, null);
+  }
+
+  public void writeBody(ByteWriter writer) {
+    writer.writeBytes(bodyBytes);
+  }
+
   private static Digest hashBody(byte[] bodyBytes) {
     return Domain.BODY.hash(Digest.hash(bodyBytes));
   }

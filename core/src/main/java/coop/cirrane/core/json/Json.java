@@ -33,6 +33,8 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
@@ -203,6 +205,18 @@ public final class Json {
     addObjectForm(module, Entry.class, "entry", ReceiptForms::writeEntry, ReceiptForms::readEntry);
     addObjectForm(
         module, Receipt.class, "receipt", ReceiptForms::writeReceipt, ReceiptForms::readReceipt);
+    addObjectForm(
+        module,
+        EvidenceProof.class,
+        "proof",
+        ReceiptForms::writeEvidenceProof,
+        ReceiptForms::readEvidenceProof);
+    addObjectForm(
+        module,
+        EpochChain.class,
+        "chain",
+        ReceiptForms::writeEpochChain,
+        ReceiptForms::readEpochChain);
     return module;
   }
 

@@ -3,9 +3,13 @@ package coop.cirrane.core.json;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
+import java.util.List;
 
 /** The JSON forms of entries and receipts. */
 final class ReceiptForms {
@@ -100,7 +104,30 @@ final class ReceiptForms {
         in.getObject("entry", ReceiptForms::readEntry),
         in.getDigests("inclusion_path"),
         in.getObject("head", VoteForms::readHead),
-        in.getObjects(
-            "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition));
+        readTransitions(in));
+  }
+
+  private static List<EpochTransition> readTransitions(FieldReader in) {
+    return in.getObjects(
+        "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition);
+  }
+
+  static void writeEvidenceProof(FieldWriter out, EvidenceProof proof) {
+    out.putObject("evidence", proof.evidence(), VoteForms::writeEvidence)
+        .putObjects("transitions", proof.transitions(), EpochForms::writeTransition);
+  }
+
+  static EvidenceProof readEvidenceProof(FieldReader in) {
+    return new EvidenceProof(
+        in.getObject("evidence", VoteForms::readEvidence), readTransitions(in));
+  }
+
+  static void writeEpochChain(FieldWriter out, EpochChain chain) {
+    out.putObject("head", chain.head(), VoteForms::writeHead)
+        .putObjects("transitions", chain.transitions(), EpochForms::writeTransition);
+  }
+
+  static EpochChain readEpochChain(FieldReader in) {
+    return new EpochChain(in.getObject("head", VoteForms::readHead), readTransitions(in));
   }
 }

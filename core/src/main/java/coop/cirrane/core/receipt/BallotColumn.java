@@ -27,12 +27,24 @@ public record BallotColumn(
    */
   public static BallotColumn count(
       Snapshot snapshot, List<BallotRecord> records, Entry.Decision decision) {
-    long expectedWeight = decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
+    return count(
+        snapshot,
+        records,
+        decision.position(),
+        decision.yesWeight() + decision.noWeight() + decision.abstainWeight());
+  }
+
+  /**
+   * Applies {@code records} at {@code position} until the counted weight reaches {@code
+   * expectedWeight}.
+   */
+  public static BallotColumn count(
+      Snapshot snapshot, List<BallotRecord> records, int position, long expectedWeight) {
     Counter counter = new Counter(snapshot);
     BitSet countedRecords = new BitSet(records.size());
     for (int index = 0; index < records.size() && counter.countedWeight < expectedWeight; index++) {
       BallotRecord record = records.get(index);
-      Choice choice = record.choices().get(decision.position());
+      Choice choice = record.choices().get(position);
       if (choice == Choice.BLANK) {
         continue;
       }

@@ -65,7 +65,7 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
       items = List.copyOf(items);
     }
 
-    static Group read(ByteReader reader) {
+    public static Group read(ByteReader reader) {
       return new Group(
           BlockHeader.read(reader),
           reader.readList(MAX_RECORD_COUNT, BallotRecord::read),

@@ -1,6 +1,7 @@
 package coop.cirrane.core.receipt;
 
 import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
 
 /** Reports a proof that is not authentic. The message names the check that failed. */
 public final class VerificationException extends RuntimeException {
@@ -12,7 +13,7 @@ public final class VerificationException extends RuntimeException {
 
   /** Throws unless {@code condition} holds. Each {@code %s} takes one of {@code arguments}. */
   @FormatMethod
-  public static void check(boolean condition, String template, Object... arguments) {
+  public static void check(boolean condition, String template, @Nullable Object... arguments) {
     if (!condition) {
       throw new VerificationException(String.format(template, arguments));
     }

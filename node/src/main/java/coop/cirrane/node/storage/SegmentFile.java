@@ -176,6 +176,34 @@ final class SegmentFile implements Closeable {
     return -1;
   }
 
+  long getLength() throws IOException {
+    return file.length();
+  }
+
+  /**
+   * Returns whether the file ends, from {@code offset} on, with exactly the footer of these
+   * offsets.
+   */
+  boolean hasFooter(long offset, int[] offsets, int count) throws IOException {
+    byte[] footer = encodeFooter(offsets, count);
+    return file.length() - offset == footer.length
+        && Arrays.equals(readBytes(offset, footer.length).array(), footer);
+  }
+
+  /**
+   * Returns whether the first {@code length} bytes end at {@code offset} or inside a frame that
+   * starts there.
+   */
+  boolean hasIncompleteFrame(long offset, long height, long length) throws IOException {
+    if (length - offset < FRAME_HEADER_BYTES) {
+      return true;
+    }
+    ByteBuffer header = readBytes(offset, FRAME_HEADER_BYTES);
+    return header.getLong(8) == height
+        && header.getInt(4) > length - offset - FRAME_HEADER_BYTES
+        && (file.length() > length || findNextFrame(offset, height + 1) < 0);
+  }
+
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
     byte[] bytes = new byte[byteCount];
     file.seek(offset);

@@ -1,12 +1,15 @@
 package coop.cirrane.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.codec.Encodable;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,8 +20,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,17 +80,21 @@ final class SegmentLog implements Closeable {
   }
 
   /**
-   * Repairs a torn tail and returns an appender for the heights below {@code endHeight}. Damage up
-   * to {@code indexedHeight} stays as a gap. Later records are kept while they are consecutive and
-   * at most {@code maxHeight}. Repeating the call after a crash gives the same result.
+   * Repairs a torn tail and returns an appender for the heights in [{@code lowestHeight}, {@code
+   * endHeight}). Damage up to {@code indexedHeight} stays as a gap. Later records are kept while
+   * they are consecutive and at most {@code maxHeight}. Repeating the call after a crash gives the
+   * same result. Requires that no other thread uses the log.
    */
-  synchronized Appender recover(long indexedHeight, long maxHeight, long endHeight)
+  Appender recover(long lowestHeight, long indexedHeight, long maxHeight, long endHeight)
       throws IOException {
-    Appender appender = new Appender();
+    Appender appender = createAppender(0);
     long nextHeight = indexedHeight + 1;
     Long startHeight = files.floorKey(indexedHeight);
     for (var entry :
-        new TreeMap<>(files.subMap(startHeight == null ? 0 : startHeight, endHeight)).entrySet()) {
+        new TreeMap<>(
+                files.subMap(
+                    Math.max(lowestHeight, startHeight == null ? 0 : startHeight), endHeight))
+            .entrySet()) {
       long firstHeight = entry.getKey();
       if (firstHeight > Math.min(nextHeight, maxHeight)) {
         files.remove(firstHeight);
@@ -116,10 +125,75 @@ final class SegmentLog implements Closeable {
     }
     if (appender.getNextHeight() != nextHeight) {
       appender.seal();
-      appender.firstHeight = nextHeight;
+      appender.skipTo(nextHeight);
     }
+    sync();
+    return appender;
+  }
+
+  synchronized Appender createAppender(long nextHeight) {
+    Appender appender = new Appender();
+    appender.skipTo(nextHeight);
     appenders.add(appender);
     return appender;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  Path getPath(long firstHeight) {
+    return directory.resolve(SegmentFile.formatName(firstHeight));
+  }
+
+  synchronized NavigableSet<Long> listFirstHeights() {
+    return new TreeSet<>(files.keySet());
+  }
+
+  @FunctionalInterface
+  interface RecordSource {
+    byte @Nullable [] readRecord(long height) throws IOException;
+  }
+
+  /** Atomically creates or replaces a sealed file. A null record stays missing. */
+  void replaceFile(long firstHeight, long endHeight, RecordSource source) throws IOException {
+    Path temporaryPath = directory.resolve("repair.tmp");
+    int[] offsets = new int[Math.toIntExact(endHeight - firstHeight)];
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryPath))) {
+      int offset = 0;
+      for (int index = 0; index < offsets.length; index++) {
+        byte[] record = source.readRecord(firstHeight + index);
+        offsets[index] = record == null ? SegmentFile.MISSING_OFFSET : offset;
+        if (record != null) {
+          byte[] frame =
+              SegmentFile.encodeFrame(
+                  firstHeight + index, writer -> writer.writeFixed(record), record.length);
+          output.write(frame);
+          offset += frame.length;
+        }
+      }
+      output.write(SegmentFile.encodeFooter(offsets, offsets.length));
+    }
+    syncPath(temporaryPath);
+    Files.move(temporaryPath, getPath(firstHeight), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(directory);
+    synchronized (this) {
+      files.put(firstHeight, getPath(firstHeight));
+    }
+  }
+
+  /** Deletes the sealed files whose first height is in [{@code fromHeight}, {@code toHeight}). */
+  void deleteFiles(long fromHeight, long toHeight) throws IOException {
+    List<Path> paths;
+    synchronized (this) {
+      Map<Long, Path> range = files.subMap(fromHeight, toHeight);
+      paths = List.copyOf(range.values());
+      range.clear();
+      hasUnsyncedNames = true;
+    }
+    for (Path path : paths) {
+      Files.deleteIfExists(path);
+    }
   }
 
   private static void moveAside(Path path) throws IOException {
@@ -221,6 +295,14 @@ final class SegmentLog implements Closeable {
       }
     }
 
+    /** Sets the next height. Requires that no file is open. */
+    void skipTo(long nextHeight) {
+      synchronized (SegmentLog.this) {
+        checkState(file == null, "the file of height %s is open", firstHeight);
+        firstHeight = nextHeight;
+      }
+    }
+
     /** Ends the current file. The next record starts a new one. */
     void seal() throws IOException {
       synchronized (SegmentLog.this) {
@@ -237,7 +319,7 @@ final class SegmentLog implements Closeable {
 
     private void reopen(long newFirstHeight, SegmentFile.Scan scan, int keptCount)
         throws IOException {
-      Path path = directory.resolve(SegmentFile.formatName(newFirstHeight));
+      Path path = getPath(newFirstHeight);
       firstHeight = newFirstHeight;
       offsets = scan.offsets();
       count = keptCount;

@@ -1,0 +1,71 @@
+package coop.cirrane.cli.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.node.storage.ArchiveWriter;
+import coop.cirrane.node.storage.LedgerStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Copies a node's blocks to a backup. */
+@Command(
+    name = "backup",
+    description =
+        "Create or extend a backup of a node's ledger. The node may be running. No key and no signing journal is copied.")
+public final class BackupCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's data directory.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--genesis",
+      required = true,
+      paramLabel = "FILE",
+      description = "The genesis file.")
+  private Path genesisFile;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description = "The backup. Only the blocks that it lacks are copied.")
+  private Path backupDirectory;
+
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    checkArgument(
+        Files.isDirectory(dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY)),
+        "%s is not a node's data directory",
+        dataDirectory);
+    ObjectNode result = Output.createObject();
+    try (ArchiveWriter writer = new ArchiveWriter(backupDirectory, genesis.ledgerId())) {
+      long firstHeight = writer.getNextHeight();
+      writer.copyFrom(dataDirectory);
+      result
+          .put("block_count", writer.getNextHeight() - 1)
+          .put("copied_block_count", writer.getNextHeight() - firstHeight);
+    } catch (VerificationException e) {
+      throw new CommandException(ExitCode.NEGATIVE_RESULT, String.valueOf(e.getMessage()), e);
+    }
+    output.printResult(result);
+    return ExitCode.SUCCESS;
+  }
+}

@@ -1,0 +1,97 @@
+package coop.cirrane.cli.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.cli.Output;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.node.storage.Auditor;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A mixin that names the ledger to read in full: nodes or a directory. */
+final class LedgerSourceOptions {
+  @Option(
+      names = "--node",
+      split = ",",
+      paramLabel = "URL",
+      description = "The API URL of a node. Further URLs are used for failover.")
+  private List<URI> nodeUrls = List.of();
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "A node's data directory, a backup or an exported archive. The node may be running.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--genesis",
+      required = true,
+      paramLabel = "FILE",
+      description = "The genesis file.")
+  private Path genesisFile;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description = "The time limit of each request (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "PEM certificates that HTTPS nodes are checked against.")
+  private @Nullable Path caFile;
+
+  Genesis readGenesis() throws IOException {
+    checkArgument(
+        nodeUrls.isEmpty() != (dataDirectory == null), "give either --node or --data-dir");
+    checkArgument(timeout.isPositive(), "--timeout must be > 0");
+    return Json.readFile(genesisFile, Genesis.class);
+  }
+
+  RemoteLedger connect(Genesis genesis) {
+    checkArgument(!nodeUrls.isEmpty(), "this option requires --node");
+    return new RemoteLedger(
+        new ClientContext(
+            new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile),
+        nodeUrls,
+        timeout);
+  }
+
+  /**
+   * Audits the chain up to its current head. {@code onExecuted} sees blocks before they are
+   * confirmed.
+   */
+  Auditor.Report auditAll(
+      Genesis genesis, Output output, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+      throws IOException {
+    try (Auditor auditor =
+        Auditor.create(
+            genesis,
+            NativeSignatureScheme.INSTANCE,
+            onExecuted.andThen(new AuditProgress(output)))) {
+      if (dataDirectory != null) {
+        auditor.addDirectory(dataDirectory);
+      } else {
+        try (RemoteLedger remote = connect(genesis)) {
+          remote.findHead().ifPresent(head -> remote.auditThrough(auditor, head));
+        }
+      }
+      return auditor.awaitChecks();
+    }
+  }
+}

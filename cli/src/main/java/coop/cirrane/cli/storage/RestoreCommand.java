@@ -1,0 +1,57 @@
+package coop.cirrane.cli.storage;
+
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.storage.LedgerRestorer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Builds a node's ledger from a backup. */
+@Command(
+    name = "restore",
+    description =
+        "Audit a backup or an archive and install it as a stopped node's ledger. The signing journal is left as it is.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "The backup or archive.")
+  private Path archiveDirectory;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's data directory, which must hold no ledger.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--genesis",
+      required = true,
+      paramLabel = "FILE",
+      description = "The genesis file.")
+  private Path genesisFile;
+
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    return AuditCommand.runAudit(
+        output,
+        () ->
+            LedgerRestorer.restore(
+                archiveDirectory,
+                dataDirectory,
+                genesis,
+                NativeSignatureScheme.INSTANCE,
+                new AuditProgress(output)));
+  }
+}

@@ -1,0 +1,99 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Extends a directory of segment files: a backup or an exported archive. It holds blocks only,
+ * never a signing journal. After a crash the next writer continues at the last intact block.
+ */
+public final class ArchiveWriter implements Closeable {
+  private final FileChannel lockFile;
+  private final SegmentLog log;
+  private final SegmentLog.Appender appender;
+  private Digest lastHash;
+
+  public ArchiveWriter(Path directory, Digest ledgerId) throws IOException {
+    checkArgument(
+        !Files.exists(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY))
+            && !Files.exists(
+                directory.resolveSibling(LedgerStorage.INDEX_DIRECTORY).resolve("CURRENT")),
+        "%s belongs to a node's data directory",
+        directory);
+    lockFile =
+        FileChannel.open(
+            Files.createDirectories(directory).resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    try {
+      checkArgument(lockFile.tryLock() != null, "another process is writing to %s", directory);
+      log = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES);
+      long lastFileHeight = log.listFirstHeights().isEmpty() ? 1 : log.listFirstHeights().last();
+      appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
+      lastHash = ledgerId;
+      if (getNextHeight() > 1) {
+        check(
+            readBlock(1).header().parentHash().equals(ledgerId),
+            "%s holds another ledger than %s",
+            directory,
+            ledgerId);
+        lastHash = readBlock(getNextHeight() - 1).block().hash();
+      }
+    } catch (IOException | RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  private ArchivedBlock readBlock(long height) throws IOException {
+    byte[] payload = log.read(height);
+    check(payload != null, "block %s in %s is missing or damaged", height, log.getDirectory());
+    return ByteReader.decode(requireNonNull(payload), ArchivedBlock::read);
+  }
+
+  public long getNextHeight() {
+    return appender.getNextHeight();
+  }
+
+  /** Appends the next block, which must name the last one as its parent. */
+  public void append(ArchivedBlock archived) throws IOException {
+    check(
+        archived.header().parentHash().equals(lastHash),
+        "block %s does not continue the chain in %s",
+        archived.height(),
+        log.getDirectory());
+    appender.append(archived.height(), archived, archived.block().getBodyByteCount());
+    lastHash = archived.block().hash();
+  }
+
+  /** Copies the blocks that the archive lacks from a data directory, whose node may be running. */
+  public void copyFrom(Path dataDirectory) throws IOException {
+    try (SegmentReader reader = new SegmentReader(dataDirectory, getNextHeight())) {
+      for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
+        append(ByteReader.decode(payload, ArchivedBlock::read));
+      }
+    }
+  }
+
+  /** Seals and syncs the archive. */
+  @Override
+  public void close() throws IOException {
+    try (lockFile;
+        log) {
+      appender.seal();
+      log.sync();
+      SegmentLog.syncPath(requireNonNull(log.getDirectory().toAbsolutePath().getParent()));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package coop.cirrane.node.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves blocks from memory when they were appended or read recently, else from the log.
+ * Thread-safe.
+ */
+final class BlockCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockCache.class);
+  private static final int MAX_RECENT_BYTES = 12 << 20;
+  private static final int MAX_LOADED_BYTES = 8 << 20;
+  private static final int MAX_DAMAGED_HEIGHT_COUNT = 1_024;
+
+  private final SegmentLog log;
+  private final NavigableMap<Long, ArchivedBlock> recentBlocks = new ConcurrentSkipListMap<>();
+  private final Cache<Long, ArchivedBlock> loadedBlocks =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_LOADED_BYTES)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .<Long, ArchivedBlock>weigher((_, block) -> estimateByteCount(block))
+          .build();
+  private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
+  private int recentByteCount;
+
+  BlockCache(SegmentLog log) {
+    this.log = log;
+  }
+
+  /** Estimates the heap size of a decoded block, capped so that each cache holds a few blocks. */
+  private static int estimateByteCount(ArchivedBlock archived) {
+    return (int)
+        Math.min(
+            MAX_LOADED_BYTES / 4,
+            1_000 + 3L * archived.block().getBodyByteCount() + 300L * archived.entries().size());
+  }
+
+  synchronized void addRecent(ArchivedBlock archived) {
+    recentBlocks.put(archived.height(), archived);
+    recentByteCount += estimateByteCount(archived);
+    while (recentByteCount > MAX_RECENT_BYTES) {
+      recentByteCount -=
+          estimateByteCount(requireNonNull(recentBlocks.pollFirstEntry()).getValue());
+    }
+  }
+
+  /** Returns the block that holds the entry, if it is one of the last few. */
+  Optional<ArchivedBlock> findRecentByEntry(long ledgerIndex) {
+    for (ArchivedBlock archived : Iterables.limit(recentBlocks.descendingMap().values(), 16)) {
+      if (archived.containsEntry(ledgerIndex)) {
+        return Optional.of(archived);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns a block that the manifest lists. Empty means that its record is damaged. */
+  Optional<ArchivedBlock> find(long height) {
+    ArchivedBlock cached = recentBlocks.get(height);
+    if (cached == null) {
+      cached = loadedBlocks.getIfPresent(height);
+    }
+    if (cached != null) {
+      return Optional.of(cached);
+    }
+    Optional<ArchivedBlock> loaded = readFromDisk(height);
+    loaded.ifPresent(archived -> loadedBlocks.put(height, archived));
+    return loaded;
+  }
+
+  Optional<ArchivedBlock> readFromDisk(long height) {
+    return Optional.ofNullable(readRecord(height))
+        .map(record -> ByteReader.decode(record, ArchivedBlock::read));
+  }
+
+  /** Returns the stored bytes, or null after it has reported them as damaged. */
+  byte @Nullable [] readRecord(long height) {
+    String cause = "its record is missing or fails the checksum";
+    try {
+      byte[] record = log.read(height);
+      if (record != null) {
+        return record;
+      }
+    } catch (IOException e) {
+      cause = e.toString();
+    }
+    if (damagedHeights.size() < MAX_DAMAGED_HEIGHT_COUNT && damagedHeights.add(height)) {
+      LOGGER.warn("Cannot read block {}: {}", height, cause);
+    }
+    return null;
+  }
+
+  /**
+   * Returns the live set of the heights whose read failed. The scrubber removes those that it
+   * repairs.
+   */
+  Set<Long> getDamagedHeights() {
+    return damagedHeights;
+  }
+}

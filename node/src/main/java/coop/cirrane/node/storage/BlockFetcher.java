@@ -1,0 +1,129 @@
+package coop.cirrane.node.storage;
+
+import com.google.common.collect.Iterables;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.node.storage.StorageMessage.BlocksRequest;
+import coop.cirrane.node.storage.StorageMessage.BlocksResponse;
+import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches replacements for damaged blocks from untrusted peers, and authenticates them. */
+record BlockFetcher(
+    LedgerStorage storage, SignatureScheme scheme, StoragePeers peers, String ownNodeId) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockFetcher.class);
+  private static final int MAX_PEER_COUNT = 16;
+
+  /**
+   * Returns up to {@code count} blocks from {@code lastHeight} down, or none if no peer delivers.
+   *
+   * @param child the block after {@code lastHeight}, if it is known
+   */
+  List<ArchivedBlock> fetchBlocks(long lastHeight, int count, Optional<ArchivedBlock> child) {
+    BlocksRequest request =
+        new BlocksRequest(lastHeight, Math.min(count, StorageMessage.MAX_BLOCK_COUNT));
+    for (String peerId :
+        Iterables.limit(
+            StoragePeers.drawPeerIds(storage.getLatestEpoch().snapshot(), ownNodeId),
+            MAX_PEER_COUNT)) {
+      List<ArchivedBlock> blocks = new ArrayList<>();
+      for (ProvedBlock proved :
+          peers
+              .sendRequest(peerId, request, BlocksResponse.class)
+              .get()
+              .map(BlocksResponse::blocks)
+              .orElse(List.of())) {
+        if (blocks.size() == count
+            || proved.archived().height() != lastHeight - blocks.size()
+            || !isAuthentic(proved, blocks.isEmpty() ? child : Optional.of(blocks.getLast()))) {
+          LOGGER.warn(
+              "Peer {} served a block at height {} that cannot be authenticated",
+              peerId,
+              lastHeight - blocks.size());
+          break;
+        }
+        blocks.add(proved.archived());
+      }
+      if (!blocks.isEmpty() || Thread.currentThread().isInterrupted()) {
+        return blocks;
+      }
+    }
+    return List.of();
+  }
+
+  private boolean isAuthentic(ProvedBlock proved, Optional<ArchivedBlock> child) {
+    ArchivedBlock archived = proved.archived();
+    Digest hash = archived.block().hash();
+    boolean isLinked =
+        child
+            .map(block -> block.header().parentHash().equals(hash))
+            .orElse(archived.head().isPresent());
+    return isLinked
+        && archived.head().map(head -> isFinalization(head, hash)).orElse(true)
+        && hasAuthenticEntries(proved)
+        && hasAuthenticBatch(archived)
+        && hasAuthenticChanges(archived);
+  }
+
+  private boolean isFinalization(Head head, Digest blockHash) {
+    return head.header().computeChainHash().equals(blockHash)
+        && storage
+            .getLedger()
+            .findEpoch(head.header().epoch())
+            .filter(epoch -> head.verify(scheme, epoch))
+            .isPresent();
+  }
+
+  private boolean hasAuthenticEntries(ProvedBlock proved) {
+    ArchivedBlock archived = proved.archived();
+    BlockHeader header = archived.header();
+    int indexedCount =
+        Optional.ofNullable(
+                storage.getStore().getIndex().getState(IndexKeys.forEntries(header.ledgerSize())))
+            .map(EntriesRow::new)
+            .filter(row -> row.getHeight() == header.height())
+            .map(EntriesRow::getEntryCount)
+            .orElse(0);
+    // The first entries after a pruned edge have no row, and no read reaches them.
+    boolean isCountValid =
+        archived.entries().size() == indexedCount
+            || header.ledgerSize() <= storage.getStore().getManifest().pruned().ledgerSize();
+    return isCountValid
+        && (archived.entries().isEmpty()
+            || MerkleProofs.verifyInclusion(
+                archived.entries().getLast().computeHash(),
+                header.ledgerSize() - 1,
+                header.ledgerSize(),
+                proved.lastEntryPath(),
+                header.ledgerRoot()));
+  }
+
+  private boolean hasAuthenticBatch(ArchivedBlock archived) {
+    return archived.carriedProposals().size() == archived.block().getBody().carryOverCount()
+        && archived.buildBatchTree().computeRoot().equals(archived.header().batchRoot())
+        && SignedProposal.verifyAll(
+            scheme, storage.getStore().getManifest().ledgerId(), archived.carriedProposals());
+  }
+
+  private boolean hasAuthenticChanges(ArchivedBlock archived) {
+    return archived
+        .snapshotChanges()
+        .equals(
+            storage
+                .getStore()
+                .findTransition(archived.header().epoch())
+                .filter(_ -> archived.header().closesEpoch())
+                .map(EpochTransition::changes)
+                .orElse(List.of()));
+  }
+}

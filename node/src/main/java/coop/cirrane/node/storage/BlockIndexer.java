@@ -1,0 +1,96 @@
+package coop.cirrane.node.storage;
+
+import com.google.common.primitives.Longs;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.MerkleNode;
+import coop.cirrane.ledger.StateChange;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/** Derives the index rows of consecutive blocks. Not thread-safe. */
+final class BlockIndexer {
+  /** Lower Merkle nodes are derived from their 32 entries or fewer. */
+  static final int MIN_STORED_LEVEL = 5;
+
+  private final Set<Long> postedTerms = new HashSet<>();
+  private long postedChunk = -1;
+
+  List<StateChange> createRows(ArchivedBlock archived, ExecutedBlock executed) {
+    List<StateChange> rows = new ArrayList<>();
+    listBatchKeys(archived)
+        .forEach(key -> rows.add(new StateChange.Put(key, IndexKeys.EMPTY_VALUE)));
+    archived.findTransition().ifPresent(transition -> rows.add(createRow(transition)));
+    for (MerkleNode node : executed.merkleNodes()) {
+      if (node.level() >= MIN_STORED_LEVEL) {
+        rows.add(createRow(node));
+      }
+    }
+    if (archived.entries().isEmpty()) {
+      return rows;
+    }
+    List<EntryTags> tags = new ArrayList<>();
+    Iterator<DecidedProposal> decisions = executed.decisions().iterator();
+    for (Entry entry : archived.entries()) {
+      Proposal proposal = null;
+      if (entry.content() instanceof Entry.Decision decision) {
+        proposal = decisions.next().proposal().proposal();
+        rows.add(
+            new StateChange.Put(
+                IndexKeys.forProposal(decision.proposalId()), Longs.toByteArray(entry.index())));
+      }
+      EntryTags entryTags = EntryTags.forEntry(entry, proposal);
+      tags.add(entryTags);
+      addPostings(entry.index() / EntryTags.CHUNK_ENTRY_COUNT, entryTags.terms(), rows);
+    }
+    rows.add(
+        new StateChange.Put(
+            IndexKeys.forEntries(archived.header().ledgerSize()),
+            EntriesRow.create(tags, executed.state().getOldestReferencedHeight(), archived.height())
+                .value()));
+    return rows;
+  }
+
+  static List<byte[]> listBatchKeys(ArchivedBlock archived) {
+    List<byte[]> keys = new ArrayList<>();
+    if (archived.header().batchSize() > 0) {
+      keys.add(IndexKeys.forBatchBlock(archived.block().hash(), archived.height()));
+    }
+    archived
+        .block()
+        .getBody()
+        .ballots()
+        .forEach(
+            ballots -> keys.add(IndexKeys.forBatchBlock(ballots.openingHash(), archived.height())));
+    return keys;
+  }
+
+  static StateChange createRow(MerkleNode node) {
+    return new StateChange.Put(
+        IndexKeys.forMerkleNode(node.level(), node.index()), node.hash().toBytes());
+  }
+
+  static StateChange createRow(EpochTransition transition) {
+    return new StateChange.Put(
+        IndexKeys.forTransition(transition.closingHead().header().epoch()), transition.encode());
+  }
+
+  private void addPostings(long chunk, long[] terms, List<StateChange> rows) {
+    if (chunk != postedChunk) {
+      postedChunk = chunk;
+      postedTerms.clear();
+    }
+    for (long term : terms) {
+      if (postedTerms.add(term)) {
+        rows.add(new StateChange.Put(IndexKeys.forPosting(term, chunk), IndexKeys.EMPTY_VALUE));
+      }
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.CheckpointBase;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.StateChange;
+import coop.cirrane.ledger.StateReader;
+import coop.cirrane.ledger.StateSnapshot;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.node.storage.Manifest.Position;
+import coop.cirrane.node.storage.RocksDatabase.Table;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends blocks to the segment log, and their state and index rows to the write-back buffers.
+ * Writes are serialized by the lock of this object; reads take no lock.
+ */
+public final class DiskLedgerStore implements LedgerStore {
+  private final SegmentLog log;
+  private final BufferedDatabase database;
+  private final StateReader state;
+  private final StateReader index;
+  private final BlockCache blocks;
+  private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
+  private final BlockIndexer tipIndexer = new BlockIndexer();
+  private final BlockIndexer backfillIndexer = new BlockIndexer();
+  private final SegmentLog.Appender tipAppender;
+  private SegmentLog.@Nullable Appender backfillAppender;
+  private volatile Manifest manifest;
+  private volatile long oldestReferencedHeight;
+  private final Runnable requestRebuild;
+
+  /** {@code requestRebuild} makes the next start rebuild the index. */
+  DiskLedgerStore(
+      Digest ledgerId, SegmentLog log, BufferedDatabase database, Runnable requestRebuild)
+      throws IOException {
+    this.requestRebuild = requestRebuild;
+    this.log = log;
+    this.database = database;
+    state = database.getReader(Table.STATE);
+    index = database.getReader(Table.INDEX);
+    blocks = new BlockCache(log);
+    byte[] storedManifest = index.getState(IndexKeys.MANIFEST);
+    manifest =
+        storedManifest == null
+            ? Manifest.createEmpty(ledgerId)
+            : ByteReader.decode(storedManifest, Manifest::read);
+    checkArgument(
+        manifest.ledgerId().equals(ledgerId),
+        "the data directory holds ledger %s, but the genesis is that of ledger %s",
+        manifest.ledgerId(),
+        ledgerId);
+    if (manifest.gap().isPresent()) {
+      long contiguousHeight = manifest.getContiguous().height();
+      backfillAppender =
+          log.recover(
+              0, contiguousHeight, contiguousHeight, manifest.getLastMissing().height() + 1);
+    }
+    tipAppender =
+        log.recover(
+            manifest.getLastMissing().height() + 1,
+            manifest.tip().height(),
+            Long.MAX_VALUE,
+            Long.MAX_VALUE);
+  }
+
+  /** Returns the height of the log's last block. At a start it can be above the manifest's tip. */
+  long getLoggedHeight() {
+    return tipAppender.getNextHeight() - 1;
+  }
+
+  @Override
+  public synchronized void append(ExecutedBlock executed, Optional<Head> head) {
+    ArchivedBlock archived = ArchivedBlock.create(executed, head);
+    checkArgument(
+        archived.height() == manifest.tip().height() + 1,
+        "expected height %s, got %s",
+        manifest.tip().height() + 1,
+        archived.height());
+    if (archived.height() > getLoggedHeight()) {
+      appendRecord(tipAppender, archived);
+    }
+    blocks.addRecent(archived);
+    merkleNodes.putAll(executed.merkleNodes());
+    write(
+        executed.stateChanges(),
+        tipIndexer.createRows(archived, executed),
+        manifest.withTip(archived.header(), head));
+    oldestReferencedHeight = executed.state().getOldestReferencedHeight();
+  }
+
+  /**
+   * Stores the block after {@link #getContiguousHeight}. Ignores a block that is stored already.
+   */
+  public synchronized void backfill(ExecutedBlock executed, Optional<Head> head) {
+    ArchivedBlock archived = ArchivedBlock.create(executed, head);
+    if (archived.height() <= getContiguousHeight()) {
+      return;
+    }
+    checkArgument(
+        backfillAppender != null && archived.height() == getContiguousHeight() + 1,
+        "height %s is not the first missing block after %s",
+        archived.height(),
+        getContiguousHeight());
+    SegmentLog.Appender appender = requireNonNull(backfillAppender);
+    appendRecord(appender, archived);
+    Manifest next = manifest.withGap(Position.of(archived.header()), manifest.getLastMissing());
+    if (next.gap().isEmpty()) {
+      writeLog(appender::seal);
+      backfillAppender = null;
+    }
+    write(executed.stateChanges(), backfillIndexer.createRows(archived, executed), next);
+  }
+
+  /** Returns the height up to which no block awaits a backfill. */
+  public long getContiguousHeight() {
+    return manifest.getContiguous().height();
+  }
+
+  @Override
+  public synchronized void installCheckpoint(CheckpointBase base, List<StateChange> changes) {
+    BlockHeader header = base.head().header();
+    checkArgument(
+        header.height() > manifest.tip().height(),
+        "checkpoint height must be > %s, got %s",
+        manifest.tip().height(),
+        header.height());
+    List<StateChange> rows = new ArrayList<>();
+    base.transitions().forEach(transition -> rows.add(BlockIndexer.createRow(transition)));
+    base.frontier().forEach(node -> rows.add(BlockIndexer.createRow(node)));
+    Position contiguous = manifest.getContiguous();
+    writeLog(tipAppender::seal);
+    write(
+        changes,
+        rows,
+        manifest
+            .withTip(header, Optional.of(base.head()))
+            .withGap(contiguous, Position.of(header)));
+    database.flush(true);
+    tipAppender.skipTo(header.height() + 1);
+    if (backfillAppender == null) {
+      backfillAppender = log.createAppender(contiguous.height() + 1);
+    }
+    // The blocks after an earlier checkpoint are now inside the gap, which a backfill rewrites.
+    writeLog(() -> log.deleteFiles(contiguous.height() + 1, header.height() + 1));
+  }
+
+  @Override
+  public void writeState(List<StateChange> changes) {
+    database.write(changes, List.of());
+    database.flushIfLarge();
+  }
+
+  /** Applies index changes together with an edit of the manifest. */
+  synchronized void writeIndex(List<StateChange> rows, UnaryOperator<Manifest> editManifest) {
+    write(List.of(), rows, editManifest.apply(manifest));
+  }
+
+  /** Ends the newest segment file, so that it can be replaced like any other. */
+  synchronized void sealSegments() {
+    writeLog(tipAppender::seal);
+    if (backfillAppender != null) {
+      writeLog(backfillAppender::seal);
+    }
+  }
+
+  private void write(List<StateChange> stateChanges, List<StateChange> rows, Manifest next) {
+    rows.add(new StateChange.Put(IndexKeys.MANIFEST, next.encode()));
+    database.write(stateChanges, rows);
+    manifest = next;
+  }
+
+  private void appendRecord(SegmentLog.Appender appender, ArchivedBlock archived) {
+    int expectedByteCount =
+        1_024 + archived.block().getBodyByteCount() + 136 * archived.entries().size();
+    writeLog(() -> appender.append(archived.height(), archived, expectedByteCount));
+  }
+
+  private void writeLog(IoTask logWrite) {
+    database.checkUsable();
+    try {
+      logWrite.run();
+    } catch (IOException e) {
+      throw database.recordFailure(
+          new StorageException(
+              "cannot write the block log in "
+                  + log.getDirectory()
+                  + "; free disk space or replace the disk, then restart the node",
+              e));
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getState(byte[] key) {
+    return state.getState(key);
+  }
+
+  @Override
+  public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    state.scanState(fromKey, toKey, visitor);
+  }
+
+  @Override
+  public StateSnapshot openSnapshot() {
+    return database.openSnapshot(Table.STATE);
+  }
+
+  @Override
+  public Optional<Block> findBlock(long height) {
+    if (!manifest.holdsBlock(height)) {
+      return Optional.empty();
+    }
+    Optional<ArchivedBlock> archived = blocks.find(height);
+    if (archived.isEmpty()) {
+      requestRebuild.run();
+      throw database.recordFailure(
+          new StorageException(
+              "block "
+                  + height
+                  + " in "
+                  + log.getDirectory()
+                  + " is damaged, and the ledger state needs it; a restart keeps the blocks before it and fetches the others from peers"));
+    }
+    return archived.map(ArchivedBlock::block);
+  }
+
+  Optional<ArchivedBlock> findArchivedBlock(long height) {
+    return manifest.holdsBlock(height) ? blocks.find(height) : Optional.empty();
+  }
+
+  @Override
+  public Optional<Head> findLatestHead() {
+    return manifest.latestHead();
+  }
+
+  @Override
+  public Optional<EpochTransition> findTransition(long epochNumber) {
+    return Optional.ofNullable(index.getState(IndexKeys.forTransition(epochNumber)))
+        .map(value -> ByteReader.decode(value, EpochTransition::read));
+  }
+
+  @Override
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    List<Block> chain = new ArrayList<>();
+    List<BlockHeader> laterHeaders = new ArrayList<>();
+    long byteCount = 0;
+    Head head = null;
+    int coveredCount = 0;
+    for (long height = fromHeight; laterHeaders.size() < ChainSegment.MAX_HEADER_COUNT; height++) {
+      boolean isFull = byteCount > maxByteCount || chain.size() == ChainSegment.MAX_BLOCK_COUNT;
+      ArchivedBlock archived =
+          isFull && head != null ? null : findArchivedBlock(height).orElse(null);
+      if (archived == null) {
+        break;
+      }
+      if (isFull) {
+        laterHeaders.add(archived.header());
+      } else {
+        chain.add(archived.block());
+        byteCount += archived.block().getBodyByteCount();
+      }
+      if (archived.head().isPresent()) {
+        head = archived.head().get();
+        coveredCount = chain.size();
+      }
+      if (archived.header().closesEpoch()) {
+        break;
+      }
+    }
+    return head == null
+        ? Optional.empty()
+        : Optional.of(new ChainSegment(chain.subList(0, coveredCount), laterHeaders, head));
+  }
+
+  /** Returns the first block that the state needs, or 0 before this process has appended one. */
+  long getOldestReferencedHeight() {
+    return oldestReferencedHeight;
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  StateReader getIndex() {
+    return index;
+  }
+
+  BlockCache getBlocks() {
+    return blocks;
+  }
+
+  MerkleNodeCache getMerkleNodes() {
+    return merkleNodes;
+  }
+}

@@ -1,0 +1,177 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.merkle.MerkleNodeSource;
+import coop.cirrane.ledger.MerkleNode;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Locates entries, batches and Merkle nodes for one request. Not thread-safe. */
+final class EntryReader implements MerkleNodeSource {
+  private final DiskLedgerStore store;
+  private @Nullable ArchivedBlock entryBlock;
+  private @Nullable ArchivedBlock openingBlock;
+
+  EntryReader(DiskLedgerStore store) {
+    this.store = store;
+  }
+
+  ArchivedBlock getBlock(long height) {
+    return store
+        .findArchivedBlock(height)
+        .orElseThrow(
+            () ->
+                new HistoryUnavailableException(
+                    "block " + height + " is not held by this node, or is damaged"));
+  }
+
+  ArchivedBlock getBlockOfEntry(long ledgerIndex) {
+    if (entryBlock == null || !entryBlock.containsEntry(ledgerIndex)) {
+      entryBlock =
+          store
+              .getBlocks()
+              .findRecentByEntry(ledgerIndex)
+              .orElseGet(() -> loadBlockOfEntry(ledgerIndex));
+    }
+    return entryBlock;
+  }
+
+  private ArchivedBlock loadBlockOfEntry(long ledgerIndex) {
+    checkHeld(ledgerIndex, ledgerIndex + 1);
+    long[] height = {0};
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forEntries(ledgerIndex + 1),
+            IndexKeys.forEntries(Long.MAX_VALUE),
+            (_, value) -> {
+              height[0] = new EntriesRow(value).getHeight();
+              return false;
+            });
+    ArchivedBlock archived = getBlock(height[0]);
+    if (!archived.containsEntry(ledgerIndex)) {
+      throw new HistoryUnavailableException("entry " + ledgerIndex + " is not held by this node");
+    }
+    return archived;
+  }
+
+  void checkHeld(long fromIndex, long toIndex) {
+    Manifest manifest = store.getManifest();
+    if (!manifest.holdsEntries(fromIndex, toIndex)) {
+      throw new HistoryUnavailableException(
+          "this node holds the entries from "
+              + manifest.getLastMissing().ledgerSize()
+              + " on, but not all from "
+              + fromIndex);
+    }
+  }
+
+  Entry getEntry(long ledgerIndex) {
+    return getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
+  }
+
+  EntryDetails getDetails(long ledgerIndex) {
+    ArchivedBlock archived = getBlockOfEntry(ledgerIndex);
+    Entry entry = archived.getEntry(ledgerIndex);
+    return switch (entry.content()) {
+      case Entry.Decision decision ->
+          new EntryDetails(
+              entry,
+              Optional.of(getOpeningBlock(decision.openingHash()).getProposal(decision.position())),
+              Optional.empty());
+      case Entry.Offense offense ->
+          new EntryDetails(
+              entry,
+              Optional.empty(),
+              archived.block().getBody().evidence().stream()
+                  .filter(evidence -> evidence.computeHash().equals(offense.evidenceHash()))
+                  .findFirst());
+      case Entry.EpochChange _ -> new EntryDetails(entry, Optional.empty(), Optional.empty());
+    };
+  }
+
+  ArchivedBlock getOpeningBlock(Digest openingHash) {
+    if (openingBlock == null || !openingBlock.block().hash().equals(openingHash)) {
+      openingBlock =
+          listBatchHeights(openingHash, Long.MAX_VALUE - 1).stream()
+              .map(this::getBlock)
+              .filter(archived -> archived.block().hash().equals(openingHash))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new HistoryUnavailableException(
+                          "the block that opened batch "
+                              + openingHash
+                              + " is not held by this node"));
+    }
+    return openingBlock;
+  }
+
+  /**
+   * Returns the records that the blocks up to {@code lastHeight} hold for a batch, in chain order.
+   */
+  List<BallotRecord> readRecords(ArchivedBlock opening, long lastHeight) {
+    Manifest manifest = store.getManifest();
+    if (opening.height() <= manifest.getLastMissing().height()
+        && lastHeight > manifest.getContiguous().height()) {
+      throw new HistoryUnavailableException(
+          "the blocks after " + manifest.getContiguous().height() + " are not backfilled yet");
+    }
+    List<BallotRecord> records = new ArrayList<>();
+    for (long height : listBatchHeights(opening.block().hash(), lastHeight)) {
+      for (BatchBallots ballots : getBlock(height).block().getBody().ballots()) {
+        if (ballots.openingHash().equals(opening.block().hash())) {
+          records.addAll(ballots.records());
+        }
+      }
+    }
+    return records;
+  }
+
+  private List<Long> listBatchHeights(Digest openingHash, long lastHeight) {
+    List<Long> heights = new ArrayList<>();
+    long endHeight = Math.min(lastHeight, store.getManifest().tip().height()) + 1;
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forBatchBlock(openingHash, 0),
+            IndexKeys.forBatchBlock(openingHash, endHeight),
+            (key, _) -> heights.add(IndexKeys.readLastLong(key)));
+    return heights;
+  }
+
+  @Override
+  public Digest getNode(int level, long index) {
+    Digest cached = store.getMerkleNodes().find(level, index);
+    if (cached != null) {
+      return cached;
+    }
+    // The index also holds the low nodes on the edge of missing history.
+    if (level >= BlockIndexer.MIN_STORED_LEVEL
+        || !store.getManifest().holdsEntries(index << level, (index + 1) << level)) {
+      byte[] stored = store.getIndex().getState(IndexKeys.forMerkleNode(level, index));
+      if (stored != null) {
+        Digest hash = Digest.fromBytes(stored);
+        store.getMerkleNodes().putAll(List.of(new MerkleNode(level, index, hash)));
+        return hash;
+      }
+      if (level >= BlockIndexer.MIN_STORED_LEVEL) {
+        throw new HistoryUnavailableException(
+            "the entries from " + (index << level) + " on are not held by this node");
+      }
+    }
+    return level == 0
+        ? getEntry(index).computeHash()
+        : MerkleHashes.hashChildren(
+            getNode(level - 1, 2 * index), getNode(level - 1, 2 * index + 1));
+  }
+}

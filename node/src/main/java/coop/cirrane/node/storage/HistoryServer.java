@@ -1,0 +1,80 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.storage.StorageMessage.BlocksRequest;
+import coop.cirrane.node.storage.StorageMessage.BlocksResponse;
+import coop.cirrane.node.storage.StorageMessage.HoldingRequest;
+import coop.cirrane.node.storage.StorageMessage.HoldingResponse;
+import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
+import coop.cirrane.node.storage.StorageMessage.ReceiptRequest;
+import coop.cirrane.node.storage.StorageMessage.ReceiptResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers the storage requests of peers. What it cannot serve is left out of the response. */
+record HistoryServer(LedgerStorage storage, boolean hasRetention) {
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  StorageMessage.Body createResponse(StorageMessage.Request request) {
+    return switch (request) {
+      case BlocksRequest(long lastHeight, int count) ->
+          new BlocksResponse(readBlocks(lastHeight, count));
+      case HoldingRequest() -> new HoldingResponse(getArchivedHeight());
+      case ReceiptRequest(Digest proposalId, Head head) ->
+          new ReceiptResponse(findReceipt(proposalId, head));
+    };
+  }
+
+  private long getArchivedHeight() {
+    Manifest manifest = storage.getStore().getManifest();
+    if (hasRetention || manifest.pruned().height() > 0) {
+      return 0;
+    }
+    storage.sync();
+    return storage.getStore().getBlocks().getDamagedHeights().stream()
+        .map(height -> height - 1)
+        .reduce(manifest.getContiguous().height(), Math::min);
+  }
+
+  private List<ProvedBlock> readBlocks(long lastHeight, int count) {
+    EntryReader reader = new EntryReader(storage.getStore());
+    List<ProvedBlock> blocks = new ArrayList<>();
+    long byteCount = 0;
+    try {
+      while (blocks.size() < count && byteCount < MAX_RESPONSE_BYTES) {
+        ArchivedBlock archived = reader.getBlock(lastHeight - blocks.size());
+        long ledgerSize = archived.header().ledgerSize();
+        blocks.add(
+            new ProvedBlock(
+                archived,
+                archived.entries().isEmpty()
+                    ? List.of()
+                    : reader.proveInclusion(ledgerSize - 1, ledgerSize)));
+        byteCount += blocks.getLast().encode().length;
+      }
+      return blocks;
+    } catch (HistoryUnavailableException _) {
+      return blocks;
+    }
+  }
+
+  private Optional<ReceiptBundle.Group> findReceipt(Digest proposalId, Head head) {
+    LedgerArchive archive = storage.getArchive();
+    try {
+      return archive.findDecisionIndex(proposalId).stream()
+          .boxed()
+          .findFirst()
+          .map(
+              ledgerIndex ->
+                  archive.createBundle(List.of(ledgerIndex), head, 0).groups().getFirst());
+    } catch (HistoryUnavailableException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.codec.Digest;
+import java.nio.ByteBuffer;
+
+/** The keys of the index table. docs/storage.md lists their values. */
+final class IndexKeys {
+  static final byte[] MANIFEST = {'M'};
+  static final byte[] EMPTY_VALUE = {};
+
+  /** A collision of two prefixes costs 2^80 hashes, and would hide only the attacker's proposal. */
+  private static final int PROPOSAL_PREFIX_BYTES = 20;
+
+  private IndexKeys() {}
+
+  static byte[] forProposal(Digest proposalId) {
+    return ByteBuffer.allocate(1 + PROPOSAL_PREFIX_BYTES)
+        .put((byte) 'P')
+        .putLong(proposalId.word0())
+        .putLong(proposalId.word1())
+        .putInt((int) (proposalId.word2() >>> 32))
+        .array();
+  }
+
+  /** Names the block whose entries end before {@code ledgerSize}. */
+  static byte[] forEntries(long ledgerSize) {
+    return createKey('E', ledgerSize);
+  }
+
+  /**
+   * Names a block that opens a batch or records ballots for it. A collision adds a block to read.
+   */
+  static byte[] forBatchBlock(Digest openingHash, long height) {
+    return createKey('B', openingHash.word0(), height);
+  }
+
+  static byte[] forMerkleNode(int level, long index) {
+    return createKey('N', level, index);
+  }
+
+  /** Names a chunk of entries in which a search term occurs. */
+  static byte[] forPosting(long term, long chunk) {
+    return createKey('L', term, chunk);
+  }
+
+  static byte[] forTransition(long epochNumber) {
+    return createKey('T', epochNumber);
+  }
+
+  /** Returns the number that ends a key or a value. */
+  static long readLastLong(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
+  }
+
+  private static byte[] createKey(char prefix, long... numbers) {
+    ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES * numbers.length).put((byte) prefix);
+    for (long number : numbers) {
+      key.putLong(number);
+    }
+    return key.array();
+  }
+}

@@ -1,0 +1,258 @@
+package coop.cirrane.node.storage;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.StateMachine;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The ledger in a data directory. The segment log is the source of truth and the write-ahead log: a
+ * start executes the blocks that the index lacks, which rebuilds a lost index too.
+ */
+public final class LedgerStorage implements Closeable {
+  public static final String SEGMENTS_DIRECTORY = "segments";
+  public static final String INDEX_DIRECTORY = "index";
+
+  static final int MAX_SEGMENT_BYTES = 64 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerStorage.class);
+
+  /** A file in the index directory that makes the next start rebuild the index. */
+  private static final String CORRUPTION_MARKER = "CORRUPT";
+
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
+
+  /** Bounds the blocks that a start executes after a power loss. */
+  private static final int FLUSHES_PER_INDEX_SYNC = 8;
+
+  private final RocksDatabase rocksDatabase;
+  private final SegmentLog log;
+  private final BufferedDatabase database;
+  private final DiskLedgerStore store;
+  private final StateMachine ledger;
+  private final LedgerArchive archive;
+  private final Consumer<StorageException> onFailure;
+  private final ScheduledExecutorService flushThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("storage-flush").daemon().factory());
+  private int unsyncedFlushCount;
+
+  private LedgerStorage(
+      RocksDatabase rocksDatabase,
+      SegmentLog log,
+      Genesis genesis,
+      SignatureScheme scheme,
+      Consumer<StorageException> onFailure)
+      throws IOException {
+    this.rocksDatabase = rocksDatabase;
+    this.log = log;
+    this.onFailure = onFailure;
+    database = new BufferedDatabase(rocksDatabase, log::sync);
+    store =
+        new DiskLedgerStore(
+            genesis.ledgerId(),
+            log,
+            database,
+            () -> requestRebuild(log.getDirectory().resolveSibling(INDEX_DIRECTORY)));
+    ledger = new StateMachine(genesis, scheme, store);
+    archive = new DiskLedgerArchive(store, ledger);
+    replayLog();
+  }
+
+  /**
+   * Opens or creates the ledger, and recovers from a crash.
+   *
+   * @param onFailure called from any thread when the disk is full, failing or corrupt; it must stop
+   *     the node
+   */
+  public static LedgerStorage open(
+      Path dataDirectory,
+      Genesis genesis,
+      SignatureScheme scheme,
+      Consumer<StorageException> onFailure)
+      throws IOException {
+    return open(dataDirectory, genesis, scheme, onFailure, MAX_SEGMENT_BYTES);
+  }
+
+  static LedgerStorage open(
+      Path dataDirectory,
+      Genesis genesis,
+      SignatureScheme scheme,
+      Consumer<StorageException> onFailure,
+      int maxSegmentByteCount)
+      throws IOException {
+    Path indexDirectory = dataDirectory.resolve(INDEX_DIRECTORY);
+    RocksDatabase rocksDatabase = openIndex(indexDirectory, onFailure);
+    SegmentLog log = null;
+    try {
+      log = new SegmentLog(dataDirectory.resolve(SEGMENTS_DIRECTORY), maxSegmentByteCount);
+      SegmentLog.syncPath(dataDirectory);
+      LedgerStorage storage = new LedgerStorage(rocksDatabase, log, genesis, scheme, onFailure);
+      storage.flushThread.scheduleWithFixedDelay(
+          storage::flushPeriodically,
+          FLUSH_INTERVAL.toMillis(),
+          FLUSH_INTERVAL.toMillis(),
+          TimeUnit.MILLISECONDS);
+      return storage;
+    } catch (IOException | RuntimeException e) {
+      rocksDatabase.close();
+      if (log != null) {
+        log.close();
+      }
+      throw e;
+    }
+  }
+
+  private static RocksDatabase openIndex(Path directory, Consumer<StorageException> onFailure)
+      throws IOException {
+    Consumer<RocksDBException> onCorruption =
+        cause -> {
+          requestRebuild(directory);
+          onFailure.accept(
+              new StorageException(
+                  "the index in " + directory + " is corrupt; a restart rebuilds it", cause));
+        };
+    boolean isCorrupt = Files.exists(directory.resolve(CORRUPTION_MARKER));
+    while (true) {
+      if (isCorrupt) {
+        LOGGER.warn("The index in {} is corrupt; rebuilding it from the block log", directory);
+        deleteIndex(directory);
+      }
+      try {
+        return new RocksDatabase(Files.createDirectories(directory), onCorruption);
+      } catch (RocksDBException e) {
+        if (isCorrupt || !RocksDatabase.isCorruption(e)) {
+          throw new StorageException("cannot open the index in " + directory, e);
+        }
+        isCorrupt = true;
+      }
+    }
+  }
+
+  private static void requestRebuild(Path indexDirectory) {
+    try {
+      Files.write(indexDirectory.resolve(CORRUPTION_MARKER), new byte[0]);
+    } catch (IOException e) {
+      LOGGER.error("Cannot mark {} as corrupt; delete it before the restart", indexDirectory, e);
+    }
+  }
+
+  /** The rename makes the deletion atomic. */
+  private static void deleteIndex(Path directory) throws IOException {
+    Path trash = directory.resolveSibling(INDEX_DIRECTORY + ".deleted");
+    deleteDirectory(trash);
+    Files.move(directory, trash);
+    deleteDirectory(trash);
+  }
+
+  /** Deletes a directory tree, if it exists. */
+  public static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private void replayLog() {
+    long lastHeight = store.getLoggedHeight();
+    for (long height = store.getManifest().tip().height() + 1; height <= lastHeight; height++) {
+      String description = "block " + height + " in " + log.getDirectory();
+      ArchivedBlock archived =
+          store
+              .getBlocks()
+              .readFromDisk(height)
+              .orElseThrow(() -> new StorageException("cannot read " + description));
+      try {
+        ledger.commit(
+            ledger.execute(ledger.getFinalizedState(), archived.block()), archived.head());
+      } catch (InvalidBlockException e) {
+        throw new StorageException(
+            description + " does not continue the ledger of this genesis", e);
+      }
+      if (height % 100_000 == 0) {
+        LOGGER.info("Indexed {} of {} blocks", height, lastHeight);
+      }
+    }
+  }
+
+  private void flushPeriodically() {
+    try {
+      boolean isSynced = unsyncedFlushCount >= FLUSHES_PER_INDEX_SYNC;
+      boolean hasWritten = database.flush(isSynced);
+      unsyncedFlushCount = isSynced ? 0 : unsyncedFlushCount + (hasWritten ? 1 : 0);
+    } catch (RuntimeException e) {
+      flushThread.shutdown();
+      onFailure.accept(
+          e instanceof StorageException failure
+              ? failure
+              : new StorageException("cannot flush the index", e));
+    }
+  }
+
+  /** Returns the state machine, at the last stored block. */
+  public StateMachine getLedger() {
+    return ledger;
+  }
+
+  public DiskLedgerStore getStore() {
+    return store;
+  }
+
+  public LedgerArchive getArchive() {
+    return archive;
+  }
+
+  /** Makes every block that was appended before the call durable. Callable from any thread. */
+  public void sync() {
+    database.syncLog();
+  }
+
+  /** Returns the epoch of the next block. Thread-safe. */
+  Epoch getLatestEpoch() {
+    long number =
+        store
+            .findLatestHead()
+            .map(head -> head.header().epoch() + (head.header().closesEpoch() ? 1 : 0))
+            .orElse(0L);
+    return ledger.findEpoch(number).or(() -> ledger.findEpoch(number - 1)).orElseThrow();
+  }
+
+  SegmentLog getLog() {
+    return log;
+  }
+
+  BufferedDatabase getDatabase() {
+    return database;
+  }
+
+  RocksDatabase getRocksDatabase() {
+    return rocksDatabase;
+  }
+
+  @Override
+  public void close() throws IOException {
+    flushThread.close();
+    try (log;
+        rocksDatabase) {
+      if (database.isUsable()) {
+        database.flush(true);
+      }
+    }
+  }
+}

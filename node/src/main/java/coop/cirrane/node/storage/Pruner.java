@@ -1,0 +1,200 @@
+package coop.cirrane.node.storage;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.ledger.MerkleNode;
+import coop.cirrane.ledger.StateChange;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.node.storage.Manifest.Position;
+import coop.cirrane.node.storage.StorageMessage.HoldingRequest;
+import coop.cirrane.node.storage.StorageMessage.HoldingResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes old segment files and their index rows. A block is deleted only after other nodes with
+ * more than a third of the weight, and so at least one honest node, have confirmed that they hold
+ * it and have no retention period. Two pruning nodes therefore never rely on each other.
+ */
+record Pruner(LedgerStorage storage, StoragePeers peers, String ownNodeId) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Pruner.class);
+  private static final int MAX_ROWS_PER_WRITE = 1_024;
+
+  /** Prunes the whole files whose blocks have a time before {@code cutoffMs}. */
+  void pruneBefore(long cutoffMs) throws IOException {
+    long oldHeight = findLastOldHeight(cutoffMs, Long.MAX_VALUE);
+    if (oldHeight > 0) {
+      long confirmedHeight = queryConfirmedHeight();
+      long height = findLastOldHeight(cutoffMs, confirmedHeight);
+      if (height > 0) {
+        moveEdge(height);
+      } else {
+        LOGGER.warn(
+            "Retention waits: other nodes with over a third of the weight confirm the blocks up to {} only",
+            confirmedHeight);
+      }
+    }
+    deletePrunedData();
+  }
+
+  /** Returns the last height of the newest file that may be pruned, or 0. */
+  private long findLastOldHeight(long cutoffMs, long maxHeight) {
+    DiskLedgerStore store = storage.getStore();
+    Manifest manifest = store.getManifest();
+    long lastHeight = 0;
+    for (long nextHeight :
+        storage.getLog().listFirstHeights().tailSet(manifest.pruned().height() + 1, false)) {
+      long height = nextHeight - 1;
+      if (manifest.gap().isPresent()
+          || height > maxHeight
+          || height >= store.getOldestReferencedHeight()
+          || store
+              .findArchivedBlock(height)
+              .filter(archived -> archived.header().timestampMs() < cutoffMs)
+              .isEmpty()) {
+        break;
+      }
+      lastHeight = height;
+    }
+    return lastHeight;
+  }
+
+  /** Returns the greatest height that more than a third of the weight confirms, or 0. */
+  private long queryConfirmedHeight() {
+    Snapshot snapshot = storage.getLatestEpoch().snapshot();
+    Map<NodeInfo, Supplier<Optional<HoldingResponse>>> responses = new HashMap<>();
+    for (NodeInfo node : snapshot.nodes()) {
+      if (!node.nodeId().equals(ownNodeId)) {
+        responses.put(
+            node, peers.sendRequest(node.nodeId(), new HoldingRequest(), HoldingResponse.class));
+      }
+    }
+    NavigableMap<Long, Long> weightsByHeight = new TreeMap<>();
+    responses.forEach(
+        (node, response) ->
+            response
+                .get()
+                .ifPresent(
+                    holding ->
+                        weightsByHeight.merge(
+                            holding.archivedHeight(), (long) node.weight(), Long::sum)));
+    long weight = 0;
+    for (Map.Entry<Long, Long> level : weightsByHeight.descendingMap().entrySet()) {
+      weight += level.getValue();
+      if (3 * weight > snapshot.totalWeight()) {
+        return level.getKey();
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Durably marks the blocks up to {@code height} as pruned, with the entries that refer to them.
+   */
+  private void moveEdge(long height) {
+    DiskLedgerStore store = storage.getStore();
+    Manifest manifest = store.getManifest();
+    long[] ledgerSize = {manifest.pruned().ledgerSize()};
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forEntries(ledgerSize[0]),
+            IndexKeys.forEntries(manifest.tip().ledgerSize() + 1),
+            (key, value) -> {
+              ledgerSize[0] = IndexKeys.readLastLong(key);
+              EntriesRow row = new EntriesRow(value);
+              return row.getHeight() < height || row.getOldestReferencedHeight() <= height;
+            });
+    EntryReader reader = new EntryReader(store);
+    List<StateChange> rows = new ArrayList<>();
+    rows.add(
+        new StateChange.DeleteRange(IndexKeys.forEntries(0), IndexKeys.forEntries(ledgerSize[0])));
+    for (int level = 0; ledgerSize[0] >>> level > 0; level++) {
+      // The last complete node of a level stays if later proofs have it as a left sibling.
+      long nodeCount = ledgerSize[0] >>> level;
+      rows.add(
+          new StateChange.DeleteRange(
+              IndexKeys.forMerkleNode(level, 0), IndexKeys.forMerkleNode(level, nodeCount & ~1L)));
+      if (nodeCount % 2 == 1) {
+        rows.add(
+            BlockIndexer.createRow(
+                new MerkleNode(level, nodeCount - 1, reader.getNode(level, nodeCount - 1))));
+      }
+    }
+    store.writeIndex(rows, current -> current.withPruned(new Position(height, ledgerSize[0])));
+    storage.getDatabase().flush(true);
+    LOGGER.info("Pruning the blocks up to {} and the entries before {}", height, ledgerSize[0]);
+  }
+
+  /** Deletes each file after its rows, so that a later call finishes an interrupted one. */
+  private void deletePrunedData() throws IOException {
+    Position edge = storage.getStore().getManifest().pruned();
+    NavigableSet<Long> firstHeights =
+        storage.getLog().listFirstHeights().headSet(edge.height(), true);
+    if (firstHeights.isEmpty()) {
+      return;
+    }
+    deletePostings(edge.ledgerSize() / EntryTags.CHUNK_ENTRY_COUNT);
+    for (long firstHeight : firstHeights) {
+      long endHeight =
+          Objects.requireNonNullElse(firstHeights.higher(firstHeight), edge.height() + 1);
+      for (long height = firstHeight; height < endHeight; height++) {
+        storage.getStore().getBlocks().readFromDisk(height).ifPresent(this::deleteRows);
+      }
+      storage.getDatabase().flush(true);
+      storage.getLog().deleteFiles(firstHeight, endHeight);
+    }
+    storage.getRocksDatabase().compact(RocksDatabase.Table.INDEX);
+  }
+
+  private void deleteRows(ArchivedBlock archived) {
+    List<byte[]> keys = BlockIndexer.listBatchKeys(archived);
+    for (Entry entry : archived.entries()) {
+      if (entry.content() instanceof Entry.Decision decision) {
+        keys.add(IndexKeys.forProposal(decision.proposalId()));
+      }
+    }
+    deleteKeys(keys);
+  }
+
+  private void deletePostings(long endChunk) {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] fromKey = IndexKeys.forPosting(0, 0);
+    do {
+      keys.clear();
+      storage
+          .getStore()
+          .getIndex()
+          .scanState(
+              fromKey,
+              IndexKeys.forPosting(-1, -1),
+              (key, _) -> {
+                if (IndexKeys.readLastLong(key) < endChunk) {
+                  keys.add(key);
+                }
+                return keys.size() < MAX_ROWS_PER_WRITE;
+              });
+      deleteKeys(keys);
+      fromKey = keys.isEmpty() ? fromKey : keys.getLast();
+    } while (keys.size() == MAX_ROWS_PER_WRITE);
+  }
+
+  /** Flushes early, so that the replica thread never finds the write buffer full. */
+  private void deleteKeys(List<byte[]> keys) {
+    storage.getDatabase().write(List.of(), Lists.transform(keys, StateChange.Delete::new));
+    storage.getDatabase().flushIfLarge();
+  }
+}

@@ -1,0 +1,288 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.ledger.StateChange;
+import coop.cirrane.ledger.StateReader;
+import coop.cirrane.ledger.StateSnapshot;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB instance with its memory limits. A call after {@link #close} throws. Thread-safe. */
+final class RocksDatabase implements AutoCloseable {
+  /** Separate column families keep the cost of state reads independent of the ledger's size. */
+  enum Table {
+    STATE,
+    INDEX
+  }
+
+  private static final long BLOCK_CACHE_BYTES = 16 << 20;
+  private static final long MEMTABLE_BYTES = 8 << 20;
+  private static final long MAX_WAL_BYTES = 32 << 20;
+
+  private final Path directory;
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  private final Set<ReadOptions> snapshotOptions = ConcurrentHashMap.newKeySet();
+  private final ReadOptions latestOptions;
+  private final Consumer<RocksDBException> onCorruption;
+
+  /** Keeps native objects alive during a call. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  private boolean isClosed;
+
+  @FunctionalInterface
+  private interface Operation<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  RocksDatabase(Path directory, Consumer<RocksDBException> onCorruption) throws RocksDBException {
+    RocksDB.loadLibrary();
+    this.directory = directory;
+    this.onCorruption = onCorruption;
+    Cache blockCache = register(new LRUCache(BLOCK_CACHE_BYTES, 2, false, 0.5));
+    // Partitioned indexes and filters in the block cache bound memory at any ledger size.
+    BlockBasedTableConfig tableConfig =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setFilterPolicy(register(new BloomFilter(10)))
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    ColumnFamilyOptions tableOptions =
+        register(new ColumnFamilyOptions())
+            .setTableFormatConfig(tableConfig)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(3)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setTargetFileSizeBase(32 << 20)
+            .setMaxBytesForLevelBase(64 << 20);
+    DBOptions options =
+        register(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAllowFAllocate(false)
+            .setMaxTotalWalSize(MAX_WAL_BYTES)
+            .setMaxOpenFiles(256)
+            .setMaxFileOpeningThreads(1)
+            .setMaxBackgroundJobs(2)
+            .setBytesPerSync(1 << 20)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setMaxLogFileSize(1 << 20)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+    latestOptions = register(new ReadOptions());
+    try {
+      database =
+          RocksDB.open(
+              options,
+              directory.toString(),
+              List.of(
+                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tableOptions),
+                  new ColumnFamilyDescriptor(
+                      "index".getBytes(StandardCharsets.UTF_8), tableOptions)),
+              handles);
+    } catch (RocksDBException e) {
+      resources.forEach(AbstractNativeReference::close);
+      throw e;
+    }
+  }
+
+  private <T extends AbstractNativeReference> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  static boolean isCorruption(RocksDBException exception) {
+    return exception.getStatus() != null
+        && exception.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  StateReader getReader(Table table) {
+    return new TableReader(table, latestOptions);
+  }
+
+  StateSnapshot openSnapshot(Table table) {
+    return run(
+        () -> {
+          ReadOptions options =
+              new ReadOptions().setFillCache(false).setSnapshot(database.getSnapshot());
+          snapshotOptions.add(options);
+          return new TableReader(table, options);
+        });
+  }
+
+  /** Writes one buffer per table, atomically. */
+  void write(List<WriteBuffer> buffers, boolean isSynced) {
+    run(
+        () -> {
+          try (WriteBatch batch = new WriteBatch();
+              WriteOptions options = new WriteOptions().setSync(isSynced)) {
+            for (int tableIndex = 0; tableIndex < buffers.size(); tableIndex++) {
+              ColumnFamilyHandle handle = handles.get(tableIndex);
+              for (StateChange.DeleteRange range : buffers.get(tableIndex).deletedRanges) {
+                batch.deleteRange(handle, range.fromKey(), range.toKey());
+              }
+              for (Map.Entry<byte[], byte[]> row : buffers.get(tableIndex).rows.entrySet()) {
+                if (WriteBuffer.isTombstone(row.getValue())) {
+                  batch.delete(handle, row.getKey());
+                } else {
+                  batch.put(handle, row.getKey(), row.getValue());
+                }
+              }
+            }
+            database.write(options, batch);
+          }
+          return true;
+        });
+  }
+
+  /** Checks the checksum of every block of every table file. */
+  void verifyChecksums() {
+    run(
+        () -> {
+          database.verifyChecksum();
+          return true;
+        });
+  }
+
+  /** Rewrites the table, which frees the space of deleted rows. */
+  void compact(Table table) {
+    run(
+        () -> {
+          database.compactRange(handles.get(table.ordinal()));
+          return true;
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private <T extends @Nullable Object> T run(Operation<T> operation) {
+    Lock lock = closeLock.readLock();
+    lock.lock();
+    try {
+      checkState(!isClosed, "the index in %s is closed", directory);
+      return operation.run();
+    } catch (RocksDBException e) {
+      if (isCorruption(e)) {
+        onCorruption.accept(e);
+      }
+      throw new StorageException("cannot use the index in " + directory, e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void releaseSnapshot(ReadOptions options) {
+    if (snapshotOptions.remove(options)) {
+      database.releaseSnapshot(options.snapshot());
+      options.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      if (!isClosed) {
+        isClosed = true;
+        List.copyOf(snapshotOptions).forEach(this::releaseSnapshot);
+        handles.forEach(ColumnFamilyHandle::close);
+        database.close();
+        resources.forEach(AbstractNativeReference::close);
+      }
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private final class TableReader implements StateSnapshot {
+    private final ColumnFamilyHandle handle;
+    private final ReadOptions options;
+
+    TableReader(Table table, ReadOptions options) {
+      handle = handles.get(table.ordinal());
+      this.options = options;
+    }
+
+    @Override
+    public byte @Nullable [] getState(byte[] key) {
+      return RocksDatabase.this.<byte @Nullable []>run(
+          () -> database.get(handle, getOptions(), key));
+    }
+
+    @Override
+    public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+      run(
+          () -> {
+            try (Slice upperBound = new Slice(toKey);
+                ReadOptions scanOptions =
+                    new ReadOptions(getOptions()).setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(handle, scanOptions)) {
+              iterator.seek(fromKey);
+              while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+                iterator.next();
+              }
+              iterator.status();
+            }
+            return true;
+          });
+    }
+
+    private ReadOptions getOptions() {
+      checkState(options.isOwningHandle(), "the snapshot is closed");
+      return options;
+    }
+
+    @Override
+    public void close() {
+      closeLock.readLock().lock();
+      try {
+        releaseSnapshot(options);
+      } finally {
+        closeLock.readLock().unlock();
+      }
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package coop.cirrane.node.storage;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks segment files against their checksums, and replaces damaged ones. One thread calls it. */
+final class Scrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final int MAX_FETCHED_BYTES = 32 << 20;
+
+  private final DiskLedgerStore store;
+  private final SegmentLog log;
+  private final BlockFetcher fetcher;
+  private final AtomicLong repairedBlockCount = new AtomicLong();
+
+  Scrubber(LedgerStorage storage, BlockFetcher fetcher) {
+    store = storage.getStore();
+    log = storage.getLog();
+    this.fetcher = fetcher;
+  }
+
+  long getRepairedBlockCount() {
+    return repairedBlockCount.get();
+  }
+
+  /** Repairs the blocks whose read has failed. */
+  void repairReportedBlocks() throws IOException {
+    Set<Long> damagedHeights = store.getBlocks().getDamagedHeights();
+    long checkedFromHeight = Long.MAX_VALUE;
+    for (long height : new TreeSet<>(damagedHeights).descendingSet()) {
+      if (height < checkedFromHeight && store.getManifest().holdsBlock(height)) {
+        checkedFromHeight = getFirstHeight(height, store.getManifest());
+        scrubSegment(height);
+      }
+      if (!store.getManifest().holdsBlock(height)
+          || store.getBlocks().readFromDisk(height).isPresent()) {
+        damagedHeights.remove(height);
+      }
+    }
+  }
+
+  /** Returns the first height of the file that should hold {@code height}. */
+  private long getFirstHeight(long height, Manifest manifest) {
+    long missingHeight =
+        height > manifest.getLastMissing().height()
+            ? manifest.getLastMissing().height()
+            : manifest.pruned().height();
+    return Math.max(
+        missingHeight + 1, Objects.requireNonNullElse(log.listFirstHeights().floor(height), 0L));
+  }
+
+  private long getEndHeight(long height, Manifest manifest) {
+    long lastHeight =
+        height > manifest.getLastMissing().height()
+            ? manifest.tip().height()
+            : manifest.getContiguous().height();
+    return Math.min(
+        lastHeight + 1,
+        Objects.requireNonNullElse(log.listFirstHeights().higher(height), Long.MAX_VALUE));
+  }
+
+  /**
+   * Checks the file that should hold {@code height}, or else the next held block, and repairs it as
+   * far as peers deliver. Returns the height after that file, or 1 after the last file.
+   */
+  @CanIgnoreReturnValue
+  long scrubSegment(long height) throws IOException {
+    Manifest manifest = store.getManifest();
+    if (!manifest.holdsBlock(height)) {
+      return height > manifest.tip().height()
+          ? 1
+          : height <= manifest.pruned().height()
+              ? manifest.pruned().height() + 1
+              : manifest.getLastMissing().height() + 1;
+    }
+    long firstHeight = getFirstHeight(height, manifest);
+    long endHeight = getEndHeight(height, manifest);
+    if (findLastDamagedHeight(firstHeight, endHeight) >= firstHeight) {
+      store.sealSegments();
+      log.sync();
+      repairSegment(firstHeight, getEndHeight(firstHeight, store.getManifest()));
+    }
+    return endHeight;
+  }
+
+  private long findLastDamagedHeight(long firstHeight, long endHeight) {
+    long height = endHeight - 1;
+    while (height >= firstHeight && store.getBlocks().readRecord(height) != null) {
+      height--;
+    }
+    return height;
+  }
+
+  /** Works downward, because a block authenticates its parent. */
+  private void repairSegment(long firstHeight, long endHeight) throws IOException {
+    NavigableMap<Long, byte[]> fetched;
+    long remainingEndHeight = endHeight;
+    do {
+      try (SegmentContents contents = new SegmentContents(log.getPath(firstHeight), firstHeight)) {
+        fetched = fetchMissingBlocks(contents, firstHeight, remainingEndHeight);
+        long intactEndHeight = firstHeight + contents.getCount();
+        Map<Long, byte[]> replacements = fetched;
+        SegmentLog.RecordSource source =
+            height ->
+                replacements.containsKey(height)
+                    ? replacements.get(height)
+                    : contents.readRecord(height);
+        // Blocks past the file's last intact one may belong to a lost file, so they get a file of
+        // their own.
+        Long splitHeight = fetched.ceilingKey(intactEndHeight);
+        if (splitHeight != null) {
+          log.replaceFile(splitHeight, remainingEndHeight, source);
+          remainingEndHeight = splitHeight;
+        }
+        if (intactEndHeight > firstHeight) {
+          log.replaceFile(firstHeight, intactEndHeight, source);
+        }
+      }
+      repairedBlockCount.addAndGet(fetched.size());
+      LOGGER.warn("Rewrote {} with {} blocks from peers", log.getPath(firstHeight), fetched.size());
+    } while (!fetched.isEmpty()
+        && findLastDamagedHeight(firstHeight, remainingEndHeight) >= firstHeight);
+  }
+
+  private NavigableMap<Long, byte[]> fetchMissingBlocks(
+      SegmentContents contents, long firstHeight, long endHeight) throws IOException {
+    NavigableMap<Long, byte[]> fetched = new TreeMap<>();
+    long byteCount = 0;
+    long height = endHeight - 1;
+    while (height >= firstHeight
+        && byteCount < MAX_FETCHED_BYTES
+        && fetched.size() <= SegmentFile.MAX_RECORD_COUNT - StorageMessage.MAX_BLOCK_COUNT) {
+      int missingCount = 0;
+      while (missingCount < StorageMessage.MAX_BLOCK_COUNT
+          && height - missingCount >= firstHeight
+          && !contents.hasRecord(height - missingCount)) {
+        missingCount++;
+      }
+      if (missingCount == 0) {
+        height--;
+        continue;
+      }
+      byte[] childRecord =
+          fetched.containsKey(height + 1)
+              ? fetched.get(height + 1)
+              : contents.readRecord(height + 1);
+      Optional<ArchivedBlock> child =
+          childRecord == null
+              ? store.findArchivedBlock(height + 1)
+              : Optional.of(ByteReader.decode(childRecord, ArchivedBlock::read));
+      List<ArchivedBlock> blocks = fetcher.fetchBlocks(height, missingCount, child);
+      if (blocks.isEmpty()) {
+        LOGGER.error("No peer delivered block {}; it stays unavailable on this node", height);
+        break;
+      }
+      for (ArchivedBlock archived : blocks) {
+        byte[] record = archived.encode();
+        fetched.put(height--, record);
+        byteCount += record.length;
+      }
+    }
+    return fetched;
+  }
+
+  /** The intact records of a file that may be damaged or absent. */
+  private static final class SegmentContents implements Closeable {
+    private final @Nullable SegmentFile file;
+    private final long firstHeight;
+    private final int[] offsets;
+
+    SegmentContents(Path path, long firstHeight) throws IOException {
+      this.firstHeight = firstHeight;
+      file = Files.exists(path) ? new SegmentFile(path, firstHeight) : null;
+      offsets = file == null ? new int[0] : file.scan().offsets();
+    }
+
+    int getCount() {
+      return offsets.length;
+    }
+
+    boolean hasRecord(long height) {
+      return height - firstHeight < offsets.length
+          && offsets[(int) (height - firstHeight)] != SegmentFile.MISSING_OFFSET;
+    }
+
+    byte @Nullable [] readRecord(long height) throws IOException {
+      return file != null && hasRecord(height)
+          ? file.readPayload(offsets[(int) (height - firstHeight)], height)
+          : null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records of a directory of segments in order, without the index and without a lock, so
+ * that it also reads a running node. Damage throws {@link VerificationException}.
+ */
+public final class SegmentReader implements Closeable {
+  private final Iterator<Map.Entry<Long, Path>> files;
+  private @Nullable SegmentFile file;
+  private Path path;
+  private final int[] offsets = new int[SegmentFile.MAX_RECORD_COUNT];
+  private int count;
+  private long offset;
+  private long nextHeight;
+  private final long fromHeight;
+
+  /** Accepts a data directory, a backup or a directory of segment files. */
+  public SegmentReader(Path directory, long fromHeight) throws IOException {
+    NavigableMap<Long, Path> segments = listSegments(directory);
+    this.fromHeight = fromHeight;
+    path = directory;
+    nextHeight = Objects.requireNonNullElse(segments.floorKey(fromHeight), fromHeight);
+    files = segments.tailMap(nextHeight).entrySet().iterator();
+  }
+
+  private static NavigableMap<Long, Path> listSegments(Path directory) throws IOException {
+    Path nested = directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+    boolean isNested = Files.isDirectory(nested);
+    NavigableMap<Long, Path> segments = SegmentFile.listFiles(isNested ? nested : directory);
+    checkArgument(
+        isNested || !segments.isEmpty(),
+        "%s is neither a data directory nor a directory of segment files",
+        directory);
+    return segments;
+  }
+
+  /** Returns the encoding of the next {@link ArchivedBlock}, or null at the end. */
+  public byte @Nullable [] readNext() throws IOException {
+    while (file != null || openNextFile()) {
+      SegmentFile current = requireNonNull(file);
+      long length = current.getLength();
+      byte[] payload = count < offsets.length ? current.readPayload(offset, nextHeight) : null;
+      if (payload != null) {
+        offsets[count++] = (int) offset;
+        offset += SegmentFile.FRAME_HEADER_BYTES + payload.length;
+        if (nextHeight++ >= fromHeight) {
+          return payload;
+        }
+        continue;
+      }
+      boolean isIntact =
+          current.hasFooter(offset, offsets, count)
+              || (!files.hasNext() && current.hasIncompleteFrame(offset, nextHeight, length));
+      check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
+      close();
+    }
+    return null;
+  }
+
+  private boolean openNextFile() throws IOException {
+    if (!files.hasNext()) {
+      return false;
+    }
+    Map.Entry<Long, Path> entry = files.next();
+    check(
+        entry.getKey() == nextHeight,
+        "blocks %s to %s are missing before %s; a pruned or backfilling node does not hold the whole ledger",
+        nextHeight,
+        entry.getKey() - 1,
+        entry.getValue());
+    path = entry.getValue();
+    file = new SegmentFile(path, nextHeight);
+    count = 0;
+    offset = 0;
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package coop.cirrane.node.storage;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.storage.StorageMessage.ReceiptRequest;
+import coop.cirrane.node.storage.StorageMessage.ReceiptResponse;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The storage work that involves peers: scrubbing, repair, retention and pruned receipts. */
+public final class StorageMaintenance implements AutoCloseable {
+  /** The peer transport's channel for {@link #onMessage}. */
+  public static final int CHANNEL = 2;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StorageMaintenance.class);
+  private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
+
+  /** One segment per interval is 1 MB/s, or 90 GB a day. */
+  private static final Duration SEGMENT_SCRUB_INTERVAL = Duration.ofMinutes(1);
+
+  private static final Duration INDEX_SCRUB_INTERVAL = Duration.ofDays(1);
+
+  /**
+   * A receipt is requested from this many peers at once, in each of {@link #RECEIPT_ROUND_COUNT}
+   * rounds.
+   */
+  private static final int RECEIPT_PEERS_PER_ROUND = 4;
+
+  private static final int RECEIPT_ROUND_COUNT = 3;
+
+  private final LedgerStorage storage;
+  private final String nodeId;
+  private final StoragePeers peers;
+  private final Scrubber scrubber;
+  private final Pruner pruner;
+  private final ReceiptVerifier verifier;
+  private final Optional<Duration> retention;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("storage-maintenance").daemon().factory());
+  private long nextScrubHeight;
+
+  /**
+   * @param retention how long blocks are kept; empty to keep all
+   * @param send sends a message to one peer, from any thread
+   */
+  public StorageMaintenance(
+      LedgerStorage storage,
+      SignatureScheme scheme,
+      String nodeId,
+      Optional<Duration> retention,
+      BiConsumer<String, Encodable> send) {
+    this.storage = storage;
+    this.nodeId = nodeId;
+    this.retention = retention;
+    peers = new StoragePeers(send, new HistoryServer(storage, retention.isPresent()));
+    scrubber = new Scrubber(storage, new BlockFetcher(storage, scheme, peers, nodeId));
+    pruner = new Pruner(storage, peers, nodeId);
+    verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
+    // A random start covers the whole ledger even on a node that restarts often.
+    nextScrubHeight =
+        1 + new Random().nextLong(storage.getStore().getManifest().tip().height() + 1);
+  }
+
+  /** Starts the periodic work. */
+  public void start(MeterRegistry registry) {
+    scheduleTask(REPAIR_INTERVAL, scrubber::repairReportedBlocks);
+    scheduleTask(
+        SEGMENT_SCRUB_INTERVAL, () -> nextScrubHeight = scrubber.scrubSegment(nextScrubHeight));
+    scheduleTask(INDEX_SCRUB_INTERVAL, storage.getRocksDatabase()::verifyChecksums);
+    retention.ifPresent(
+        period ->
+            scheduleTask(
+                PRUNE_INTERVAL,
+                () -> pruner.pruneBefore(System.currentTimeMillis() - period.toMillis())));
+    FunctionCounter.builder(
+            "cirrane.storage.repaired.blocks", scrubber, Scrubber::getRepairedBlockCount)
+        .description("Blocks that were repaired from peers")
+        .register(registry);
+    Gauge.builder(
+            "cirrane.storage.damaged.blocks",
+            storage.getStore().getBlocks().getDamagedHeights(),
+            Set::size)
+        .description("Unreadable blocks that await repair")
+        .register(registry);
+    Gauge.builder(
+            "cirrane.storage.first.held.index",
+            storage.getArchive(),
+            LedgerArchive::getFirstHeldIndex)
+        .description("The ledger index from which every entry is held")
+        .register(registry);
+  }
+
+  /** The first run is at a random time, so that nodes that start together do not scrub together. */
+  private void scheduleTask(Duration interval, IoTask task) {
+    long intervalMs = interval.toMillis();
+    thread.scheduleWithFixedDelay(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | RuntimeException e) {
+            if (!thread.isShutdown()) {
+              LOGGER.error("Storage maintenance failed, and will be retried", e);
+            }
+          }
+        },
+        intervalMs + new Random().nextLong(intervalMs),
+        intervalMs,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Handles a message of {@link #CHANNEL} without blocking. */
+  public void onMessage(String peerId, byte[] payload) {
+    peers.onMessage(peerId, payload);
+  }
+
+  /**
+   * Fetches and verifies a receipt that this node does not hold. Blocks for up to 9 s. An empty
+   * result does not prove that the proposal is undecided.
+   */
+  public Optional<Receipt> fetchReceipt(Digest proposalId, Head head) {
+    List<String> peerIds = StoragePeers.drawPeerIds(storage.getLatestEpoch().snapshot(), nodeId);
+    List<EpochTransition> transitions =
+        storage.getArchive().readTransitions(0, head.header().epoch());
+    for (List<String> round :
+        Iterables.limit(Lists.partition(peerIds, RECEIPT_PEERS_PER_ROUND), RECEIPT_ROUND_COUNT)) {
+      var responses =
+          round.stream()
+              .map(
+                  peerId ->
+                      peers.sendRequest(
+                          peerId, new ReceiptRequest(proposalId, head), ReceiptResponse.class))
+              .toList();
+      for (int index = 0; index < round.size(); index++) {
+        Optional<ReceiptBundle.Group> group =
+            responses.get(index).get().flatMap(ReceiptResponse::group);
+        try {
+          if (group.isPresent()) {
+            VerifiedReceipt receipt =
+                verifier
+                    .verify(new ReceiptBundle(transitions, head, List.of(group.get())))
+                    .getFirst();
+            VerificationException.check(
+                receipt.proposalId().equals(proposalId),
+                "it is for proposal %s",
+                receipt.proposalId());
+            return Optional.of(receipt.toReceipt());
+          }
+        } catch (VerificationException e) {
+          LOGGER.warn(
+              "Peer {} served an invalid receipt for {}: {}",
+              round.get(index),
+              proposalId,
+              e.getMessage());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  Scrubber getScrubber() {
+    return scrubber;
+  }
+
+  Pruner getPruner() {
+    return pruner;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    peers.close();
+    thread.close();
+  }
+}

@@ -1,0 +1,96 @@
+package coop.cirrane.node.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.util.List;
+import java.util.Optional;
+
+/** The messages of the storage channel between peers. A response repeats its request's ID. */
+record StorageMessage(long requestId, Body body) implements Encodable {
+  static final int FORMAT_VERSION = 1;
+  static final int MAX_BLOCK_COUNT = 1_024;
+
+  static StorageMessage read(ByteReader reader) {
+    int version = reader.readByte();
+    checkArgument(
+        version == FORMAT_VERSION,
+        "storage message version must be %s, got %s",
+        FORMAT_VERSION,
+        version);
+    return new StorageMessage(
+        reader.readLong(),
+        switch (reader.readTag(6)) {
+          case 0 -> new BlocksRequest(reader.readLong(), reader.readCount(MAX_BLOCK_COUNT));
+          case 1 -> new BlocksResponse(reader.readList(MAX_BLOCK_COUNT, ProvedBlock::read));
+          case 2 -> new HoldingRequest();
+          case 3 -> new HoldingResponse(reader.readLong());
+          case 4 -> new ReceiptRequest(Digest.read(reader), Head.read(reader));
+          default -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
+        });
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeByte(FORMAT_VERSION).writeLong(requestId);
+    switch (body) {
+      case BlocksRequest(long lastHeight, int count) ->
+          writer.writeByte(0).writeLong(lastHeight).writeCount(count);
+      case BlocksResponse(List<ProvedBlock> blocks) -> writer.writeByte(1).writeList(blocks);
+      case HoldingRequest() -> writer.writeByte(2);
+      case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
+      case ReceiptRequest(Digest proposalId, Head head) ->
+          writer.writeByte(4).write(proposalId).write(head);
+      case ReceiptResponse(Optional<ReceiptBundle.Group> group) ->
+          writer.writeByte(5).writeOptional(group);
+    }
+  }
+
+  static boolean isResponseTag(int tag) {
+    return tag % 2 == 1;
+  }
+
+  sealed interface Body {}
+
+  sealed interface Request extends Body {}
+
+  /**
+   * Asks for up to {@code count} blocks in descending order, in which each one authenticates the
+   * next.
+   */
+  record BlocksRequest(long lastHeight, int count) implements Request {}
+
+  record BlocksResponse(List<ProvedBlock> blocks) implements Body {}
+
+  record HoldingRequest() implements Request {}
+
+  /** The peer has no retention period and holds every block up to {@code archivedHeight}. */
+  record HoldingResponse(long archivedHeight) implements Body {}
+
+  record ReceiptRequest(Digest proposalId, Head head) implements Request {}
+
+  record ReceiptResponse(Optional<ReceiptBundle.Group> group) implements Body {}
+
+  /**
+   * A block with the path from its last entry to its ledger root. The hash chain covers the other
+   * entries.
+   */
+  record ProvedBlock(ArchivedBlock archived, List<Digest> lastEntryPath) implements Encodable {
+    static ProvedBlock read(ByteReader reader) {
+      return new ProvedBlock(
+          ArchivedBlock.read(reader), reader.readList(MerkleProofs.MAX_PATH_LENGTH, Digest::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(archived).writeList(lastEntryPath);
+    }
+  }
+}
