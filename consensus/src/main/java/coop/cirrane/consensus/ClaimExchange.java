@@ -107,8 +107,7 @@ final class ClaimExchange {
   private List<SignedClaim> takeDueVotes() {
     long nowMs = context.getNowMs();
     List<EquivocationDetector.HeldVote> dueVotes =
-        detector
-            .streamDissentingVotes(certificates.getCommittedView())
+        detector.listDissentingVotes(certificates).stream()
             .filter(held -> nowMs - held.forwardedMs >= FORWARD_INTERVAL_MS)
             .sorted(
                 Comparator.<EquivocationDetector.HeldVote>comparingLong(held -> held.forwardedMs)

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
@@ -53,6 +55,10 @@ final class EquivocationDetector {
   /** Statements conflict only within a window. */
   private static final class WindowClaims {
     final Map<Integer, List<HeldVote>> votesBySigner = new LinkedHashMap<>();
+
+    /** The held votes that are not known to name a committed block. */
+    final List<HeldVote> unconfirmedVotes = new ArrayList<>();
+
     final Map<Statement, OfVote> certificates = new LinkedHashMap<>();
     final Map<Long, Set<Digest>> proposalsByView = new HashMap<>();
     final Map<Long, Digest> committedHashesByView = new HashMap<>();
@@ -73,7 +79,11 @@ final class EquivocationDetector {
   /** Holds a vote that its signer sent, or a verified one. Returns whether it is new. */
   boolean addVote(int signerIndex, OfVote vote) {
     Statement statement = vote.statement();
-    WindowClaims window = getWindow(statement.window());
+    // A vote does not extend the retention, or a faulty node could keep every window in memory.
+    WindowClaims window =
+        windows.containsKey(statement.window())
+            ? requireNonNull(windows.get(statement.window()))
+            : getWindow(statement.window());
     if (!isNew(signerIndex, statement)) {
       return false;
     }
@@ -88,7 +98,8 @@ final class EquivocationDetector {
           .computeIfAbsent(statement.view(), _ -> new HashSet<>())
           .add(statement.blockHash());
     }
-    return held.add(new HeldVote(vote));
+    held.add(new HeldVote(vote));
+    return window.unconfirmedVotes.add(held.getLast());
   }
 
   boolean isRetained(long window) {
@@ -194,17 +205,31 @@ final class EquivocationDetector {
     return verified.filter(compressed -> compressed.verify(scheme, context.epoch));
   }
 
-  /** Returns the held votes up to {@code committedView} that the chain contradicts. */
-  Stream<HeldVote> streamDissentingVotes(long committedView) {
-    return windows.headMap(Views.getWindow(committedView), true).values().stream()
-        .flatMap(
-            window ->
-                window.votesBySigner.values().stream()
-                    .flatMap(List::stream)
-                    .filter(
-                        held ->
-                            held.claim.statement().view() <= committedView
-                                && isDissenting(held.claim.statement(), window)));
+  /**
+   * Returns the held votes that the chain contradicts, in the views that are committed or skipped.
+   */
+  List<HeldVote> listDissentingVotes(CertificateStore certificates) {
+    long committedView = certificates.getCommittedView();
+    long notarizedView = certificates.getNotarizedView();
+    List<HeldVote> dissentingVotes = new ArrayList<>();
+    for (WindowClaims window : windows.values()) {
+      window.unconfirmedVotes.removeIf(
+          held ->
+              held.claim
+                  .statement()
+                  .blockHash()
+                  .equals(window.committedHashesByView.get(held.claim.statement().view())));
+      for (HeldVote held : window.unconfirmedVotes) {
+        long view = held.claim.statement().view();
+        // An idle cluster commits nothing above the views that it skipped last.
+        boolean isSettled =
+            view <= committedView || (view > notarizedView && view < certificates.getCurrentView());
+        if (isSettled && isDissenting(held.claim.statement(), window)) {
+          dissentingVotes.add(held);
+        }
+      }
+    }
+    return dissentingVotes;
   }
 
   private static boolean isDissenting(Statement statement, WindowClaims window) {
