@@ -298,8 +298,13 @@ final class ReplicaCore implements EpochInstance.Owner {
   @Override
   public void halt(Certificate first, Certificate second) {
     isHalted = true;
-    instance.context.close();
-    environment.listener().onFork(instance.context.epoch, first, second);
+    EpochContext context = instance.context;
+    // The peers on the other branch would otherwise go on serving it.
+    context.send(
+        context.streamPeers(),
+        new Message.Certificates(context.getEpochNumber(), List.of(first, second)));
+    context.close();
+    environment.listener().onFork(context.epoch, first, second);
   }
 
   @Override
