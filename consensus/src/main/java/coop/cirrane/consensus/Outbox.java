@@ -149,6 +149,16 @@ final class Outbox {
 
   void onEpochStarted() {
     rejoinsByNode.clear();
+    if (getInstance.get().context.selfIndex < 0) {
+      Rejection rejection =
+          new Rejection(
+              Rejection.Code.UNAVAILABLE,
+              "this node has left the snapshot and cannot forward submissions");
+      List.copyOf(proposals.keySet()).forEach(proposalId -> drop(proposalId, rejection));
+      unsentProposals.clear();
+      withdrawals.clear();
+      evidence.clear();
+    }
     proposals.values().forEach(pending -> pending.sentWindow = -1);
   }
 
