@@ -271,7 +271,9 @@ final class EpochInstance {
 
   private void onProposed(PendingBlock pending) {
     BlockHeader header = pending.header();
-    if (header.view() >= certificates.getCurrentView()) {
+    // A commit during the signing can have dropped the parent.
+    boolean hasParent = tree.isChildOfCommitted(header) || tree.find(header.parentHash()) != null;
+    if (hasParent && header.view() >= certificates.getCurrentView()) {
       boolean isFirst = Views.isWindowStart(header.view());
       if (isFirst) {
         disseminator.replaceRelays();
