@@ -41,6 +41,7 @@ public final class Main {
           .put("backup", "storage.BackupCommand")
           .put("restore", "storage.RestoreCommand")
           .put("policy", "policy.PolicyCommand")
+          .put("node", "node.NodeCommand")
           .put("signer", "node.SignerCommand")
           .put("ceremony", "ceremony.CeremonyCommand")
           .put("membership", "ceremony.MembershipCommand")

@@ -11,11 +11,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.NativeSignatureScheme;
-import coop.cirrane.node.TestSupport;
-import coop.cirrane.node.config.NodeInitializer;
 import coop.cirrane.node.config.RemoteSignerConfig;
-import coop.cirrane.node.config.SignerConfig;
-import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
@@ -33,35 +29,18 @@ class RemoteSignerTest {
 
   @TempDir Path directory;
   private final Resources resources = new Resources();
-  private final TlsKey nodeKey = TlsKey.generate();
-  private final TlsKey signerKey = TlsKey.generate();
-  private SignerConfig config;
-  private RemoteSignerConfig remoteConfig;
+  private SignerFixture fixture;
   private SignerServer server;
 
   @BeforeEach
   void startServer() throws IOException {
-    config =
-        new SignerConfig(
-            TestSupport.reserveAddress(resources),
-            nodeKey.computeKeyHash(),
-            directory.resolve("data"),
-            directory.resolve("tls.key"),
-            directory.resolve("signing.key"));
-    signerKey.write(config.tlsKeyFile());
-    SigningKeys.generate().write(config.signingKeyFile());
-    NodeInitializer.createJournal(config.dataDirectory());
-    server = resources.add(new SignerServer(config));
-    remoteConfig = new RemoteSignerConfig(config.listenAddress(), signerKey.computeKeyHash());
+    fixture = new SignerFixture(directory, resources);
+    server = fixture.startServer();
   }
 
   @AfterEach
   void closeResources() {
     resources.close();
-  }
-
-  private RemoteSigner connect() throws IOException {
-    return resources.add(RemoteSigner.connect(remoteConfig, nodeKey));
   }
 
   private static Statement createStatement(long blockNumber) {
@@ -79,7 +58,7 @@ class RemoteSignerTest {
 
   @Test
   void signsAndRefusesConflictingVoteAfterRestart() throws IOException {
-    RemoteSigner signer = connect();
+    RemoteSigner signer = fixture.connect();
     assertTrue(
         NativeSignatureScheme.INSTANCE.verifyBls(
             List.of(signer.getBlsKey()),
@@ -87,9 +66,9 @@ class RemoteSignerTest {
             sign(signer, 1).bls().orElseThrow()));
     server.close();
     assertThrows(IOException.class, () -> sign(signer, 1));
-    resources.add(new SignerServer(config));
+    fixture.startServer();
 
-    RemoteSigner restarted = connect();
+    RemoteSigner restarted = fixture.connect();
     assertEquals(2, restarted.getRecords().size());
     SigningResult conflicting = sign(restarted, 2);
     assertTrue(
@@ -98,21 +77,23 @@ class RemoteSignerTest {
 
   @Test
   void newConnectionReplacesPreviousOne() throws IOException {
-    RemoteSigner first = connect();
-    RemoteSigner second = connect();
+    RemoteSigner first = fixture.connect();
+    RemoteSigner second = fixture.connect();
     assertThrows(IOException.class, () -> sign(first, 1));
     assertTrue(sign(second, 2).bls().isPresent());
   }
 
   @Test
   void bothEndsRefuseUnpinnedKeyAndKeepTheActiveConnection() throws IOException {
-    RemoteSigner signer = connect();
-    assertThrows(IOException.class, () -> RemoteSigner.connect(remoteConfig, TlsKey.generate()));
+    RemoteSigner signer = fixture.connect();
+    assertThrows(
+        IOException.class, () -> RemoteSigner.connect(fixture.remoteConfig, TlsKey.generate()));
     assertThrows(
         IOException.class,
         () ->
             RemoteSigner.connect(
-                new RemoteSignerConfig(remoteConfig.address(), Digest.ZERO), nodeKey));
+                new RemoteSignerConfig(fixture.remoteConfig.address(), Digest.ZERO),
+                fixture.nodeKey));
     assertTrue(sign(signer, 1).bls().isPresent());
   }
 }

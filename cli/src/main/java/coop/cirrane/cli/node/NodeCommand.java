@@ -1,0 +1,35 @@
+package coop.cirrane.cli.node;
+
+import coop.cirrane.node.CirraneNode;
+import coop.cirrane.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node until a signal or a failure stops it. */
+@Command(name = "node", description = "Run a node.")
+public final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node.json file.")
+  private Path configFile;
+
+  @Option(names = "--data-dir", paramLabel = "DIRECTORY", description = "Overrides data_directory.")
+  private @Nullable Path dataDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    CirraneNode node =
+        CirraneNode.start(
+            dataDirectory == null
+                ? config
+                : config.withDataDirectory(dataDirectory.toAbsolutePath()));
+    return ServiceProcess.runUntilStopped(node.getTermination(), node::close);
+  }
+}

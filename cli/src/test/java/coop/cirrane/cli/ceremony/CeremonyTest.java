@@ -1,0 +1,143 @@
+package coop.cirrane.cli.ceremony;
+
+import static coop.cirrane.cli.ceremony.CeremonyFixture.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.runtime.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CeremonyTest {
+  @TempDir Path directory;
+  private final List<Path> descriptors = new ArrayList<>();
+  private CeremonyFixture fixture;
+
+  @BeforeEach
+  void createMembers() throws IOException {
+    try (Resources resources = new Resources()) {
+      fixture = new CeremonyFixture(directory, resources);
+      for (int index = 0; index < 4; index++) {
+        descriptors.add(fixture.createMember(index, 20 + index));
+      }
+    }
+  }
+
+  private static void replaceText(Path file, String original, String replacement)
+      throws IOException {
+    String text = Files.readString(file);
+    assertTrue(text.contains(original));
+    Files.writeString(file, text.replace(original, replacement));
+  }
+
+  private static void assertError(String expectedMessage, JsonNode result) {
+    assertTrue(result.toString().contains(expectedMessage), result.toString());
+  }
+
+  @Test
+  void everyoneComputesTheSameLedgerIdAndNoSecretIsPublished() throws IOException {
+    JsonNode assembled =
+        runCommand(
+            0,
+            "ceremony",
+            "assemble",
+            "--output",
+            fixture.genesisFile,
+            "--type",
+            "audit=90",
+            descriptors);
+    JsonNode reordered =
+        runCommand(
+            0,
+            "ceremony",
+            "assemble",
+            "--output",
+            directory.resolve("other.json"),
+            "--type",
+            "audit=90",
+            descriptors.reversed());
+    assertEquals(assembled, reordered);
+    assertEquals(86, assembled.get("total_weight").asInt());
+    String ledgerId = assembled.get("ledger_id").asText();
+    JsonNode checked =
+        runCommand(
+            0, "ceremony", "check", "--ledger-id", ledgerId, fixture.genesisFile, descriptors);
+    assertEquals(4, checked.get("checked_member_count").asInt());
+    runCommand(1, "ceremony", "check", "--ledger-id", "00", fixture.genesisFile);
+
+    String published =
+        Files.readString(descriptors.getFirst()) + Files.readString(fixture.genesisFile);
+    for (Path keyFile :
+        List.of(fixture.getMemberKeyFile(0), fixture.getNodeDirectory(0).resolve("signing.key"))) {
+      assertFalse(
+          published.contains(Json.readFile(keyFile, JsonNode.class).get("ed25519_seed").asText()));
+    }
+  }
+
+  @Test
+  void checkFindsChangeByTheAssembler() throws IOException {
+    runCommand(0, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors);
+    replaceText(fixture.genesisFile, "\"weight\" : 21", "\"weight\" : 19");
+    assertError(
+        "node n1 differs",
+        runCommand(1, "ceremony", "check", fixture.genesisFile, descriptors.get(1)));
+  }
+
+  @Test
+  void assembleRefusesAlteredRepeatedOrTooFewDescriptors() throws IOException {
+    assertError(
+        "duplicate member_id m0",
+        runCommand(
+            2,
+            "ceremony",
+            "assemble",
+            "--output",
+            fixture.genesisFile,
+            descriptors,
+            descriptors.getFirst()));
+    assertError(
+        "node count must be",
+        runCommand(
+            2, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors.subList(0, 3)));
+    assertError(
+        "two-thirds",
+        runCommand(
+            2,
+            "ceremony",
+            "assemble",
+            "--output",
+            fixture.genesisFile,
+            "--type",
+            "audit=66",
+            descriptors));
+    replaceText(descriptors.get(1), "\"weight\" : 21", "\"weight\" : 25");
+    assertError(
+        "signature of member m1 is invalid",
+        runCommand(2, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors));
+    assertFalse(Files.exists(fixture.genesisFile));
+  }
+
+  @Test
+  void noCommandReplacesKeyFile() throws IOException {
+    Path keyFile = fixture.getMemberKeyFile(0);
+    String key = Files.readString(keyFile);
+    runCommand(2, "ceremony", "member", "--member-id", "m0", "--output", keyFile);
+    runCommand(
+        2, "ceremony", "describe", "--name", "grid", "--member-key", keyFile, "--output", keyFile);
+    runCommand(2, "ceremony", "assemble", "--output", keyFile, descriptors);
+    assertError(
+        "file exists",
+        runCommand(
+            2, "membership", "rotate-keys", "n0", "--output-dir", fixture.getNodeDirectory(0)));
+    assertEquals(key, Files.readString(keyFile));
+  }
+}

@@ -1,0 +1,347 @@
+package coop.cirrane.node;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.BallotPolicy;
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.NodeIdentity;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.api.ApiServer;
+import coop.cirrane.node.api.NodeAccess;
+import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.policy.BallotRoutes;
+import coop.cirrane.node.policy.DevnetPolicy;
+import coop.cirrane.node.policy.PolicyEngine;
+import coop.cirrane.node.policy.ReplicaAccess;
+import coop.cirrane.node.runtime.ForkReport;
+import coop.cirrane.node.runtime.ListenerList;
+import coop.cirrane.node.runtime.NodeHost;
+import coop.cirrane.node.runtime.NodeMetrics;
+import coop.cirrane.node.runtime.ReplicaThread;
+import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.runtime.StartupChecks;
+import coop.cirrane.node.signer.LocalSigner;
+import coop.cirrane.node.signer.RemoteSigner;
+import coop.cirrane.node.signer.SigningService;
+import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.transport.Addresses;
+import coop.cirrane.node.transport.PeerTransport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its storage, signer, replica, peer connections, policy and API. */
+public final class CirraneNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CirraneNode.class);
+
+  /** After a restart, nodes that left within this many epochs can still fetch the chain. */
+  private static final int GUEST_EPOCH_COUNT = 8;
+
+  /** Enough to sign the nullify vote that ends a leader's window, and to send it. */
+  private static final Duration YIELD_TIME = Duration.ofMillis(100);
+
+  private final SignatureScheme scheme = NativeSignatureScheme.INSTANCE;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final PrometheusMeterRegistry meterRegistry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ListenerList listeners = new ListenerList();
+
+  /** Closed after the replica thread has ended. */
+  private final Resources resources;
+
+  /** Closed before the replica thread ends. */
+  private final Resources services = new Resources();
+
+  private final NodeConfig config;
+  private final Genesis genesis;
+  private final DataDirectory directory;
+  private final ReplicaThread replicaThread;
+  private final LedgerStorage storage;
+  private final PeerTransport transport;
+  private final Optional<PolicyEngine> policyEngine;
+  private final NodeIdentity identity;
+  private final NodeMetrics metrics;
+  private final Replica replica;
+  private boolean isClosed;
+
+  /** Opens the node's files and starts it. It is ready once it has rejoined its peers. */
+  public static CirraneNode start(NodeConfig config) throws IOException {
+    Resources resources = new Resources();
+    try {
+      return new CirraneNode(config, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  private CirraneNode(NodeConfig config, Resources resources) throws IOException {
+    this.config = config;
+    this.resources = resources;
+    genesis = Json.readFile(config.genesisFile(), Genesis.class);
+    TlsKey tlsKey = TlsKey.read(config.tlsKeyFile());
+    directory = resources.add(DataDirectory.lock(config.dataDirectory()));
+    StartupChecks.checkNoFork(directory);
+    StartupChecks.checkGenesis(directory, genesis, scheme);
+    replicaThread = resources.add(new ReplicaThread(this::fail));
+    SigningService signer =
+        resources.add(
+            config.signer() == null
+                ? new LocalSigner(
+                    SigningKeys.read(config.signingKeyFile()), directory.getJournalFile())
+                : RemoteSigner.connect(config.signer(), tlsKey));
+    identity = new NodeIdentity(config.nodeId(), signer.getEd25519Key(), signer.getBlsKey());
+    storage = resources.add(LedgerStorage.open(directory.getRoot(), genesis, scheme, this::fail));
+    BlockLog blockLog = resources.add(new BlockLog(directory.getBlockLogDirectory()));
+    List<SignedBlock> storedBlocks = blockLog.load();
+    List<JournalRecord> journalRecords = signer.getRecords();
+    transport =
+        resources.add(
+            new PeerTransport(replicaThread, genesis.ledgerId(), config.nodeId(), tlsKey));
+    transport.registerMetrics(meterRegistry);
+    NodeHost host =
+        resources.add(
+            new NodeHost(
+                replicaThread,
+                transport,
+                signer,
+                blockLog,
+                storage::sync,
+                meterRegistry,
+                this::fail));
+    // Added again, because the thread must end before the files that it uses are closed.
+    resources.add(replicaThread);
+    resources.add(services);
+    metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
+    listeners.add(new RuntimeListener());
+    listeners.add(metrics);
+    policyEngine = config.policy().devnet() ? Optional.empty() : Optional.of(createPolicyEngine());
+    BallotPolicy policy = policyEngine.isPresent() ? policyEngine.get() : createDevnetPolicy();
+    replica =
+        new Replica(
+            identity,
+            config.toReplicaConfig(),
+            scheme,
+            storage.getLedger(),
+            policy,
+            host,
+            listeners);
+    transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    ApiServer api = services.add(new ApiServer(config.api(), createNodeAccess()));
+    api.getListeners().forEach(listeners::add);
+    policyEngine.ifPresent(
+        engine ->
+            new BallotRoutes(config.nodeId(), engine, api.getGateway(), getArchive())
+                .register(api.getRouter()));
+
+    transport.listen(Addresses.resolve(config.peerListenAddress()));
+    replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
+    policyEngine.ifPresent(PolicyEngine::start);
+    LOG.info("the API listens on {}", api.start());
+  }
+
+  private NodeAccess createNodeAccess() {
+    return new NodeAccess(
+        config.nodeId(),
+        genesis,
+        scheme,
+        this::runOnReplica,
+        getLedger(),
+        getArchive(),
+        meterRegistry,
+        directory.getRoot(),
+        transport::getSentByteCount);
+  }
+
+  private PolicyEngine createPolicyEngine() throws IOException {
+    ReplicaAccess access =
+        new ReplicaAccess(
+            replicaThread,
+            () -> getLedger().getFinalizedState(),
+            () -> replica.reevaluateBallots());
+    PolicyEngine engine =
+        services.add(
+            new PolicyEngine(
+                config.nodeId(),
+                Optional.ofNullable(config.policy().file()),
+                directory.getRoot(),
+                access));
+    listeners.add(engine);
+    return engine;
+  }
+
+  private BallotPolicy createDevnetPolicy() {
+    LOG.warn("policy.devnet is set: this node approves proposals without any review");
+    int index = genesis.snapshot().indexOf(config.nodeId());
+    return new DevnetPolicy(
+        config.nodeId(),
+        index < 0 ? config.nodeId() : genesis.snapshot().getNode(index).memberId());
+  }
+
+  private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
+    long epochNumber = getLedger().getFinalizedState().epoch().number();
+    for (long number = Math.max(0, epochNumber - GUEST_EPOCH_COUNT);
+        number < epochNumber;
+        number++) {
+      getLedger().findEpoch(number).ifPresent(epoch -> transport.setSnapshot(epoch.snapshot()));
+    }
+    config.guestTlsKeyHashes().forEach(transport::allowGuest);
+    config.bootstrapPeers().forEach(transport::addBootstrapPeer);
+    LOG.info(
+        "node {} of ledger {} starts at height {}",
+        config.nodeId(),
+        genesis.ledgerId(),
+        getLedger().getFinalizedState().height());
+    replica.start(journalRecords, storedBlocks);
+    metrics.startSampling(replicaThread, replica, getLedger());
+  }
+
+  private void onConsensusFrame(String peerId, byte[] payload) {
+    Message message = ByteReader.decode(payload, Message::read);
+    try {
+      replica.onMessage(peerId, message);
+    } catch (DecodingException e) {
+      // The transport would ignore this exception, but the replica's state may be half updated.
+      throw new IllegalStateException("the replica failed on a message from " + peerId, e);
+    }
+  }
+
+  private final class RuntimeListener implements ReplicaListener {
+    @Override
+    public void onEpochStarted(Epoch epoch) {
+      transport.setSnapshot(epoch.snapshot());
+      LOG.info(
+          "epoch {} has {} nodes and total weight {}",
+          epoch.number(),
+          epoch.snapshot().nodeCount(),
+          epoch.snapshot().totalWeight());
+      if (identity.findIndex(epoch.snapshot()) < 0) {
+        LOG.warn(
+            "epoch {} does not hold node {} with these signing keys, so it does not vote",
+            epoch.number(),
+            config.nodeId());
+      }
+    }
+
+    @Override
+    public void onEvent(String description) {
+      LOG.info("{}", description);
+    }
+
+    @Override
+    public void onFork(Epoch epoch, Certificate first, Certificate second) {
+      byte[] report = Json.toBytes(ForkReport.create(epoch, first, second));
+      // The log keeps the certificates even if the disk is full.
+      LOG.error("conflicting finalizations: {}", new String(report, StandardCharsets.UTF_8));
+      try {
+        DurableFiles.replace(directory.getForkFile(), report);
+        fail(
+            new IOException(
+                "saw two conflicting finalizations; both are in " + directory.getForkFile()));
+      } catch (IOException e) {
+        fail(e);
+      }
+    }
+  }
+
+  /**
+   * Stops all work of the replica at once. The owner of the node must then close it. Thread-safe.
+   */
+  public void fail(Throwable failure) {
+    replicaThread.stop();
+    if (!termination.isDone()) {
+      LOG.error("the node stops: {}", Throwables.getRootCause(failure).toString(), failure);
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  /** Completes after {@link #close}, or exceptionally after {@link #fail}. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Runs {@code task} later on the replica thread, unless the node has stopped. Thread-safe. */
+  public void runOnReplica(Consumer<Replica> task) {
+    replicaThread.execute(() -> task.accept(replica));
+  }
+
+  public ReplicaThread getReplicaThread() {
+    return replicaThread;
+  }
+
+  public void addListener(ReplicaListener listener) {
+    listeners.add(listener);
+  }
+
+  /** Closes {@code service} at shutdown, while the replica thread and the storage still exist. */
+  @CanIgnoreReturnValue
+  public <T extends AutoCloseable> T addResource(T service) {
+    return services.add(service);
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  public Genesis getGenesis() {
+    return genesis;
+  }
+
+  public Ledger getLedger() {
+    return storage.getLedger();
+  }
+
+  public LedgerArchive getArchive() {
+    return storage.getArchive();
+  }
+
+  public PeerTransport getTransport() {
+    return transport;
+  }
+
+  public PrometheusMeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  /** Hands over leadership, stops the node and syncs its files. Not for the replica thread. */
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (!termination.isDone()) {
+      runOnReplica(Replica::yieldLeadership);
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(YIELD_TIME);
+    }
+    resources.close();
+    LOG.info("node {} has stopped", config.nodeId());
+    termination.complete(null);
+  }
+}

@@ -1,0 +1,43 @@
+package coop.cirrane.node.signer;
+
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.NodeInitializer;
+import coop.cirrane.node.config.RemoteSignerConfig;
+import coop.cirrane.node.config.SignerConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The files of a signer on loopback, and the key of the node that may use it. */
+final class SignerFixture {
+  final TlsKey nodeKey = TlsKey.generate();
+  final RemoteSignerConfig remoteConfig;
+  private final SignerConfig config;
+  private final Resources resources;
+
+  SignerFixture(Path directory, Resources resources) throws IOException {
+    this.resources = resources;
+    config =
+        new SignerConfig(
+            TestSupport.reserveAddress(resources),
+            nodeKey.computeKeyHash(),
+            directory.resolve("data"),
+            directory.resolve("tls.key"),
+            directory.resolve("signing.key"));
+    TlsKey signerKey = TlsKey.generate();
+    signerKey.write(config.tlsKeyFile());
+    SigningKeys.generate().write(config.signingKeyFile());
+    NodeInitializer.createJournal(config.dataDirectory());
+    remoteConfig = new RemoteSignerConfig(config.listenAddress(), signerKey.computeKeyHash());
+  }
+
+  SignerServer startServer() throws IOException {
+    return resources.add(new SignerServer(config));
+  }
+
+  RemoteSigner connect() throws IOException {
+    return resources.add(RemoteSigner.connect(remoteConfig, nodeKey));
+  }
+}

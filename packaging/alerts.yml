@@ -1,0 +1,68 @@
+# Example Prometheus alerting rules. docs/monitoring.md describes the metrics.
+groups:
+  - name: cirrane
+    rules:
+      - alert: CirraneNodeDown
+        expr: up{job="cirrane"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer. Its last log line says why it stopped.
+      - alert: CirraneNodeNotVoting
+        expr: cirrane_phase{phase="ready"} == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The node is still recovering, or the snapshot does not hold its keys.
+      - alert: CirraneQuorumNotConnected
+        expr: cirrane_peer_connected_weight + cirrane_node_weight < cirrane_commit_quorum_weight
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node is connected to less weight than a commit needs. Run cirrane status.
+      - alert: CirraneHighThresholdsAtRisk
+        expr: (cirrane_peer_connected_weight + cirrane_node_weight) / cirrane_total_weight < 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Few more failures would make the 80% threshold unreachable.
+      - alert: CirraneCommitsStalled
+        # An idle ledger produces no blocks, so only a stall with pending work counts.
+        expr: min_over_time(cirrane_pending_proposals[1m]) > 0 and increase(cirrane_committed_blocks_total[1m]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: Proposals are pending, but no block was committed for a minute.
+      - alert: CirraneOffenseRecorded
+        expr: increase(cirrane_offenses_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger recorded evidence that a node signed conflicting statements.
+      - alert: CirraneLeadersFailing
+        expr: increase(cirrane_nullified_windows_total[5m]) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: Many leader windows end early.
+      - alert: CirraneSlowSync
+        expr: rate(cirrane_batch_seconds_sum[5m]) / rate(cirrane_batch_seconds_count[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Thread {{ $labels.thread }} needs more than 100 ms per sync."
+      - alert: CirraneOverloaded
+        expr: rate(cirrane_replica_delay_seconds_sum[5m]) / rate(cirrane_replica_delay_seconds_count[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Tasks wait more than 100 ms for the replica thread.
+      - alert: CirraneInvalidPeerInput
+        expr: rate(cirrane_peer_invalid_inputs_total[5m]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer keeps sending malformed frames or an unknown key. The log names it.
+      - alert: CirraneDiskAlmostFull
+        expr: disk_free_bytes{job="cirrane"} / disk_total_bytes{job="cirrane"} < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node stops when its data directory is full.
