@@ -135,14 +135,15 @@ final class BallotCaster {
       return false;
     }
     // A sheet counts only if its opening block becomes final. A later block may hold forged
-    // signatures and never become final, so the policy must not see its state.
+    // signatures and never become final, so neither the policy nor this sheet may depend on it.
     PendingBlock opening = tree.find(openingHash);
     LedgerState state =
         opening != null && opening.executed != null
             ? opening.executed.state()
             : context.environment.getFinalizedState();
     OwnSheet previous = sheets.get(openingHash);
-    ChoiceVector recorded = batch.getRecordedChoices(context.selfIndex);
+    ChoiceVector recorded =
+        state.findBatch(openingHash).orElseThrow().getRecordedChoices(context.selfIndex);
     ChoiceVector fixed =
         recorded.fillBlanks(
             previous != null
