@@ -1,0 +1,241 @@
+package coop.cirrane.consensus.signing;
+
+import static coop.cirrane.consensus.signing.SignerFixture.createDigest;
+import static coop.cirrane.consensus.signing.SignerFixture.createEpochId;
+import static coop.cirrane.consensus.signing.SignerFixture.createNotarization;
+import static coop.cirrane.consensus.signing.SignerFixture.createSheet;
+import static coop.cirrane.consensus.signing.SignerFixture.createVote;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
+import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
+import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
+import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
+import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.VoteKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SignerTest {
+  private final SignerFixture fixture = new SignerFixture(JournalRecord.NEW_JOURNAL);
+
+  @ParameterizedTest(name = "{0}({1}), then {2}({3}) of block {4}: {5}")
+  @CsvSource({
+    "PROPOSE, 5, PROPOSE, 5, 2, false",
+    "NOTARIZE, 5, NOTARIZE, 5, 2, false",
+    "FINALIZE, 5, FINALIZE, 5, 2, false",
+    "NOTARIZE, 5, NOTARIZE, 5, 1, true",
+    "NOTARIZE, 5, NOTARIZE, 6, 2, true",
+    "NOTARIZE, 5, FINALIZE, 5, 2, true",
+    "NOTARIZE, 5, NULLIFY, 5, 0, true",
+    "NULLIFY, 5, FINALIZE, 4, 1, true",
+    "NULLIFY, 5, FINALIZE, 5, 1, false",
+    "NULLIFY, 5, FINALIZE, 31, 1, false",
+    "NULLIFY, 5, FINALIZE, 32, 1, true",
+    "FINALIZE, 5, NULLIFY, 0, 0, false",
+    "FINALIZE, 5, NULLIFY, 5, 0, false",
+    "FINALIZE, 5, NULLIFY, 6, 0, true",
+    "FINALIZE, 32, NULLIFY, 31, 0, true",
+    "NULLIFY, 5, NULLIFY, 9, 0, true"
+  })
+  void appliesTheVotingRulesBeforeAndAfterARestart(
+      VoteKind firstKind,
+      long firstView,
+      VoteKind kind,
+      long view,
+      long blockNumber,
+      boolean isAllowed) {
+    assertTrue(fixture.isAccepted(createVote(0, firstKind, firstView, 1)));
+    SignerFixture restarted = new SignerFixture(fixture.records);
+    assertEquals(isAllowed, fixture.isAccepted(createVote(0, kind, view, blockNumber)));
+    assertEquals(isAllowed, restarted.isAccepted(createVote(0, kind, view, blockNumber)));
+    assertTrue(fixture.isAccepted(createVote(1, kind, view, blockNumber)));
+  }
+
+  @Test
+  void signaturesCoverTheEpochAndTheStatement() {
+    SignVote propose = createVote(2, VoteKind.PROPOSE, 0, 1);
+    SignVote notarize = createVote(2, VoteKind.NOTARIZE, 0, 1);
+    assertEquals(
+        Optional.of(fixture.ed25519Key.sign(propose.statement().toSignedBytes(createEpochId(2)))),
+        fixture.process(propose).ed25519());
+    assertEquals(
+        Optional.of(fixture.blsKey.sign(notarize.statement().toSignedBytes(createEpochId(2)))),
+        fixture.process(notarize).bls());
+    assertNotEquals(
+        fixture.process(notarize), fixture.process(createVote(3, VoteKind.NOTARIZE, 0, 1)));
+  }
+
+  @Test
+  void finalizeRequiresAndJournalsTheNotarizationOfItsBlock() {
+    SignVote finalize = createVote(0, VoteKind.FINALIZE, 5, 1);
+    for (Optional<Certificate> notarization :
+        List.of(
+            Optional.<Certificate>empty(),
+            Optional.of(createNotarization(5, 2)),
+            Optional.of(createNotarization(4, 1)))) {
+      assertFalse(
+          fixture.isAccepted(new SignVote(finalize.epochId(), finalize.statement(), notarization)));
+    }
+    assertTrue(fixture.isAccepted(finalize));
+    assertEquals(
+        new JournalRecord.SignedVote(
+            0, finalize.statement(), Optional.of(createNotarization(5, 1))),
+        fixture.records.getLast());
+  }
+
+  @Test
+  void oneGroupSharesOneSyncAndIsCheckedAgainstItself() {
+    List<SigningResult> results =
+        fixture.signer.process(
+            List.of(
+                createVote(0, VoteKind.NOTARIZE, 0, 1),
+                createVote(0, VoteKind.NOTARIZE, 0, 2),
+                createSheet(0, 0, "yyy")));
+    assertEquals(
+        List.of(false, true, false),
+        Lists.transform(results, result -> result.refusal().isPresent()));
+    assertEquals(1, fixture.syncCount);
+    assertEquals(results.getFirst(), fixture.process(createVote(0, VoteKind.NOTARIZE, 0, 1)));
+    assertEquals(1, fixture.syncCount);
+  }
+
+  @Test
+  void returnsNoSignatureIfTheSyncFails() {
+    fixture.isDiskFull = true;
+    assertThrows(
+        IllegalStateException.class, () -> fixture.process(createVote(0, VoteKind.NOTARIZE, 0, 1)));
+  }
+
+  @Test
+  void sheetPositionsAreWriteOnce() {
+    assertTrue(fixture.isAccepted(createSheet(0, 1, "y--")));
+    assertTrue(fixture.isAccepted(createSheet(0, 1, "-n-")));
+    fixture.restart();
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "n-y")));
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "ya-")));
+    assertTrue(fixture.isAccepted(createSheet(0, 1, "yna")));
+  }
+
+  @Test
+  void refusesASheetThatDoesNotMatchItsHeader() {
+    SignSheet sheet = createSheet(0, 1, "yyy");
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "yyyy")));
+    assertFalse(
+        fixture.isAccepted(new SignSheet(createEpochId(1), sheet.opening(), sheet.choices())));
+  }
+
+  @Test
+  void aMissingJournalAllowsOnlyARejoinUntilTheFloorIsRaised() {
+    SignerFixture wiped = new SignerFixture(List.of());
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
+    assertFalse(wiped.isAccepted(createSheet(0, 64, "yyy")));
+    assertTrue(
+        wiped.process(new SignRejoin(createEpochId(0), createDigest(1))).ed25519().isPresent());
+    wiped.process(new RaiseFloor(new EpochView(0, 64), List.of()));
+    wiped.restart();
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 63, 1)));
+    assertFalse(wiped.isAccepted(createSheet(0, 63, "yyy")));
+    assertTrue(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
+  }
+
+  @Test
+  void pruningKeepsTheRetainedSheetsAndNeverLowersTheFloor() {
+    SignSheet retained = createSheet(0, 1, "y--");
+    fixture.process(retained);
+    fixture.process(createSheet(0, 2, "y--"));
+    fixture.process(
+        new RaiseFloor(new EpochView(0, 64), List.of(retained.opening().computeHash())));
+    fixture.process(new RaiseFloor(new EpochView(0, 0), List.of(retained.opening().computeHash())));
+    assertTrue(fixture.isAccepted(createSheet(0, 1, "yn-")));
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "n--")));
+    assertFalse(fixture.isAccepted(createSheet(0, 2, "yn-")));
+  }
+
+  @Test
+  void aStaleJournalRetainsNoSheet() {
+    SignSheet sheet = createSheet(0, 1, "y--");
+    fixture.process(sheet);
+    fixture.process(new MarkStale());
+    fixture.restart();
+    assertFalse(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
+    fixture.process(new RaiseFloor(new EpochView(0, 64), List.of(sheet.opening().computeHash())));
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "yn-")));
+    assertTrue(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
+  }
+
+  /** Mixes requests, restarts and pruning, and compares every pair of accepted requests. */
+  @Test
+  void neverSignsAConflictInRandomSequences() {
+    int refusalCount = 0;
+    for (long seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      SignerFixture current = new SignerFixture(JournalRecord.NEW_JOURNAL);
+      List<SigningRequest> acceptedRequests = new ArrayList<>();
+      for (int step = 0; step < 100; step++) {
+        SigningRequest request = drawRequest(random);
+        if (current.isAccepted(request)) {
+          assertEquals(
+              List.of(),
+              acceptedRequests.stream().filter(earlier -> conflicts(earlier, request)).toList(),
+              "seed " + seed);
+          acceptedRequests.add(request);
+        } else {
+          refusalCount++;
+        }
+        assertEquals(
+            current.signer.getRecords(),
+            new SigningHistory(current.records).toRecords(),
+            "seed " + seed);
+        if (random.nextInt(8) == 0) {
+          current.restart();
+        }
+      }
+    }
+    assertTrue(refusalCount > 1_000, "the sequences must provoke refusals, got " + refusalCount);
+  }
+
+  private static SigningRequest drawRequest(SplittableRandom random) {
+    long epoch = random.nextInt(2);
+    long view = random.nextInt(29, 35);
+    int draw = random.nextInt(40);
+    if (draw == 0) {
+      return new RaiseFloor(
+          new EpochView(epoch, view),
+          List.of(createSheet(0, random.nextInt(29, 35), "---").opening().computeHash()));
+    }
+    return draw < 12
+        ? createSheet(
+            epoch,
+            view,
+            random
+                .ints(3, 0, 5)
+                .mapToObj(index -> "--yna".substring(index, index + 1))
+                .collect(Collectors.joining()))
+        : createVote(epoch, VoteKind.values()[random.nextInt(4)], view, random.nextInt(2));
+  }
+
+  private static boolean conflicts(SigningRequest first, SigningRequest second) {
+    if (first instanceof SignVote vote && second instanceof SignVote other) {
+      return vote.epochId().equals(other.epochId())
+          && vote.statement().conflictsWith(other.statement());
+    }
+    return first instanceof SignSheet sheet
+        && second instanceof SignSheet other
+        && sheet.opening().equals(other.opening())
+        && sheet.choices().conflictsWith(other.choices());
+  }
+}
