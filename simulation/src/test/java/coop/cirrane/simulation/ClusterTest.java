@@ -1,0 +1,138 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.BarrierResult;
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.BarrierReply;
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.Message.Certificates;
+import coop.cirrane.consensus.Message.RecoveryReply;
+import coop.cirrane.consensus.Message.Status;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.SimulatedClient;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The base of the scripted scenarios. The invariants are checked throughout each of them. */
+abstract class ClusterTest {
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Duration LIFETIME = Duration.ofMinutes(10);
+
+  /** A faulty node that follows the protocol, except for what its test sends in its name. */
+  static final Behavior SCRIPTED = new Behavior() {};
+
+  SimulatedCluster cluster;
+  SimulatedClient client;
+
+  static ClusterOptions createOptions(long seed, int nodeCount) {
+    return new ClusterOptions(seed, Collections.nCopies(nodeCount, 10));
+  }
+
+  /**
+   * Starts the cluster and runs it until it is ready and idle. -Dcirrane.trace=true prints its
+   * events.
+   */
+  void start(ClusterOptions options) {
+    cluster =
+        (Boolean.getBoolean("cirrane.trace") ? options.setTraceSink(System.out::println) : options)
+            .start();
+    client = new SimulatedClient(cluster);
+    cluster.runUntilReady(TIMEOUT);
+    cluster.runUntilQuiescent(Duration.ofSeconds(1), TIMEOUT);
+  }
+
+  void advanceSeconds(int seconds) {
+    cluster.advanceTime(Duration.ofSeconds(seconds));
+  }
+
+  SignedProposal submitProposal() {
+    return client.submit(ProposalType.DISPATCH_RULE, LIFETIME);
+  }
+
+  void assertOutcome(Outcome expected, SignedProposal proposal) {
+    assertEquals(expected, client.waitForOutcome(proposal, TIMEOUT));
+  }
+
+  void assertProposalPasses() {
+    assertOutcome(Outcome.PASSED, submitProposal());
+  }
+
+  Entry getEntry(SignedProposal proposal) {
+    return cluster.getInvariants().findDecision(proposal.id()).orElseThrow();
+  }
+
+  Entry.Decision getDecision(SignedProposal proposal) {
+    return (Entry.Decision) getEntry(proposal).content();
+  }
+
+  Epoch getEpoch() {
+    return cluster.getInvariants().getEpoch();
+  }
+
+  long getCommittedHeight() {
+    return cluster.getInvariants().getBlocks().size();
+  }
+
+  void runUntilEpoch(long epochNumber) {
+    cluster.runUntil("epoch " + epochNumber, TIMEOUT, () -> getEpoch().number() >= epochNumber);
+  }
+
+  /** Returns the honest nodes other than the current leader. */
+  List<SimulatedNode> getFollowers() {
+    SimulatedNode leader = cluster.getLeader();
+    return cluster.getHonestNodes().stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  /** Ends windows until {@code condition} holds for the leader. */
+  void rotateLeaderUntil(Predicate<SimulatedNode> condition) {
+    for (int windowCount = 0; !condition.test(cluster.getLeader()); windowCount++) {
+      assertTrue(windowCount < 500, "no such leader in 500 windows");
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(1);
+    }
+  }
+
+  BarrierResult runBarrier(SimulatedNode node) {
+    List<BarrierResult> results = new ArrayList<>();
+    node.startBarrier(results::add);
+    cluster.runUntil("the barrier calls back", Duration.ofMillis(3_100), () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  /**
+   * Returns whether {@code message} is a vote of {@code kind}, or holds a certificate of that kind.
+   */
+  static boolean carries(Message message, VoteKind kind) {
+    return message instanceof Vote vote
+        ? vote.statement().kind() == kind
+        : getCertificates(message).stream().anyMatch(certificate -> certificate.kind() == kind);
+  }
+
+  private static List<Certificate> getCertificates(Message message) {
+    return switch (message) {
+      case Certificates certificates -> certificates.certificates();
+      case Status status -> status.certificates();
+      case BlockProposal proposal -> proposal.certificates();
+      case RecoveryReply reply -> reply.certificates();
+      case BarrierReply reply -> reply.certificate().stream().toList();
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Keys;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EpochChangeTest extends ClusterTest {
+  private final Set<Integer> deferringIndexes = new HashSet<>();
+
+  /** The nodes in {@link #deferringIndexes} vote only on changes of the snapshot. */
+  private Choice decide(int nodeIndex, SignedProposal proposal) {
+    return deferringIndexes.contains(nodeIndex)
+            && proposal.proposal().type().equals(ProposalType.DISPATCH_RULE)
+        ? Choice.BLANK
+        : Choice.YES;
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void twoThousandOpenProposalsAreDecidedUnderTheNewWeights(long seed) {
+    deferringIndexes.addAll(List.of(0, 1, 2));
+    start(createOptions(seed, 7).setVotePattern(this::decide));
+    List<SignedProposal> proposals = new ArrayList<>();
+    while (proposals.size() < 2_000) {
+      proposals.add(submitProposal());
+      cluster.advanceTime(Duration.ofMillis(1));
+    }
+    cluster.runUntil(
+        "2,000 open proposals",
+        TIMEOUT,
+        () -> cluster.getInvariants().countOpenProposals() == 2_000);
+
+    // The yes weight rises from 40 of 70 to 78 of 108, and nodes keep their choices through a
+    // restart.
+    cluster.getNodes(3, 4).forEach(node -> client.submitWeightChange(node, 29, LIFETIME));
+    runUntilEpoch(1);
+    cluster.getNode(5).losePower();
+    cluster.getNode(5).start();
+    client.waitUntilSettled(TIMEOUT);
+    for (SignedProposal proposal : proposals) {
+      assertEquals(Outcome.PASSED, getDecision(proposal).outcome());
+      assertEquals(getEpoch().number(), getEntry(proposal).epoch());
+      assertEquals(78, getDecision(proposal).yesWeight());
+    }
+  }
+
+  @Test
+  void aBannedNodesBallotStopsCounting() {
+    deferringIndexes.addAll(List.of(2, 3, 4, 5));
+    start(new ClusterOptions(1, List.of(30, 20, 20, 10, 10, 10)).setVotePattern(this::decide));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(2);
+    client.submit(ProposalType.NODE_BAN, cluster.getNode(0).getId(), "\"reason\"", LIFETIME);
+    runUntilEpoch(1);
+
+    deferringIndexes.remove(2); // 70 of 100 under the old weights, but 40 of 70 under the new.
+    cluster.getNode(2).execute(Replica::reevaluateBallots);
+    advanceSeconds(10);
+    assertEquals(Optional.empty(), client.findOutcome(proposal));
+
+    deferringIndexes.remove(3);
+    cluster.getNode(3).execute(Replica::reevaluateBallots);
+    assertOutcome(Outcome.PASSED, proposal);
+    assertEquals(50, getDecision(proposal).yesWeight());
+  }
+
+  @Test
+  void anEpochClosesAlthoughItsBoundaryBlockIsNeverFinalizedDirectly() {
+    start(createOptions(1, 4));
+    Set<Digest> boundaryHashes = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof BlockProposal proposal
+                  && proposal.block().block().header().closesEpoch()) {
+                boundaryHashes.add(proposal.block().block().header().computeChainHash());
+              }
+              return !(message instanceof Vote vote
+                  && carries(vote, VoteKind.FINALIZE)
+                  && boundaryHashes.contains(vote.statement().blockHash()));
+            });
+    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    assertProposalPasses();
+  }
+
+  @Test
+  void aBarrierThatStartsInAClosedEpochCoversTheNextOne() {
+    start(createOptions(1, 7));
+    SimulatedNode reader = getFollowers().getFirst();
+    cluster.getNetwork().partition(List.of(reader));
+    reader.pause();
+    client.submitWeightChange(reader, 1, LIFETIME);
+    runUntilEpoch(1);
+    assertProposalPasses();
+    reader.start();
+    assertFalse(runBarrier(reader).isComplete());
+
+    long height = getCommittedHeight();
+    cluster.getNetwork().heal();
+    assertTrue(runBarrier(reader).isComplete());
+    assertTrue(reader.getHeadHeight() >= height);
+  }
+
+  @Test
+  void aNodeThatMissedManyEpochsCatchesUpAndVotes() {
+    start(createOptions(1, 7));
+    cluster.getNode(6).losePower();
+    for (int epochNumber = 1; epochNumber <= 12; epochNumber++) {
+      client.submitWeightChange(cluster.getNode(epochNumber % 6), 10 + epochNumber % 5, LIFETIME);
+      runUntilEpoch(epochNumber);
+    }
+    assertNodeVotes(cluster.getNode(6));
+  }
+
+  @Test
+  void aNewNodeJoinsAndVotes() {
+    start(createOptions(1, 6));
+    SimulatedNode node = cluster.addNode();
+    assertOutcome(Outcome.PASSED, client.submitNode(node, 10, LIFETIME));
+    runUntilEpoch(1);
+    assertNodeVotes(node);
+  }
+
+  @Test
+  void aRotatedKeyReplacesTheOldOne() {
+    start(createOptions(1, 7));
+    SimulatedNode retired = cluster.getNode(6);
+    SimulatedNode successor =
+        cluster.addNode(
+            retired.getId(), Keys.derive(cluster.getScheme(), "successor"), Behavior.HONEST);
+    assertOutcome(Outcome.PASSED, client.submitNode(successor, 10, LIFETIME));
+    cluster.runUntil(
+        "the old key has no vote",
+        TIMEOUT,
+        () -> retired.getStatus().phase() == ReplicaStatus.Phase.OBSERVING);
+    retired.crash();
+    assertNodeVotes(successor);
+  }
+
+  /** Starts the node, and stops two of the seven nodes so that its vote is needed. */
+  private void assertNodeVotes(SimulatedNode node) {
+    node.start();
+    cluster.runUntilCaughtUp(TIMEOUT);
+    cluster.runUntilReady(TIMEOUT);
+    cluster.getNodes(0, 1).forEach(SimulatedNode::crash);
+    assertProposalPasses();
+  }
+}

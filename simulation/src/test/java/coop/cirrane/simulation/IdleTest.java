@@ -1,0 +1,52 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class IdleTest extends ClusterTest {
+  @Test
+  void anIdleClusterWritesNothingEvenWithReadsAndAnOpenProposal() {
+    start(
+        createOptions(1, 7)
+            .setVotePattern((nodeIndex, _) -> nodeIndex < 3 ? Choice.YES : Choice.BLANK));
+    submitProposal();
+    advanceSeconds(15);
+    long writeCount = cluster.countDiskWrites();
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertTrue(runBarrier(node).isComplete());
+      advanceSeconds(20);
+    }
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  void aDeadLeaderIsReplacedWhileTheClusterIsIdle() {
+    start(createOptions(1, 7));
+    cluster.getLeader().crash();
+    advanceSeconds(3);
+    assertTrue(cluster.getLeader().isRunning());
+    assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofMillis(700)));
+  }
+
+  @Test
+  void journalsAndStoredBlocksStayBoundedUnderLoad() {
+    start(createOptions(1, 4));
+    while (getCommittedHeight() < 600) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(30));
+    }
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertTrue(
+          node.getDisk().getStoredBlockCount() < 150,
+          "stored blocks: " + node.getDisk().getStoredBlockCount());
+      assertTrue(
+          node.getDisk().load().size() < 600, "journal records: " + node.getDisk().load().size());
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.scenario.RandomScenario;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RandomScenarioTest {
+  static LongStream listSeeds() {
+    return LongStream.range(0, 100);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void mixedFaultsBreakNoInvariant(long seed) {
+    assertDoesNotThrow(
+        () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachBehaviorBreaksNoInvariant(BehaviorKind kind) {
+    for (int nodeCount : List.of(4, 7, 13)) {
+      long seed = nodeCount + 100L * kind.ordinal();
+      assertDoesNotThrow(
+          () -> new RandomScenario(seed, nodeCount, kind).run(),
+          "reproduce with: bin/simulate trace %d --behavior %s --nodes %d"
+              .formatted(seed, kind, nodeCount));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TWINS", "INVALID_SIGNATURES", "MUTATED_MESSAGES"})
+  void realSignaturesBreakNoInvariant(BehaviorKind kind) {
+    RandomScenario scenario = new RandomScenario(1, 4, kind);
+    scenario.getOptions().useRealSignatures();
+    assertDoesNotThrow(scenario::run);
+  }
+
+  /** A second class loader has other identity hash codes, as a second JVM would. */
+  @Test
+  void aSeedDeterminesTheWholeTrace() {
+    assertEquals(
+        hashTraces(),
+        new PatchingClassLoader().invokeStatic(RandomScenarioTest.class, "hashTraces"));
+  }
+
+  static String hashTraces() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (long seed = 0; seed < 7; seed++) {
+      RandomScenario scenario = new RandomScenario(seed);
+      scenario.getOptions().setTraceSink(hasher::putUnencodedChars);
+      scenario.run();
+    }
+    return hasher.hash().toString();
+  }
+}

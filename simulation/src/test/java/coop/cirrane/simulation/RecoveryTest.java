@@ -1,0 +1,229 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.Message.SheetVote;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.SimulatedDisk;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends ClusterTest {
+  private void cutPowerEverywhere() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNetwork().heal();
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aFinalizationThatOnlyAClientHoldsSurvivesAPowerLossEverywhere(long seed) {
+    start(createOptions(seed, 4));
+    long height = getCommittedHeight();
+    cluster.getNetwork().setFilter((_, _, message) -> !carries(message, VoteKind.FINALIZE));
+    submitProposal();
+    cluster.runUntil(
+        "a quorum signs finalize",
+        TIMEOUT,
+        () -> cluster.getInvariants().getProvableHeight() > height);
+    assertEquals(height, getCommittedHeight());
+
+    cutPowerEverywhere();
+    cluster.getNode(0).readUntilComplete(TIMEOUT);
+    assertTrue(cluster.getNode(0).getHeadHeight() > height);
+  }
+
+  @ParameterizedTest(name = "{0} of 7 nodes")
+  @ValueSource(ints = {1, 3, 5, 7})
+  void anyNumberOfNodesCanRestartTogether(int restartCount) {
+    start(createOptions(restartCount, 7));
+    SignedProposal proposal = submitProposal();
+    cluster.advanceTime(Duration.ofMillis(150));
+    List<SimulatedNode> nodes = cluster.getNodes().subList(0, restartCount);
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::start);
+    assertOutcome(Outcome.PASSED, proposal);
+    cluster.runUntilReady(TIMEOUT);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aViewEndsAlthoughItNeedsTheNullifyVoteOfARestartedCollector(long seed) {
+    start(createOptions(seed, 4));
+    List<SimulatedNode> followers = getFollowers();
+    SimulatedNode leader = cluster.getLeader();
+    Set<SimulatedNode> nullifiers = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              if (message instanceof Vote vote && carries(vote, VoteKind.NULLIFY)) {
+                nullifiers.add(sender);
+              }
+              return !(message instanceof Vote);
+            });
+    leader.crash();
+    cluster.runUntil("all followers sign nullify", TIMEOUT, () -> nullifiers.size() == 3);
+
+    // With at most two nodes per region, every node is a collector.
+    followers.getFirst().losePower();
+    followers.getFirst().start();
+    cluster.getNetwork().heal();
+    assertProposalPasses();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aNotarizationThatNoNodeFinalizedSurvivesAPowerLossEverywhere(long seed) {
+    start(createOptions(seed, 4));
+    long view = cluster.getLeader().getStatus().view();
+    List<Runnable> delayedDeliveries = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (message instanceof Vote vote
+                  && carries(vote, VoteKind.NOTARIZE)
+                  && vote.statement().view() == view) {
+                delayedDeliveries.add(
+                    () -> receiver.execute(replica -> replica.onMessage(sender.getId(), vote)));
+              }
+              return !(message instanceof Vote);
+            });
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(3); // All sign notarize(view) and then nullify(view).
+    List.copyOf(delayedDeliveries).forEach(Runnable::run);
+    advanceSeconds(3); // All see the notarization, and sign nullify(view + 1).
+    assertEquals(view + 1, cluster.getLeader().getStatus().view());
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> !(message instanceof Vote vote && vote.statement().view() == view));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5); // Only a nullification of view + 1 can form.
+    cluster.getNetwork().heal();
+    assertOutcome(Outcome.PASSED, proposal);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aRejoinedNodeCanEndTheWindowOfItsRejoinAgain(long seed) {
+    start(createOptions(seed, 4));
+    assertProposalPasses();
+    cluster.getNode(0).wipeDisk();
+    cluster.getNode(0).start();
+    cluster.runUntilReady(TIMEOUT);
+    cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
+
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes(0, 1, 2).forEach(SimulatedNode::start);
+    assertProposalPasses();
+  }
+
+  @Test
+  void everyDiskCanBeWipedInTurn() {
+    start(createOptions(1, 4));
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertProposalPasses();
+      node.wipeDisk();
+      node.start();
+      node.readUntilComplete(TIMEOUT);
+      cluster.runUntilReady(TIMEOUT);
+    }
+    assertProposalPasses();
+  }
+
+  @Test
+  void aWipedNodeDoesNotVoteWhileItsRejoinCannotCommit() {
+    start(createOptions(1, 4));
+    cluster.getNode(0).pause();
+    cluster.getNode(1).wipeDisk();
+    cluster.getNode(1).start();
+    long height = getCommittedHeight();
+    submitProposal();
+    advanceSeconds(30);
+    assertEquals(height, getCommittedHeight());
+    assertFalse(cluster.getNode(1).isReady());
+
+    cluster.getNode(0).start();
+    cluster.runUntilReady(TIMEOUT);
+    assertProposalPasses();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aRollbackThatTheChainExposesBlocksResumingFromTheJournal(long seed) {
+    start(createOptions(seed, 4));
+    SimulatedNode node = cluster.getNode(1);
+    SimulatedDisk image = node.getDisk().copy();
+    cluster.getNode(0).pause(); // Every later certificate holds the signature of node 1.
+    assertProposalPasses();
+    node.rollBackDisk(image);
+    node.start();
+    advanceSeconds(30);
+    assertFalse(node.isReady());
+
+    cluster.getNode(0).start();
+    cluster.runUntilReady(TIMEOUT);
+    assertFalse(
+        cluster.getInvariants().isFaulty(node.getId()), "the node signed from its old journal");
+  }
+
+  @ParameterizedTest(name = "wipesDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeThatForgotItsBallotDoesNotCastAnother(boolean wipesDisk) {
+    Choice[] choice = {Choice.YES};
+    start(
+        createOptions(1, 4)
+            .setVotePattern((nodeIndex, _) -> nodeIndex == 0 ? choice[0] : Choice.BLANK));
+    rotateLeaderUntil(leader -> leader.getIndex() != 0);
+    SimulatedNode node = cluster.getNode(0);
+    SimulatedDisk image = node.getDisk().copy();
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof SheetVote));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(2);
+
+    choice[0] = Choice.NO;
+    node.rollBackDisk(wipesDisk ? new SimulatedDisk() : image);
+    node.start();
+    cluster.getNetwork().heal();
+    cluster.runUntilReady(TIMEOUT);
+    node.execute(Replica::reevaluateBallots);
+    advanceSeconds(5);
+    assertTrue(cluster.getInvariants().isOpened(proposal.id()));
+    assertFalse(
+        cluster.getInvariants().isFaulty(node.getId()), "the node signed from its old journal");
+  }
+
+  @Test
+  void aPausedNodeCatchesUpBeforeItCompletesABarrier() {
+    start(createOptions(1, 4));
+    SimulatedNode reader = getFollowers().getFirst();
+    reader.pause();
+    cluster.getNetwork().partition(List.of(reader));
+    for (int index = 0; index < 100; index++) {
+      assertProposalPasses();
+    }
+    long height = getCommittedHeight();
+    cluster.getNetwork().heal();
+    reader.start();
+    assertTrue(runBarrier(reader).isComplete());
+    assertTrue(reader.getHeadHeight() >= height);
+  }
+}

@@ -1,0 +1,138 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.Message.SheetVote;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.simulation.cluster.Keys;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** What a faulty process can do with its keys, bypassing its signer. */
+public record Adversary(NodeProcess process) {
+  public Epoch getEpoch() {
+    return process.getLedger().getFinalizedState().epoch();
+  }
+
+  /** Returns this node's index in the current snapshot, or -1 after its ban. */
+  public int getIndex() {
+    return getEpoch().snapshot().indexOf(process.getNode().getId());
+  }
+
+  public List<String> getPeerIds() {
+    return getEpoch().snapshot().nodes().stream()
+        .map(NodeInfo::nodeId)
+        .filter(id -> !id.equals(process.getNode().getId()))
+        .toList();
+  }
+
+  /** Returns about half of {@code peerIds}, or about 8 of many. */
+  public List<String> drawSubset(List<String> peerIds) {
+    return peerIds.stream()
+        .filter(_ -> process.getRandom().nextInt(Math.max(2, peerIds.size() / 8)) == 0)
+        .toList();
+  }
+
+  public boolean drawBoolean() {
+    return process.getRandom().nextBoolean();
+  }
+
+  public int drawInt(int bound) {
+    return process.getRandom().nextInt(bound);
+  }
+
+  public Digest drawDigest() {
+    return new Digest(process.getRandom().nextLong(), 1, 2, 3);
+  }
+
+  public void sendToSubset(Message message) {
+    process.transmit(drawSubset(getPeerIds()), message);
+  }
+
+  public void repeat(long intervalMs, Runnable action) {
+    process.schedule(
+        1 + process.getRandom().nextLong(2 * intervalMs),
+        () -> {
+          action.run();
+          repeat(intervalMs, action);
+        });
+  }
+
+  public boolean isOwnBlock(BlockProposal proposal) {
+    BlockHeader header = proposal.block().block().header();
+    return header.epoch() == getEpoch().number() && header.leaderIndex() == getIndex();
+  }
+
+  public Vote signVote(Statement statement) {
+    return signVote(getEpoch().id(), statement);
+  }
+
+  public Vote signVote(EpochId epochId, Statement statement) {
+    return new Vote(
+        getEpoch().number(),
+        statement,
+        process.getNode().getKeys().bls().sign(statement.toSignedBytes(epochId)));
+  }
+
+  public SheetVote signSheet(EpochId epochId, Sheet sheet) {
+    Keys keys = process.getNode().getKeys();
+    byte[] bytes = sheet.toSignedBytes(epochId);
+    return new SheetVote(
+        getEpoch().number(), sheet, keys.bls().sign(bytes), keys.ed25519().sign(bytes));
+  }
+
+  public BlockProposal signBlock(Block block, List<Certificate> certificates) {
+    byte[] bytes =
+        new Statement(VoteKind.PROPOSE, block.view(), block.hash()).toSignedBytes(getEpoch().id());
+    return new BlockProposal(
+        getEpoch().number(),
+        new SignedBlock(block, process.getNode().getKeys().ed25519().sign(bytes)),
+        certificates,
+        Optional.empty());
+  }
+
+  /**
+   * Returns an invalid certificate that holds only this node's signature, and claims that one or
+   * all nodes signed.
+   */
+  public Certificate forgeCertificate(Statement statement) {
+    int nodeCount = getEpoch().snapshot().nodeCount();
+    IntStream signers =
+        drawBoolean() || getIndex() < 0 ? IntStream.range(0, nodeCount) : IntStream.of(getIndex());
+    return new Certificate(
+        statement,
+        NodeSet.of(nodeCount, signers),
+        aggregate(List.of(signVote(statement).signature())));
+  }
+
+  public BlsSignature aggregate(List<BlsSignature> signatures) {
+    return process.getCluster().getScheme().aggregate(signatures).orElseThrow();
+  }
+
+  /**
+   * Returns a statement of a random kind about an unknown block, near or far above the current
+   * view.
+   */
+  public Statement drawStatement() {
+    long distance = drawBoolean() ? drawInt(3) : drawInt(1 << (drawBoolean() ? 7 : 30));
+    long view = Math.max(0, process.getReplica().getStatus().view() - 1 + distance);
+    return drawInt(3) == 0
+        ? Statement.createNullify(view)
+        : new Statement(drawBoolean() ? VoteKind.NOTARIZE : VoteKind.FINALIZE, view, drawDigest());
+  }
+}

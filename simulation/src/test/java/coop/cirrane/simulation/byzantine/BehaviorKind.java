@@ -1,0 +1,48 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.simulation.cluster.Behavior;
+
+/** The Byzantine behaviors. */
+public enum BehaviorKind {
+  SILENT,
+  SLOW,
+  TWINS,
+  EQUIVOCATING_LEADER,
+  INVALID_BLOCKS,
+  CENSORS_SUBMISSIONS,
+  CENSORS_SHEETS,
+  WITHHOLDING_COLLECTOR,
+  WITHHOLDING_RELAY,
+  INVALID_SIGNATURES,
+  CANCELLING_SIGNATURES,
+  REPLAY,
+  FALSE_HEIGHT,
+  LYING_REPLIES,
+  DOUBLE_VOTES,
+  CONFLICTING_BALLOTS,
+  ASSEMBLES_CERTIFICATES,
+  MUTATED_MESSAGES;
+
+  public Behavior createBehavior() {
+    return switch (this) {
+      case SILENT -> new SilentNode();
+      case SLOW -> new SlowNode();
+      case TWINS -> new Twin();
+      case EQUIVOCATING_LEADER -> new EquivocatingLeader();
+      case INVALID_BLOCKS -> new InvalidBlockLeader();
+      case CENSORS_SUBMISSIONS -> new CensoringLeader(true);
+      case CENSORS_SHEETS -> new CensoringLeader(false);
+      case WITHHOLDING_COLLECTOR -> new WithholdingCollector();
+      case WITHHOLDING_RELAY -> new WithholdingRelay();
+      case INVALID_SIGNATURES -> new InvalidSigner();
+      case CANCELLING_SIGNATURES -> new CancellingSigner();
+      case REPLAY -> new Replayer();
+      case FALSE_HEIGHT -> new FalseHeightClaimer();
+      case LYING_REPLIES -> new LyingResponder();
+      case DOUBLE_VOTES -> new DoubleVoter();
+      case CONFLICTING_BALLOTS -> new BallotEquivocator();
+      case ASSEMBLES_CERTIFICATES -> new CertificateAssembler();
+      case MUTATED_MESSAGES -> new MessageMutator();
+    };
+  }
+}

@@ -1,0 +1,43 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.SheetVote;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.ModelledSignatureScheme;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.List;
+
+/**
+ * Adds to its BLS signatures an error that the next faulty node's error cancels, so that an
+ * aggregate can be valid although its parts are not. Requires the modelled signature scheme.
+ */
+public final class CancellingSigner implements Behavior {
+  @Override
+  public void send(NodeProcess process, List<String> peerIds, Message message) {
+    if (message instanceof Vote vote) {
+      process.transmit(
+          peerIds, new Vote(vote.epoch(), vote.statement(), addError(process, vote.signature())));
+    } else if (message instanceof SheetVote vote) {
+      process.transmit(
+          peerIds,
+          new SheetVote(
+              vote.epoch(),
+              vote.sheet(),
+              addError(process, vote.blsSignature()),
+              vote.ed25519Signature()));
+    } else {
+      process.transmit(peerIds, message);
+    }
+  }
+
+  private static BlsSignature addError(NodeProcess process, BlsSignature signature) {
+    long rank =
+        process.getCluster().getNodes().stream()
+            .limit(process.getNode().getIndex())
+            .filter(node -> node.getBehavior() instanceof CancellingSigner)
+            .count();
+    return ModelledSignatureScheme.addOffset(signature, rank % 2 == 0 ? 7 : -7);
+  }
+}

@@ -1,0 +1,29 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.Claims;
+import coop.cirrane.consensus.Message.SheetVote;
+import coop.cirrane.consensus.Message.Submission;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+
+/**
+ * Stays responsive and keeps its window, but ignores the submissions or the sheets of other nodes.
+ */
+public final class CensoringLeader implements Behavior {
+  private final boolean censorsSubmissions;
+
+  public CensoringLeader(boolean censorsSubmissions) {
+    this.censorsSubmissions = censorsSubmissions;
+  }
+
+  @Override
+  public void receive(NodeProcess process, String peerId, Message message) {
+    boolean isCensored =
+        message instanceof Claims
+            || (censorsSubmissions ? message instanceof Submission : message instanceof SheetVote);
+    if (!isCensored) {
+      Behavior.super.receive(process, peerId, message);
+    }
+  }
+}

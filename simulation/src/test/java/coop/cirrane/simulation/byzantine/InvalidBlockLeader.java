@@ -1,0 +1,132 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Replaces some of its blocks by correctly signed ones that break a rule, and proposes out of turn.
+ */
+public final class InvalidBlockLeader implements Behavior {
+  private static final long ONE_DAY_MS = 86_400_000;
+
+  private final BlockForger forger = new BlockForger();
+
+  @Override
+  public void receive(NodeProcess process, String peerId, Message message) {
+    forger.addBlock(message);
+    Adversary adversary = new Adversary(process);
+    if (message instanceof BlockProposal proposal
+        && adversary.getIndex() >= 0
+        && adversary.drawInt(8) == 0) {
+      Block parent = proposal.block().block();
+      long view =
+          adversary.drawBoolean()
+              ? parent.view() + 1
+              : Views.getFirstView(Views.getWindow(parent.view()) + 1);
+      if (view < Views.MAX_VIEW) {
+        forger
+            .buildChild(adversary, parent.hash(), view, process.getWallTimeMs())
+            .ifPresent(block -> adversary.sendToSubset(adversary.signBlock(block, List.of())));
+      }
+    }
+    Behavior.super.receive(process, peerId, message);
+  }
+
+  @Override
+  public void send(NodeProcess process, List<String> peerIds, Message message) {
+    forger.addBlock(message);
+    Adversary adversary = new Adversary(process);
+    if (message instanceof BlockProposal proposal
+        && adversary.isOwnBlock(proposal)
+        && adversary.drawInt(3) == 0) {
+      corruptBlock(adversary, proposal.block().block())
+          .ifPresent(
+              block ->
+                  process.transmit(
+                      adversary.getPeerIds(), adversary.signBlock(block, proposal.certificates())));
+    } else {
+      process.transmit(peerIds, message);
+    }
+  }
+
+  private Optional<Block> corruptBlock(Adversary adversary, Block block) {
+    BlockHeader header = block.header();
+    return switch (adversary.drawInt(4)) {
+      case 0 ->
+          forger.buildChild(
+              adversary, header.parentHash(), block.view(), header.timestampMs() + ONE_DAY_MS);
+      case 1 ->
+          forger.buildChild(
+              adversary,
+              header.parentHash(),
+              block.view(),
+              header.timestampMs(),
+              builder -> addForgedBallots(adversary, builder));
+      case 2 -> MessageMutator.mutate(adversary, block, Block::read);
+      default ->
+          MessageMutator.mutate(adversary, block.getBody(), BlockBody::read)
+              .map(body -> replaceBody(block, body));
+    };
+  }
+
+  /** Adds yes ballots in the name of all nodes. */
+  public static void addForgedBallots(Adversary adversary, BlockBuilder builder) {
+    int nodeCount = adversary.getEpoch().snapshot().nodeCount();
+    for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
+      Sheet sheet =
+          new Sheet(
+              batch.openingHash(), ChoiceVector.create(batch.proposals().size(), _ -> Choice.YES));
+      BlsSignature signature =
+          adversary.aggregate(
+              List.of(adversary.signSheet(adversary.getEpoch().id(), sheet).blsSignature()));
+      builder.addBallots(
+          sheet.openingHash(),
+          new BallotRecord(
+              sheet.choices(),
+              new Attestation.Aggregate(
+                  NodeSet.of(nodeCount, IntStream.range(0, nodeCount)), signature)));
+    }
+  }
+
+  private static Block replaceBody(Block block, BlockBody body) {
+    BlockHeader header = block.header();
+    return Block.create(
+        body,
+        bodyHash ->
+            new BlockHeader(
+                header.epoch(),
+                header.snapshotHash(),
+                header.view(),
+                header.height(),
+                header.parentView(),
+                header.parentHash(),
+                header.leaderIndex(),
+                header.timestampMs(),
+                bodyHash,
+                header.batchSize(),
+                header.batchRoot(),
+                header.ledgerSize(),
+                header.ledgerRoot(),
+                header.stateHash(),
+                header.nextSnapshotHash(),
+                header.boundaryHash()));
+  }
+}

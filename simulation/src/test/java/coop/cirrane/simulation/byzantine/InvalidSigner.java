@@ -1,0 +1,48 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.SheetVote;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.List;
+
+/**
+ * Sends some votes and sheets with a wrong or undecodable signature; of a sheet's two, one stays
+ * valid.
+ */
+public final class InvalidSigner implements Behavior {
+  @Override
+  public void send(NodeProcess process, List<String> peerIds, Message message) {
+    Adversary adversary = new Adversary(process);
+    process.transmit(
+        peerIds,
+        adversary.drawBoolean()
+            ? message
+            : switch (message) {
+              case Vote vote -> new Vote(vote.epoch(), vote.statement(), drawSignature(adversary));
+              case SheetVote vote when adversary.drawBoolean() ->
+                  new SheetVote(
+                      vote.epoch(),
+                      vote.sheet(),
+                      drawSignature(adversary),
+                      vote.ed25519Signature());
+              case SheetVote vote ->
+                  new SheetVote(
+                      vote.epoch(),
+                      vote.sheet(),
+                      vote.blsSignature(),
+                      process.getNode().getKeys().ed25519().sign(new byte[1]));
+              default -> message;
+            });
+  }
+
+  private static BlsSignature drawSignature(Adversary adversary) {
+    byte[] bytes = new byte[BlsSignature.UNCOMPRESSED_LENGTH];
+    adversary.process().getRandom().nextBytes(bytes);
+    return adversary.drawBoolean()
+        ? BlsSignature.fromBytes(bytes)
+        : adversary.process().getNode().getKeys().bls().sign(bytes);
+  }
+}

@@ -1,0 +1,27 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.Message.ChainResponse;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.List;
+
+/**
+ * Acknowledges blocks but forwards and serves none, and sends its own to about two-thirds of the
+ * nodes.
+ */
+public final class WithholdingRelay implements Behavior {
+  @Override
+  public void send(NodeProcess process, List<String> peerIds, Message message) {
+    Adversary adversary = new Adversary(process);
+    if (message instanceof BlockProposal proposal) {
+      if (adversary.isOwnBlock(proposal)) {
+        process.transmit(
+            peerIds.stream().filter(peerId -> peerId.hashCode() % 3 != 0).toList(), message);
+      }
+    } else if (!(message instanceof ChainResponse)) {
+      process.transmit(peerIds, message);
+    }
+  }
+}

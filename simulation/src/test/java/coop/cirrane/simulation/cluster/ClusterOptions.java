@@ -1,0 +1,70 @@
+package coop.cirrane.simulation.cluster;
+
+import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.crypto.ModelledSignatureScheme;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** The mutable description of a cluster. Node indexes follow the order of the weights. */
+public final class ClusterOptions {
+  final long seed;
+  final List<Integer> weights;
+  final Map<Integer, Behavior> behaviors = new TreeMap<>();
+  IntFunction<Integer> regionIndexes = index -> index % 3;
+  ReplicaConfig config = ReplicaConfig.DEFAULT;
+  SignatureScheme scheme = ModelledSignatureScheme.INSTANCE;
+  CostModel costs = CostModel.FREE;
+  VotePattern votePattern = VotePattern.UNANIMOUS;
+  Optional<Consumer<String>> traceSink = Optional.empty();
+
+  public ClusterOptions(long seed, List<Integer> weights) {
+    this.seed = seed;
+    this.weights = List.copyOf(weights);
+  }
+
+  /** Makes a node faulty, which exempts it from the invariants. */
+  public ClusterOptions setBehavior(int nodeIndex, Behavior behavior) {
+    behaviors.put(nodeIndex, behavior);
+    return this;
+  }
+
+  public ClusterOptions setRegionIndexes(IntFunction<Integer> regionIndexes) {
+    this.regionIndexes = regionIndexes;
+    return this;
+  }
+
+  public ClusterOptions setConfig(ReplicaConfig config) {
+    this.config = config;
+    return this;
+  }
+
+  public ClusterOptions useRealSignatures() {
+    scheme = NativeSignatureScheme.INSTANCE;
+    return this;
+  }
+
+  public ClusterOptions setCosts(CostModel costs) {
+    this.costs = costs;
+    return this;
+  }
+
+  public ClusterOptions setVotePattern(VotePattern votePattern) {
+    this.votePattern = votePattern;
+    return this;
+  }
+
+  public ClusterOptions setTraceSink(Consumer<String> traceSink) {
+    this.traceSink = Optional.of(traceSink);
+    return this;
+  }
+
+  public SimulatedCluster start() {
+    return new SimulatedCluster(this);
+  }
+}

@@ -1,0 +1,66 @@
+package coop.cirrane.simulation.cluster;
+
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.LedgerState;
+import java.util.Optional;
+
+/** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
+record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Processor processor)
+    implements Ledger {
+  @Override
+  public LedgerState getFinalizedState() {
+    return ledger.getFinalizedState();
+  }
+
+  @Override
+  public Optional<Head> findLatestHead() {
+    return ledger.findLatestHead();
+  }
+
+  @Override
+  public Optional<Epoch> findEpoch(long epochNumber) {
+    return ledger.findEpoch(epochNumber);
+  }
+
+  @Override
+  public ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException {
+    ExecutedBlock executed = ledger.execute(parent, block);
+    for (BatchBallots ballots : block.getBody().ballots()) {
+      processor.charge(
+          costs.ballotRecordNs()
+              * ballots.records().size()
+              * ballots.records().getFirst().choices().size());
+    }
+    return executed;
+  }
+
+  @Override
+  public boolean verifySignatures(Epoch epoch, Block block) {
+    return ledger.verifySignatures(epoch, block);
+  }
+
+  @Override
+  public BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs) {
+    return ledger.startBlock(parent, view, leaderIndex, timestampMs);
+  }
+
+  @Override
+  public void commit(ExecutedBlock block, Optional<Head> head) {
+    ledger.commit(block, head);
+    disk.countLedgerWrite();
+    processor.charge(costs.proposalNs() * block.block().header().batchSize());
+  }
+
+  @Override
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    return ledger.readChain(fromHeight, maxByteCount);
+  }
+}

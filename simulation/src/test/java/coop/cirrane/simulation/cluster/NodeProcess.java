@@ -1,0 +1,287 @@
+package coop.cirrane.simulation.cluster;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.Host;
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.NodeIdentity;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.signing.Signer;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.StateMachine;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of a node, from its start to its crash: the real replica and signer on a simulated host.
+ */
+public final class NodeProcess implements Host, ReplicaListener {
+  private record PendingSignature(SigningRequest request, Consumer<SigningResult> onResult) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final SimulatedDisk disk;
+  private final CostModel costs;
+  private final Processor processor;
+  private final SplittableRandom random;
+  private final long monotonicOffsetMs;
+  private final Signer signer;
+  private final Ledger ledger;
+  private final Replica replica;
+  private final List<PendingSignature> pendingSignatures = new ArrayList<>();
+  private final Set<Digest> droppedProposalIds = new HashSet<>();
+  private boolean isSignerBusy;
+
+  NodeProcess(SimulatedCluster cluster, SimulatedNode node, ClusterOptions options) {
+    this.cluster = cluster;
+    this.node = node;
+    disk = node.getDisk();
+    costs = options.costs;
+    processor = new Processor(cluster.getEvents());
+    random = cluster.getRandom().split();
+    // The origin of a monotonic clock is arbitrary, and can be in the future.
+    monotonicOffsetMs = random.nextLong(-1L << 40, 1L << 40);
+    Keys keys = node.getKeys();
+    SignatureScheme scheme = new MeteredScheme(options.scheme, costs, processor);
+    signer = new Signer(keys.ed25519(), keys.bls(), disk);
+    ledger =
+        new MeteredLedger(
+            new StateMachine(cluster.getGenesis(), scheme, disk.getStore()),
+            disk,
+            costs,
+            processor);
+    replica =
+        new Replica(
+            new NodeIdentity(
+                node.getId(), keys.ed25519().getPublicKey(), keys.bls().getPublicKey()),
+            options.config,
+            scheme,
+            ledger,
+            (proposal, _) -> {
+              Choice choice = options.votePattern.decide(node.getIndex(), proposal);
+              cluster.getInvariants().onPolicyChoice(node, proposal, choice);
+              return choice;
+            },
+            this,
+            this);
+    processor.schedule(0, () -> node.getBehavior().onStart(this));
+  }
+
+  void start() {
+    processor.enqueue(() -> replica.start(signer.getRecords(), disk.loadBlocks()));
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public SimulatedNode getNode() {
+    return node;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public Ledger getLedger() {
+    return ledger;
+  }
+
+  public boolean hasDropped(Digest proposalId) {
+    return droppedProposalIds.contains(proposalId);
+  }
+
+  Processor getProcessor() {
+    return processor;
+  }
+
+  void receive(SimulatedNode sender, Message message, int byteCount) {
+    processor.enqueue(
+        () -> {
+          cluster
+              .getTrace()
+              .log(node, () -> "receives " + Trace.describe(message) + " from " + sender);
+          processor.charge(costs.receiveNs() + byteCount * costs.byteNs());
+          node.getBehavior().receive(this, sender.getId(), message);
+        });
+  }
+
+  /** Puts a message on the network without passing it through the node's behavior. */
+  public void transmit(List<String> peerIds, Message message) {
+    if (message instanceof BlockProposal proposal) {
+      cluster.getInvariants().addHeader(proposal.block().block());
+    }
+    cluster.getNetwork().send(node, peerIds, message, processor, costs);
+  }
+
+  @Override
+  public long getMonotonicTimeMs() {
+    return processor.getTimeUs() / 1_000 + monotonicOffsetMs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return SimulatedCluster.START_TIME_MS + processor.getTimeUs() / 1_000 + node.getClockOffsetMs();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    processor.schedule(Math.max(0, delayMs) * 1_000, task);
+  }
+
+  @Override
+  public void send(List<String> peerIds, Message message) {
+    node.getBehavior().send(this, peerIds, message);
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
+    processor.schedule(drawWorkerDelayUs(), () -> processor.runPreemptibly(work, onResult));
+  }
+
+  /** Without a cost model, random delays stand in for the cost, and reorder the results. */
+  private long drawWorkerDelayUs() {
+    return costs.equals(CostModel.FREE) ? random.nextInt(3_000) + node.drawStallUs(random) : 0;
+  }
+
+  @Override
+  public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    pendingSignatures.add(new PendingSignature(request, onResult));
+    if (!isSignerBusy) {
+      isSignerBusy = true;
+      processor.schedule(0, this::runSigner);
+    }
+  }
+
+  /**
+   * A crash in the first half of the sync loses the records; one in the second half only the
+   * results.
+   */
+  private void runSigner() {
+    List<PendingSignature> group = List.copyOf(pendingSignatures);
+    pendingSignatures.clear();
+    isSignerBusy = !group.isEmpty();
+    if (isSignerBusy) {
+      processor.schedule(
+          drawSyncLatencyUs() / 2,
+          () -> {
+            List<SigningResult> results =
+                signer.process(Lists.transform(group, PendingSignature::request));
+            for (SigningResult result : results) {
+              processor.charge(result.bls().isPresent() ? costs.blsSignNs() : 0);
+              processor.charge(result.ed25519().isPresent() ? costs.ed25519SignNs() : 0);
+            }
+            long delayUs = drawSyncLatencyUs() / 2;
+            for (int index = 0; index < group.size(); index++) {
+              PendingSignature pending = group.get(index);
+              SigningResult result = results.get(index);
+              processor.schedule(delayUs, () -> deliverSignature(pending, result));
+            }
+            processor.schedule(delayUs, this::runSigner);
+          });
+    }
+  }
+
+  private void deliverSignature(PendingSignature pending, SigningResult result) {
+    cluster
+        .getTrace()
+        .log(
+            node,
+            () ->
+                "signs "
+                    + Trace.describe(pending.request())
+                    + result.refusal().map(" REFUSED: "::concat).orElse(""));
+    if (result.refusal().isEmpty()) {
+      cluster.getInvariants().onSigned(node, pending.request());
+    }
+    pending.onResult().accept(result);
+  }
+
+  @Override
+  public void storeBlock(SignedBlock block, Runnable onDurable) {
+    cluster.getInvariants().addHeader(block.block());
+    processor.charge(block.block().getBodyByteCount() * costs.byteNs());
+    writeDurably(() -> disk.storeBlock(block), onDurable);
+  }
+
+  @Override
+  public void pruneBlocks(EpochView floor) {
+    disk.pruneBlocks(floor);
+  }
+
+  @Override
+  public void syncLedger(Runnable onDurable) {
+    writeDurably(disk::syncLedger, onDurable);
+  }
+
+  private void writeDurably(Runnable write, Runnable onDurable) {
+    processor.schedule(
+        drawSyncLatencyUs() / 2,
+        () -> {
+          write.run();
+          processor.schedule(drawSyncLatencyUs() / 2, onDurable);
+        });
+  }
+
+  private long drawSyncLatencyUs() {
+    return costs.syncLatencyUs() / 2
+        + random.nextLong(costs.syncLatencyUs() + 1)
+        + node.drawStallUs(random);
+  }
+
+  @Override
+  public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    cluster
+        .getTrace()
+        .log(
+            node,
+            () ->
+                "commits "
+                    + Trace.describe(block.block())
+                    + " "
+                    + Trace.describe(block.block().getBody()));
+    cluster.notifyCommit(node, block, head);
+  }
+
+  @Override
+  public void onProposalDropped(Digest proposalId, Rejection rejection) {
+    cluster.getTrace().log(node, () -> "drops proposal " + proposalId + ": " + rejection);
+    droppedProposalIds.add(proposalId);
+  }
+
+  @Override
+  public void onEvent(String description) {
+    cluster.getTrace().log(node, () -> "reports: " + description);
+  }
+
+  @Override
+  public void onFork(Epoch epoch, Certificate first, Certificate second) {
+    cluster.getTrace().log(node, () -> "halts on a fork");
+    cluster.getInvariants().onFork(node, epoch, first, second);
+  }
+}

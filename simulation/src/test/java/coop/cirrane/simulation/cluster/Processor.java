@@ -1,0 +1,100 @@
+package coop.cirrane.simulation.cluster;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The one core of a process. It runs tasks in arrival order, each for the time that it charges. */
+final class Processor {
+  /** A worker thread is preempted after this long. */
+  private static final long TIME_SLICE_NS = 1_000_000;
+
+  private final EventQueue events;
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private boolean isBusy;
+  private boolean isPaused;
+  private boolean isStopped;
+  private long chargedNs;
+  private long totalBusyNs;
+
+  Processor(EventQueue events) {
+    this.events = events;
+  }
+
+  /** Returns the time that the running task has reached. */
+  long getTimeUs() {
+    return events.getTimeUs() + chargedNs / 1_000;
+  }
+
+  long getTotalBusyNs() {
+    return totalBusyNs;
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  void charge(long costNs) {
+    chargedNs += costNs;
+  }
+
+  void schedule(long delayUs, Runnable task) {
+    events.scheduleAt(getTimeUs() + delayUs, () -> enqueue(task));
+  }
+
+  void enqueue(Runnable task) {
+    if (!isStopped) {
+      tasks.add(task);
+      runTasks();
+    }
+  }
+
+  /** Runs {@code work} on another thread, which shares the core with the queued tasks. */
+  <T> void runPreemptibly(Supplier<T> work, Consumer<T> onResult) {
+    schedule(
+        0,
+        () -> {
+          T result = work.get();
+          long costNs = chargedNs;
+          chargedNs = 0;
+          consumeTime(costNs, () -> onResult.accept(result));
+        });
+  }
+
+  private void consumeTime(long costNs, Runnable onDone) {
+    charge(Math.min(costNs, TIME_SLICE_NS));
+    schedule(
+        0, costNs > TIME_SLICE_NS ? () -> consumeTime(costNs - TIME_SLICE_NS, onDone) : onDone);
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    runTasks();
+  }
+
+  void stop() {
+    isStopped = true;
+    tasks.clear();
+  }
+
+  private void runTasks() {
+    while (!isBusy && !isPaused && !tasks.isEmpty()) {
+      isBusy = true;
+      tasks.poll().run();
+      totalBusyNs += chargedNs;
+      long endTimeUs = getTimeUs();
+      chargedNs = 0;
+      if (endTimeUs == events.getTimeUs()) {
+        isBusy = false;
+      } else {
+        events.scheduleAt(
+            endTimeUs,
+            () -> {
+              isBusy = false;
+              runTasks();
+            });
+      }
+    }
+  }
+}

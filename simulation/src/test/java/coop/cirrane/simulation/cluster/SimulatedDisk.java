@@ -1,0 +1,102 @@
+package coop.cirrane.simulation.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningJournal;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.ledger.InMemoryLedgerStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** A node's signing journal, stored blocks and ledger store. It outlives the node's processes. */
+public final class SimulatedDisk implements SigningJournal {
+
+  private List<JournalRecord> journalRecords = new ArrayList<>();
+  private final Map<Digest, SignedBlock> blocks = new LinkedHashMap<>();
+  private InMemoryLedgerStore store = new InMemoryLedgerStore();
+  private long writeCount;
+
+  /** Returns the disk of a key that has never signed. The constructor yields a wiped disk. */
+  static SimulatedDisk createInitialized() {
+    SimulatedDisk disk = new SimulatedDisk();
+    disk.replace(JournalRecord.NEW_JOURNAL);
+    return disk;
+  }
+
+  /** Returns an image of this disk, as a volume snapshot would. */
+  public SimulatedDisk copy() {
+    SimulatedDisk image = new SimulatedDisk();
+    image.journalRecords.addAll(journalRecords);
+    image.blocks.putAll(blocks);
+    image.store = store.copy();
+    return image;
+  }
+
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  public int getStoredBlockCount() {
+    return blocks.size();
+  }
+
+  @Override
+  public List<JournalRecord> load() {
+    return journalRecords.stream()
+        .map(record -> ByteReader.decode(record.encode(), JournalRecord::read))
+        .toList();
+  }
+
+  @Override
+  public void append(List<JournalRecord> records) {
+    checkState(!journalRecords.isEmpty(), "append to a missing journal");
+    writeCount++;
+    journalRecords.addAll(records);
+  }
+
+  @Override
+  public void replace(List<JournalRecord> records) {
+    writeCount++;
+    journalRecords = new ArrayList<>(records);
+  }
+
+  List<SignedBlock> loadBlocks() {
+    return List.copyOf(blocks.values());
+  }
+
+  void storeBlock(SignedBlock block) {
+    writeCount++;
+    blocks.put(block.block().hash(), block);
+  }
+
+  void pruneBlocks(EpochView floor) {
+    blocks.values().removeIf(block -> block.block().header().epochView().isBefore(floor));
+  }
+
+  void countLedgerWrite() {
+    writeCount++;
+  }
+
+  void syncLedger() {
+    writeCount++;
+    store.sync();
+  }
+
+  /** Keeps a random prefix of the unsynced commits, as a write-ahead log does. */
+  void dropUnsyncedCommits(RandomGenerator random) {
+    store =
+        store.copyAfterPowerLoss(
+            random.nextBoolean() ? 0 : random.nextInt(store.getUnsyncedWriteCount() + 1));
+  }
+
+  InMemoryLedgerStore getStore() {
+    return store;
+  }
+}

@@ -1,0 +1,263 @@
+package coop.cirrane.simulation.invariant;
+
+import coop.cirrane.consensus.BarrierResult;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
+import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
+import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.invariant.Violation.Kind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Checks every signature, commit and read barrier of the honest nodes when it happens. */
+public final class Invariants {
+  /** Two finalizations on which a replica halted. */
+  public record Fork(SimulatedNode node, Epoch epoch, Certificate first, Certificate second) {}
+
+  private record VoteKey(long epoch, Digest blockHash) {}
+
+  private final SignatureScheme scheme;
+  private final ChainInvariant chain;
+  private final SigningInvariant signing = new SigningInvariant();
+  private final TallyInvariant tally;
+  private final List<Epoch> epochs = new ArrayList<>();
+  private final List<Block> blocks = new ArrayList<>();
+  private final List<List<Entry>> entriesByBlock = new ArrayList<>();
+  private final List<Entry.Offense> offenses = new ArrayList<>();
+  private final List<Fork> forks = new ArrayList<>();
+  private final Set<String> faultyIds = new HashSet<>();
+  private final Set<Head> verifiedHeads = new HashSet<>();
+  private final Map<VoteKey, BitSet> finalizeSigners = new HashMap<>();
+
+  /** For each rolled-back node that has not rejoined, the nonces that it has signed since. */
+  private final Map<String, Set<Digest>> rollbackNonces = new HashMap<>();
+
+  private boolean isEnabled = true;
+
+  public Invariants(Genesis genesis, SignatureScheme scheme) {
+    this.scheme = scheme;
+    chain = new ChainInvariant(genesis.ledgerId());
+    tally = new TallyInvariant(scheme, faultyIds::contains);
+    epochs.add(Epoch.createFirst(genesis));
+  }
+
+  public void addFaultyNode(String nodeId) {
+    faultyIds.add(nodeId);
+  }
+
+  public boolean isFaulty(String nodeId) {
+    return faultyIds.contains(nodeId);
+  }
+
+  /** Lets a run continue past a fork, which faulty nodes with a third of the weight can cause. */
+  public void disable() {
+    isEnabled = false;
+  }
+
+  /** Returns the newest epoch that an honest node has entered. */
+  public Epoch getEpoch() {
+    return epochs.getLast();
+  }
+
+  /**
+   * Returns the greatest height for which a client may hold a head, from an honest or faulty node.
+   */
+  public long getProvableHeight() {
+    return chain.getHeight();
+  }
+
+  /** Returns the committed blocks from height 1 on. */
+  public List<Block> getBlocks() {
+    return Collections.unmodifiableList(blocks);
+  }
+
+  public List<Entry.Offense> getOffenses() {
+    return Collections.unmodifiableList(offenses);
+  }
+
+  public List<Fork> getForks() {
+    return Collections.unmodifiableList(forks);
+  }
+
+  public Optional<Entry> findDecision(Digest proposalId) {
+    return tally.findDecision(proposalId);
+  }
+
+  public boolean isOpened(Digest proposalId) {
+    return tally.isOpened(proposalId);
+  }
+
+  public int countOpenProposals() {
+    return tally.countOpenProposals();
+  }
+
+  public void addHeader(Block block) {
+    chain.addHeader(block);
+  }
+
+  public void onRollback(SimulatedNode node) {
+    rollbackNonces.put(node.getId(), new HashSet<>());
+  }
+
+  public void onPolicyChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
+    if (isEnabled) {
+      tally.addPolicyChoice(node.getId(), proposal.id(), choice);
+    }
+  }
+
+  public void onSigned(SimulatedNode node, SigningRequest request) {
+    String nodeId = node.getId();
+    if (rollbackNonces.containsKey(nodeId)) {
+      if (request instanceof SignRejoin rejoin) {
+        rollbackNonces.get(nodeId).add(rejoin.nonce());
+      } else if (request instanceof SignVote || request instanceof SignSheet) {
+        // It resumed from an old journal that no peer exposed, which the fault model counts as
+        // faulty.
+        addFaultyNode(nodeId);
+      }
+    }
+    if (!isEnabled || isFaulty(nodeId)) {
+      return;
+    }
+    if (request instanceof SignSheet sheet) {
+      signing.addSheet(
+          nodeId, sheet.epochId().epoch(), sheet.opening().computeHash(), sheet.choices());
+    } else if (request instanceof SignVote vote) {
+      signing.addVote(nodeId, vote.epochId().epoch(), vote.statement());
+      if (vote.statement().kind() == VoteKind.FINALIZE) {
+        addFinalizeVote(nodeId, new VoteKey(vote.epochId().epoch(), vote.statement().blockHash()));
+      }
+    }
+  }
+
+  /** Treats a block as final as soon as the faulty nodes could complete its finalization. */
+  private void addFinalizeVote(String nodeId, VoteKey key) {
+    Snapshot snapshot = epochs.get((int) key.epoch()).snapshot();
+    BitSet signers =
+        finalizeSigners.computeIfAbsent(
+            key,
+            _ -> {
+              BitSet faultyIndexes = new BitSet();
+              faultyIds.stream()
+                  .mapToInt(snapshot::indexOf)
+                  .filter(index -> index >= 0)
+                  .forEach(faultyIndexes::set);
+              return faultyIndexes;
+            });
+    signers.set(snapshot.indexOf(nodeId));
+    if (exceedsTwoThirds(snapshot, signers.stream())) {
+      chain.addFinalBlock(key.blockHash());
+    }
+  }
+
+  private static boolean exceedsTwoThirds(Snapshot snapshot, IntStream nodeIndexes) {
+    return 3 * nodeIndexes.mapToLong(snapshot::getWeight).sum() > 2 * snapshot.totalWeight();
+  }
+
+  public void onCommitted(SimulatedNode node, ExecutedBlock executed, Optional<Head> head) {
+    if (!isEnabled) {
+      return;
+    }
+    Block block = executed.block();
+    chain.addHeader(block);
+    chain.addFinalBlock(block.hash());
+    Epoch epoch = epochs.get((int) block.header().epoch());
+    head.filter(verifiedHeads::add)
+        .ifPresent(
+            newHead ->
+                Violation.check(
+                    newHead.header().computeChainHash().equals(block.hash())
+                        && newHead.verify(scheme, epoch)
+                        && exceedsTwoThirds(epoch.snapshot(), newHead.signers().stream()),
+                    Kind.INVALID_HEAD,
+                    "%s committed %s with signers %s",
+                    node,
+                    block,
+                    newHead.signers()));
+    int blockIndex = (int) block.header().height() - 1;
+    if (blockIndex == blocks.size()) {
+      addBlock(epoch, executed);
+    }
+    Violation.check(
+        entriesByBlock.get(blockIndex).equals(executed.entries()),
+        Kind.FORK,
+        "%s derived other entries from %s",
+        node,
+        block);
+  }
+
+  private void addBlock(Epoch epoch, ExecutedBlock executed) {
+    blocks.add(executed.block());
+    entriesByBlock.add(executed.entries());
+    tally.addBlock(epoch, executed);
+    for (Entry entry : executed.entries()) {
+      if (entry.content() instanceof Entry.Offense offense) {
+        Violation.check(
+            isFaulty(offense.nodeId()), Kind.FALSE_ACCUSATION, "%s names an honest node", offense);
+        Violation.check(
+            offenses.stream()
+                .noneMatch(
+                    earlier ->
+                        earlier.nodeId().equals(offense.nodeId())
+                            && earlier.offenseEpoch() == offense.offenseEpoch()
+                            && earlier.kind() == offense.kind()),
+            Kind.FALSE_ACCUSATION,
+            "%s is recorded twice",
+            offense);
+        offenses.add(offense);
+      }
+    }
+    for (Rejoin rejoin : executed.block().getBody().rejoins()) {
+      rollbackNonces.values().removeIf(nonces -> nonces.contains(rejoin.nonce()));
+    }
+    if (executed.block().header().closesEpoch()) {
+      epochs.add(executed.state().epoch());
+    }
+  }
+
+  public void onBarrier(SimulatedNode node, long requiredHeight, BarrierResult result) {
+    if (isEnabled && node.isHonest() && result.isComplete()) {
+      Violation.check(
+          node.getHeadHeight() >= requiredHeight,
+          Kind.STALE_READ,
+          "%s completed a barrier at height %d, but height %d was final before it started",
+          node,
+          node.getHeadHeight(),
+          requiredHeight);
+    }
+  }
+
+  public void onFork(SimulatedNode node, Epoch epoch, Certificate first, Certificate second) {
+    Violation.check(
+        !isEnabled,
+        Kind.FORK,
+        "%s halted on %s and %s",
+        node,
+        first.statement(),
+        second.statement());
+    forks.add(new Fork(node, epoch, first, second));
+  }
+}

@@ -1,0 +1,233 @@
+package coop.cirrane.simulation.invariant;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.simulation.invariant.Violation.Kind;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Recounts the chain's ballots without the ledger's code: every proposal has one outcome, which the
+ * ballots signed under that epoch's snapshot justify, in the first block that holds enough of them.
+ */
+final class TallyInvariant {
+  /** {@code choices} is indexed by position and then by node index. */
+  private record OpenBatch(List<SignedProposal> proposals, Choice[][] choices) {}
+
+  private record Ballot(String nodeId, Digest proposalId, Choice choice) {}
+
+  private final SignatureScheme scheme;
+  private final Predicate<String> isFaulty;
+  private final Set<Ballot> policyBallots = new HashSet<>();
+  private final Map<Digest, OpenBatch> batches = new HashMap<>();
+  private final Map<Digest, Entry> decisions = new HashMap<>();
+  private final Set<Digest> openedIds = new HashSet<>();
+  private final Set<Digest> openedIdsInEpoch = new HashSet<>();
+  private final Map<String, Integer> pendingWeights = new HashMap<>();
+
+  TallyInvariant(SignatureScheme scheme, Predicate<String> isFaulty) {
+    this.scheme = scheme;
+    this.isFaulty = isFaulty;
+  }
+
+  void addPolicyChoice(String nodeId, Digest proposalId, Choice choice) {
+    policyBallots.add(new Ballot(nodeId, proposalId, choice));
+  }
+
+  Optional<Entry> findDecision(Digest proposalId) {
+    return Optional.ofNullable(decisions.get(proposalId));
+  }
+
+  boolean isOpened(Digest proposalId) {
+    return openedIds.contains(proposalId);
+  }
+
+  int countOpenProposals() {
+    return openedIds.size() - decisions.size();
+  }
+
+  void addBlock(Epoch epoch, ExecutedBlock executed) {
+    BlockBody body = executed.block().getBody();
+    executed.openedBatch().ifPresent(batch -> openBatch(epoch, batch));
+    body.ballots().forEach(ballots -> addBallots(epoch, ballots));
+    for (Entry entry : executed.entries()) {
+      if (entry.content() instanceof Entry.Decision decision) {
+        check(
+            entry.epoch() == epoch.number() && decisions.put(decision.proposalId(), entry) == null,
+            "a second outcome or another epoch",
+            entry);
+        checkDecision(epoch, executed.block(), decision);
+      }
+    }
+    body.ballots().forEach(ballots -> checkUndecided(epoch, batches.get(ballots.openingHash())));
+    if (executed.block().header().closesEpoch()) {
+      closeEpoch(executed.state().epoch().snapshot());
+    }
+  }
+
+  private void openBatch(Epoch epoch, Batch batch) {
+    for (SignedProposal proposal : batch.proposals()) {
+      check(
+          openedIdsInEpoch.add(proposal.id()) && !decisions.containsKey(proposal.id()),
+          "opened again",
+          proposal);
+      check(
+          proposal.verify(scheme, epoch.genesis().ledgerId()),
+          "opened without a valid signature",
+          proposal);
+      openedIds.add(proposal.id());
+    }
+    Choice[][] choices = new Choice[batch.proposals().size()][epoch.snapshot().nodeCount()];
+    Arrays.stream(choices).forEach(column -> Arrays.fill(column, Choice.BLANK));
+    batches.put(batch.openingHash(), new OpenBatch(batch.proposals(), choices));
+  }
+
+  private void addBallots(Epoch epoch, BatchBallots ballots) {
+    OpenBatch batch = batches.get(ballots.openingHash());
+    check(batch != null, "ballots for a batch that this epoch did not open", ballots.openingHash());
+    for (BallotRecord record : ballots.records()) {
+      check(
+          record.verify(scheme, epoch, ballots.openingHash()),
+          "not signed under this epoch's snapshot",
+          record);
+      record
+          .attestation()
+          .streamSigners()
+          .forEach(
+              nodeIndex -> {
+                for (int position = 0; position < batch.choices().length; position++) {
+                  if (batch.choices()[position][nodeIndex] == Choice.BLANK) {
+                    Ballot ballot =
+                        new Ballot(
+                            epoch.snapshot().getNode(nodeIndex).nodeId(),
+                            batch.proposals().get(position).id(),
+                            record.choices().get(position));
+                    check(
+                        ballot.choice() == Choice.BLANK
+                            || policyBallots.contains(ballot)
+                            || isFaulty.test(ballot.nodeId()),
+                        "not a choice of the node's policy",
+                        ballot);
+                    batch.choices()[position][nodeIndex] = ballot.choice();
+                  }
+                }
+              });
+    }
+  }
+
+  private void checkDecision(Epoch epoch, Block block, Entry.Decision decision) {
+    OpenBatch batch = batches.get(decision.openingHash());
+    check(batch != null, "decided in a batch that this epoch did not open", decision);
+    SignedProposal signed = batch.proposals().get(decision.position());
+    Choice[] column = batch.choices()[decision.position()];
+    check(
+        signed.id().equals(decision.proposalId())
+            && decision.yesWeight() == sumWeight(epoch, column, Choice.YES)
+            && decision.noWeight() == sumWeight(epoch, column, Choice.NO)
+            && decision.abstainWeight() == sumWeight(epoch, column, Choice.ABSTAIN)
+            && decision
+                .ballotsHash()
+                .equals(
+                    Entry.Decision.hashBallots(
+                        ChoiceVector.create(column.length, index -> column[index]))),
+        "differs from the recorded ballots",
+        decision);
+    Proposal proposal = signed.proposal();
+    boolean isJustified =
+        switch (decision.outcome()) {
+          case PASSED, SUPERSEDED -> isApproved(epoch, proposal, column);
+          case REJECTED -> isRejected(epoch, proposal, column);
+          case EXPIRED -> block.header().timestampMs() > proposal.deadlineMs();
+          case WITHDRAWN ->
+              block.getBody().withdrawals().stream()
+                  .anyMatch(
+                      withdrawal ->
+                          withdrawal.proposalId().equals(signed.id())
+                              && withdrawal.memberKey().equals(proposal.memberKey())
+                              && withdrawal.verify(scheme, epoch.genesis().ledgerId()));
+        };
+    check(isJustified, "not justified by the chain", decision);
+    if (decision.outcome() == Outcome.PASSED
+        && proposal.type().equals(ProposalType.WEIGHT_CHANGE)) {
+      pendingWeights.put(proposal.key(), Integer.parseInt(proposal.value()));
+    } else if (decision.outcome() == Outcome.PASSED
+        && proposal.type().equals(ProposalType.NODE_BAN)) {
+      pendingWeights.put(proposal.key(), 0);
+    }
+  }
+
+  private void checkUndecided(Epoch epoch, OpenBatch batch) {
+    for (int position = 0; position < batch.choices().length; position++) {
+      SignedProposal signed = batch.proposals().get(position);
+      Choice[] column = batch.choices()[position];
+      check(
+          decisions.containsKey(signed.id())
+              || !(isApproved(epoch, signed.proposal(), column)
+                  || isRejected(epoch, signed.proposal(), column)),
+          "has enough ballots but no outcome",
+          signed);
+    }
+  }
+
+  private void closeEpoch(Snapshot next) {
+    pendingWeights.forEach(
+        (nodeId, weight) ->
+            check(
+                weight == (next.indexOf(nodeId) < 0 ? 0 : next.getWeight(next.indexOf(nodeId))),
+                "a passed change had no effect",
+                nodeId));
+    pendingWeights.clear();
+    batches.clear();
+    openedIdsInEpoch.clear();
+  }
+
+  private static boolean isApproved(Epoch epoch, Proposal proposal, Choice[] column) {
+    return reachesThreshold(epoch, proposal, sumWeight(epoch, column, Choice.YES));
+  }
+
+  private static boolean isRejected(Epoch epoch, Proposal proposal, Choice[] column) {
+    return !reachesThreshold(
+        epoch,
+        proposal,
+        sumWeight(epoch, column, Choice.YES) + sumWeight(epoch, column, Choice.BLANK));
+  }
+
+  private static boolean reachesThreshold(Epoch epoch, Proposal proposal, long weight) {
+    return 100 * weight
+        >= epoch.genesis().findType(proposal.type()).orElseThrow().thresholdPercent()
+            * epoch.snapshot().totalWeight();
+  }
+
+  private static long sumWeight(Epoch epoch, Choice[] column, Choice choice) {
+    long weight = 0;
+    for (int index = 0; index < column.length; index++) {
+      weight += column[index] == choice ? epoch.snapshot().getWeight(index) : 0;
+    }
+    return weight;
+  }
+
+  private static void check(boolean condition, String description, Object subject) {
+    Violation.check(condition, Kind.WRONG_OUTCOME, "%s: %s", description, subject);
+  }
+}

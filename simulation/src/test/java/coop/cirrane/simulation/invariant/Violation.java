@@ -1,0 +1,31 @@
+package coop.cirrane.simulation.invariant;
+
+/** A broken invariant. */
+public final class Violation extends AssertionError {
+  private static final long serialVersionUID = 1;
+
+  /** The invariants. docs/simulation.md defines each. */
+  public enum Kind {
+    FORK,
+    INVALID_HEAD,
+    WRONG_OUTCOME,
+    CONFLICTING_SIGNATURES,
+    FALSE_ACCUSATION,
+    STALE_READ,
+    LIVENESS
+  }
+
+  public Violation(Kind kind, String description) {
+    super(kind + ": " + description);
+  }
+
+  /**
+   * Throws unless {@code condition} holds. {@code format} is a {@link java.util.Formatter} string.
+   */
+  @com.google.errorprone.annotations.FormatMethod
+  public static void check(boolean condition, Kind kind, String format, Object... arguments) {
+    if (!condition) {
+      throw new Violation(kind, String.format(format, arguments));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package coop.cirrane.simulation.scenario;
+
+import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.core.Limits;
+import java.util.List;
+
+/** Variants of the default replica configuration. */
+public final class Configs {
+  private Configs() {}
+
+  public static ReplicaConfig create(
+      boolean usesRelays,
+      int pipelineDepth,
+      int minBallotGroupSize,
+      ReplicaConfig.VoteRouting routing) {
+    ReplicaConfig defaults = ReplicaConfig.DEFAULT;
+    return new ReplicaConfig(
+        defaults.blockIntervalMs(),
+        defaults.batchIntervalMs(),
+        defaults.viewTimeoutMs(),
+        usesRelays ? 0 : Limits.MAX_NODE_COUNT,
+        pipelineDepth,
+        minBallotGroupSize,
+        routing,
+        List.of());
+  }
+
+  public static ReplicaConfig create(boolean usesRelays) {
+    ReplicaConfig defaults = ReplicaConfig.DEFAULT;
+    return create(
+        usesRelays,
+        defaults.pipelineDepth(),
+        defaults.minBallotGroupSize(),
+        defaults.voteRouting());
+  }
+}

@@ -1,0 +1,144 @@
+package coop.cirrane.simulation.scenario;
+
+import coop.cirrane.consensus.Message.Certificates;
+import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.simulation.cluster.Network;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedDisk;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Injects random faults of the network, the processes, the disks and the clocks. */
+final class FaultInjector {
+  private enum Fault {
+    LOSSY_LINKS,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    LOST_MESSAGE_KINDS,
+    HEAL,
+    PAUSE,
+    CRASH,
+    POWER_LOSS,
+    POWER_LOSS_EVERYWHERE,
+    DISK_LOSS,
+    CLOCK_SKEW,
+    STALLS
+  }
+
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+  private final List<SimulatedNode> unreliableDiskNodes;
+  private final Map<SimulatedNode, SimulatedDisk> images = new HashMap<>();
+  private final List<Fault> faults = new ArrayList<>();
+
+  /** Only {@code unreliableDiskNodes} lose synced data; they count toward the faulty third. */
+  FaultInjector(
+      SimulatedCluster cluster, SplittableRandom random, List<SimulatedNode> unreliableDiskNodes) {
+    this.cluster = cluster;
+    this.random = random;
+    this.unreliableDiskNodes = unreliableDiskNodes;
+    // Each run uses its own subset of faults, so that rare combinations dominate some runs.
+    faults.add(Fault.HEAL);
+    Arrays.stream(Fault.values()).filter(_ -> random.nextBoolean()).forEach(faults::add);
+  }
+
+  void injectFault() {
+    SimulatedNode node = drawNode();
+    switch (faults.get(random.nextInt(faults.size()))) {
+      case LOSSY_LINKS ->
+          cluster
+              .getNetwork()
+              .setConditions(
+                  new Network.Conditions(
+                      random.nextInt(4) * 0.1,
+                      random.nextInt(2) * 0.1,
+                      random.nextInt(4) * 0.1,
+                      1 << random.nextInt(4, 13)));
+      case PARTITION -> cluster.getNetwork().partition(drawSide());
+      case ONE_WAY_PARTITION -> cluster.getNetwork().partitionOneWay(drawSide());
+      case LOST_MESSAGE_KINDS -> dropMessageKinds();
+      case HEAL -> cluster.getNetwork().heal();
+      case PAUSE -> interrupt(node, SimulatedNode::pause);
+      case CRASH -> interrupt(node, SimulatedNode::crash);
+      case POWER_LOSS -> drawSide().forEach(member -> interrupt(member, SimulatedNode::losePower));
+      case POWER_LOSS_EVERYWHERE ->
+          List.copyOf(cluster.getNodes())
+              .forEach(member -> interrupt(member, SimulatedNode::losePower));
+      case DISK_LOSS ->
+          unreliableDiskNodes.stream().filter(_ -> random.nextBoolean()).forEach(this::damageDisk);
+      case CLOCK_SKEW -> node.setClockOffsetMs(random.nextLong(-100, 100) << random.nextInt(9));
+      case STALLS -> node.setMaxStallMs(random.nextInt(3) * random.nextInt(600));
+    }
+  }
+
+  /** Ends all faults except the Byzantine behaviors and a clock skew of up to 200 ms. */
+  void repairAll() {
+    cluster.getTrace().log("scenario", () -> "ends all faults");
+    cluster.getNetwork().heal();
+    for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
+      node.setClockOffsetMs(random.nextLong(-100, 100));
+      node.setMaxStallMs(0);
+      node.start();
+    }
+  }
+
+  private void interrupt(SimulatedNode node, Consumer<SimulatedNode> fault) {
+    fault.accept(node);
+    cluster.getEvents().schedule(random.nextInt(1 << random.nextInt(4, 13)), node::start);
+  }
+
+  private void damageDisk(SimulatedNode node) {
+    SimulatedDisk image = images.get(node);
+    if (image == null || random.nextInt(3) == 0) {
+      images.put(node, node.getDisk().copy());
+    } else if (random.nextBoolean()) {
+      interrupt(node, _ -> node.rollBackDisk(image));
+    } else {
+      interrupt(node, random.nextBoolean() ? SimulatedNode::wipeDisk : SimulatedNode::loseJournal);
+    }
+  }
+
+  /**
+   * Drops a third of the message kinds on the way to some nodes, which splits the nodes' knowledge.
+   */
+  private void dropMessageKinds() {
+    long salt = random.nextLong();
+    Set<SimulatedNode> side = new HashSet<>(random.nextBoolean() ? drawSide() : cluster.getNodes());
+    cluster.getTrace().log("network", () -> "drops some message kinds");
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              String kindName =
+                  switch (message) {
+                    case Vote vote -> vote.statement().kind().name();
+                    case Certificates certificates when !certificates.certificates().isEmpty() ->
+                        certificates.certificates().getLast().kind().name();
+                    default -> message.getClass().getSimpleName();
+                  };
+              return !side.contains(receiver)
+                  || new SplittableRandom(salt + kindName.hashCode()).nextInt(3) != 0;
+            });
+  }
+
+  private SimulatedNode drawNode() {
+    boolean prefersLeader = random.nextBoolean() && !cluster.getActiveNodes().isEmpty();
+    return prefersLeader
+        ? cluster.getLeader()
+        : cluster.getNode(random.nextInt(cluster.getNodes().size()));
+  }
+
+  private List<SimulatedNode> drawSide() {
+    return random.nextBoolean()
+        ? List.of(drawNode())
+        : cluster.getNodes().stream().filter(_ -> random.nextBoolean()).toList();
+  }
+}

@@ -1,0 +1,176 @@
+package coop.cirrane.simulation.scenario;
+
+import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.SimulatedClient;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.VotePattern;
+import coop.cirrane.simulation.invariant.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One run that a seed determines: a random cluster under random load and faults, and then the
+ * liveness and quiescence checks.
+ */
+public final class RandomScenario {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration IDLE_TIME = Duration.ofSeconds(6);
+
+  private final SplittableRandom random;
+  private final List<Integer> weights;
+  private final List<Integer> faultyIndexes;
+  private final List<Integer> unreliableDiskIndexes = new ArrayList<>();
+  private final ClusterOptions options;
+  private final StringBuilder description = new StringBuilder();
+  private boolean areVotesUnanimous;
+
+  /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
+  public RandomScenario(long seed) {
+    this(seed, 4 + Math.floorMod(seed, 7), List.of(BehaviorKind.values()), true);
+  }
+
+  /** Draws a cluster in which just under a third of the weight has the behavior {@code kind}. */
+  public RandomScenario(long seed, int nodeCount, BehaviorKind kind) {
+    this(seed, nodeCount, List.of(kind), false);
+  }
+
+  private RandomScenario(long seed, int nodeCount, List<BehaviorKind> kinds, boolean mixesFaults) {
+    random = new SplittableRandom(seed).split();
+    weights = WeightTables.drawWeights(random, nodeCount);
+    List<Integer> ranks = random.ints(nodeCount).boxed().toList();
+    faultyIndexes = WeightTables.selectFaultyIndexes(weights, Comparator.comparing(ranks::get));
+    ReplicaConfig config = drawConfig();
+    options = new ClusterOptions(seed, weights).setConfig(config).setVotePattern(drawVotePattern());
+    description.append("weights ").append(weights).append(", ").append(config);
+    int byzantinePercent = mixesFaults ? List.of(0, 70, 100, 100).get(random.nextInt(4)) : 100;
+    for (int index : faultyIndexes) {
+      if (random.nextInt(100) < byzantinePercent) {
+        BehaviorKind kind = kinds.get(random.nextInt(kinds.size()));
+        options.setBehavior(index, kind.createBehavior());
+        description.append(", node ").append(index).append(' ').append(kind);
+      } else {
+        unreliableDiskIndexes.add(index);
+      }
+    }
+  }
+
+  public ClusterOptions getOptions() {
+    return options;
+  }
+
+  private ReplicaConfig drawConfig() {
+    ReplicaConfig.VoteRouting[] routings = ReplicaConfig.VoteRouting.values();
+    return Configs.create(
+        random.nextBoolean(),
+        random.nextInt(1, 6),
+        random.nextInt(1, 6),
+        random.nextBoolean()
+            ? ReplicaConfig.DEFAULT.voteRouting()
+            : routings[random.nextInt(routings.length)]);
+  }
+
+  /** Includes a policy that defers ballots, and answers differently each time that it is asked. */
+  private VotePattern drawVotePattern() {
+    SplittableRandom policyRandom = random.split();
+    List<Choice> choices =
+        List.of(
+            Choice.YES,
+            Choice.YES,
+            Choice.YES,
+            Choice.YES,
+            Choice.YES,
+            Choice.BLANK,
+            Choice.BLANK,
+            Choice.NO,
+            Choice.ABSTAIN);
+    VotePattern pattern =
+        switch (random.nextInt(3)) {
+          case 0 -> VotePattern.UNANIMOUS;
+          case 1 -> VotePattern.INDEPENDENT;
+          default -> (_, _) -> choices.get(policyRandom.nextInt(choices.size()));
+        };
+    return (nodeIndex, proposal) ->
+        areVotesUnanimous ? Choice.YES : pattern.decide(nodeIndex, proposal);
+  }
+
+  /** Throws {@link Violation}, or whatever a replica throws. */
+  public SimulatedCluster run() {
+    SimulatedCluster cluster = options.start();
+    cluster.getTrace().log("scenario", description::toString);
+    SimulatedClient client = new SimulatedClient(cluster);
+    RandomWorkload workload =
+        new RandomWorkload(cluster, client, random.split(), weights, faultyIndexes);
+    FaultInjector faults =
+        new FaultInjector(
+            cluster, random.split(), unreliableDiskIndexes.stream().map(cluster::getNode).toList());
+    int requestsPerFault = random.nextInt(3, 25);
+    for (int step = random.nextInt(60, 240); step > 0; step--) {
+      workload.submitRequest();
+      if (random.nextInt(requestsPerFault) == 0) {
+        faults.injectFault();
+      }
+      cluster.advanceTime(Duration.ofMillis(random.nextInt(random.nextInt(30) == 0 ? 1_500 : 80)));
+    }
+    faults.repairAll();
+    areVotesUnanimous = true;
+    checkLiveness(cluster, client);
+    checkQuiescence(cluster, client);
+    return cluster;
+  }
+
+  /**
+   * With the Byzantine nodes still active, everything is decided, and every node catches up and
+   * serves reads.
+   */
+  public static void checkLiveness(SimulatedCluster cluster, SimulatedClient client) {
+    cluster.runUntilReady(RECOVERY_TIMEOUT);
+    client.waitUntilSettled(RECOVERY_TIMEOUT);
+    cluster.runUntilCaughtUp(RECOVERY_TIMEOUT);
+    cluster.runUntilReady(RECOVERY_TIMEOUT);
+    checkProposalPasses(cluster, client);
+    List<SimulatedNode> nodes = cluster.getActiveNodes();
+    nodes.stream().limit(4).forEach(node -> node.readUntilComplete(RECOVERY_TIMEOUT));
+  }
+
+  private static void checkProposalPasses(SimulatedCluster cluster, SimulatedClient client) {
+    Snapshot snapshot = cluster.getInvariants().getEpoch().snapshot();
+    long honestWeight =
+        snapshot.nodes().stream()
+            .filter(node -> !cluster.getInvariants().isFaulty(node.nodeId()))
+            .mapToLong(NodeInfo::weight)
+            .sum();
+    if (100 * honestWeight >= 67 * snapshot.totalWeight()) {
+      Outcome outcome =
+          client.waitForOutcome(
+              client.submit(ProposalType.DISPATCH_RULE, RECOVERY_TIMEOUT.multipliedBy(2)),
+              RECOVERY_TIMEOUT);
+      Violation.check(
+          outcome == Outcome.PASSED,
+          Violation.Kind.LIVENESS,
+          "a proposal that all honest nodes approve is %s",
+          outcome);
+    }
+  }
+
+  /**
+   * Once the Byzantine nodes have crashed, the others stop producing blocks and writing to disk.
+   */
+  private static void checkQuiescence(SimulatedCluster cluster, SimulatedClient client) {
+    cluster.getTrace().log("scenario", () -> "stops the faulty nodes");
+    cluster.getNodes().stream().filter(node -> !node.isHonest()).forEach(SimulatedNode::crash);
+    client.waitUntilSettled(RECOVERY_TIMEOUT);
+    cluster.runUntilQuiescent(IDLE_TIME, RECOVERY_TIMEOUT);
+    cluster.runUntilCaughtUp(Duration.ZERO);
+  }
+}

@@ -1,0 +1,102 @@
+package coop.cirrane.simulation.scenario;
+
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.simulation.cluster.SimulatedClient;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Submits random proposals, snapshot changes, withdrawals and reads. */
+final class RandomWorkload {
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final SplittableRandom random;
+  private final List<Integer> faultyIndexes;
+  private final boolean changesSnapshots;
+
+  /** The range of each genesis node's weight over all changes submitted so far. */
+  private final List<Integer> minWeights;
+
+  private final List<Integer> maxWeights;
+
+  RandomWorkload(
+      SimulatedCluster cluster,
+      SimulatedClient client,
+      SplittableRandom random,
+      List<Integer> weights,
+      List<Integer> faultyIndexes) {
+    this.cluster = cluster;
+    this.client = client;
+    this.random = random;
+    this.faultyIndexes = faultyIndexes;
+    changesSnapshots = random.nextInt(3) != 0;
+    minWeights = new ArrayList<>(weights);
+    maxWeights = new ArrayList<>(weights);
+  }
+
+  void submitRequest() {
+    SimulatedNode node = cluster.getNode(random.nextInt(minWeights.size()));
+    int draw = random.nextInt(40);
+    if (draw < 16) {
+      node.startBarrier(_ -> {});
+    } else if (draw < 18 && !client.getProposals().isEmpty()) {
+      client.withdraw(
+          client.getProposals().get(random.nextInt(client.getProposals().size())), node);
+    } else if (draw < 21) {
+      (random.nextBoolean() ? List.of(node) : cluster.getNodes())
+          .forEach(target -> target.execute(Replica::reevaluateBallots));
+    } else if (draw == 21) {
+      node.execute(
+          random.nextBoolean() ? Replica::yieldLeadership : replica -> replica.probeNodes(_ -> {}));
+    } else if (draw < 25 && changesSnapshots) {
+      changeSnapshot(node);
+    } else {
+      client.submit(
+          random.nextBoolean() ? ProposalType.DISPATCH_RULE : ProposalType.TARIFF_PARAMETER,
+          drawLifetime());
+    }
+  }
+
+  private void changeSnapshot(SimulatedNode node) {
+    int index = node.getIndex();
+    if (faultyIndexes.contains(index) && random.nextInt(4) == 0) {
+      client.submit(ProposalType.NODE_BAN, node.getId(), "\"faulty\"", drawLifetime());
+      return;
+    }
+    int weight = random.nextInt(1, Math.min(Limits.MAX_WEIGHT, 2 * maxWeights.get(index)) + 1);
+    List<Integer> bounds = faultyIndexes.contains(index) ? maxWeights : minWeights;
+    int previousBound = bounds.get(index);
+    bounds.set(
+        index,
+        faultyIndexes.contains(index)
+            ? Math.max(previousBound, weight)
+            : Math.min(previousBound, weight));
+    if (isFaultBoundKept()) {
+      client.submitWeightChange(node, weight, drawLifetime());
+    } else {
+      bounds.set(index, previousBound);
+    }
+  }
+
+  /** Returns whether the faulty nodes stay under a third, whichever of the changes pass. */
+  private boolean isFaultBoundKept() {
+    return IntStream.range(0, minWeights.size())
+            .mapToLong(
+                index ->
+                    faultyIndexes.contains(index)
+                        ? -2L * maxWeights.get(index)
+                        : minWeights.get(index))
+            .sum()
+        > 0;
+  }
+
+  private Duration drawLifetime() {
+    return Duration.ofMillis(random.nextInt(500, 15_000));
+  }
+}
