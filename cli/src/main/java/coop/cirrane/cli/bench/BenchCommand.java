@@ -1,6 +1,7 @@
 package coop.cirrane.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.cli.devnet.Devnet;
 import coop.cirrane.cli.devnet.DevnetNode;
@@ -9,6 +10,10 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.config.MemberKey;
@@ -38,6 +43,7 @@ import picocli.CommandLine.Option;
 final class BenchCommand implements Callable<Integer> {
   private static final int MAX_REQUEST_COUNT = 20_000_000;
   private static final long CONNECT_TIMEOUT_SECONDS = 3;
+  private static final int WARMUP_SIGNATURE_COUNT = 5_000;
   private static final long PROGRESS_INTERVAL_SECONDS = 10;
 
   @Option(
@@ -174,6 +180,7 @@ final class BenchCommand implements Callable<Integer> {
       if (prober.probeNodes(nodes).isEmpty()) {
         throw new IOException("no node of " + directory + " answers; start them with devnet up");
       }
+      warmUpGenerator(genesis, submitters.getFirst());
       connections.join();
       try {
         return generateLoad(
@@ -186,6 +193,33 @@ final class BenchCommand implements Callable<Integer> {
         submitters.forEach(submitter -> submitter.client().close());
       }
     }
+  }
+
+  /** Loads and compiles the signature code, whose start-up would otherwise count as latency. */
+  private static void warmUpGenerator(Genesis genesis, LoadGenerator.Submitter submitter) {
+    var headRead =
+        submitter
+            .client()
+            .getHead(Duration.ofSeconds(CONNECT_TIMEOUT_SECONDS))
+            .handle((_, _) -> true);
+    MemberInfo member = submitter.member();
+    for (int nonce = 0; nonce < WARMUP_SIGNATURE_COUNT; nonce++) {
+      // The deadline has passed, and the proposal is never sent.
+      Proposal proposal =
+          new Proposal(
+              member.memberId(),
+              member.key(),
+              ProposalType.DISPATCH_RULE,
+              "key",
+              "0",
+              1,
+              Proposal.ANY_VERSION,
+              nonce);
+      checkState(
+          SignedProposal.sign(genesis.ledgerId(), proposal, submitter.signer())
+              .verify(NativeSignatureScheme.INSTANCE, genesis.ledgerId()));
+    }
+    headRead.join();
   }
 
   private Recording generateLoad(

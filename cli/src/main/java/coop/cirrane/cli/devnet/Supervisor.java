@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.cli.Main;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.config.NodeConfig;
-import java.io.File;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,6 +21,13 @@ final class Supervisor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * Runs a command in its own process group, which the terminal's signals do not reach, and prints
+   * its process ID. A session of its own would also be a scheduling group of its own, and then the
+   * load generator would get no more CPU than one node (journal/load-generator.md).
+   */
+  private static final String DETACH_SCRIPT = "set -m; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
   private final Devnet devnet;
   private final StateDirectory state;
@@ -67,20 +74,19 @@ final class Supervisor {
                 devnet.readManifest().javaOptions().stream(), overrides.getJavaOptions().stream())
             .map(option -> option.replace("NODE_ID", nodeId))
             .toList();
-    // A session of its own keeps the terminal's signals from the node.
-    ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(List.of("setsid")));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            new ArrayList<>(List.of("bash", "-c", DETACH_SCRIPT, logFile.toString())));
     coreIndex.ifPresent(
         index ->
             builder.command().addAll(List.of("taskset", "--cpu-list", Integer.toString(index))));
     addLauncher(builder, javaOptions);
     builder.command().addAll(List.of("node", "--config", configFile.toString()));
-    long pid =
-        builder
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-            .start()
-            .pid();
+    long pid;
+    try (BufferedReader shellOutput =
+        builder.redirectError(ProcessBuilder.Redirect.DISCARD).start().inputReader()) {
+      pid = Long.parseLong(shellOutput.readLine());
+    }
     Json.writeFile(
         state.getProcessFile(nodeId),
         NodeProcess.find(pid).orElseThrow(() -> createExitError(node)));
