@@ -193,6 +193,7 @@ public final class CirraneNode implements AutoCloseable {
                 directory.getRoot(),
                 access));
     listeners.add(engine);
+    engine.registerMetrics(meterRegistry);
     return engine;
   }
 

@@ -58,7 +58,7 @@ final class PolicyWatcher {
       RuleSet rules = PolicyFile.parse(path, contents.bytes().array());
       LOG.info("Loaded policy {} with {} rules", path, rules.countRules());
       return rules;
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       return reportError(String.valueOf(e.getMessage()));
     }
   }

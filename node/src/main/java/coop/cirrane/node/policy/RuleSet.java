@@ -43,7 +43,7 @@ public final class RuleSet {
         if (rule.condition().evaluate(variables)) {
           return rule.verdict();
         }
-      } catch (IllegalArgumentException e) {
+      } catch (RuntimeException e) {
         // Skipping a failed rule that votes no would let a later rule vote yes.
         return new Verdict(
             Action.MANUAL, "rule " + rule.name() + " failed: " + e.getMessage(), true);
