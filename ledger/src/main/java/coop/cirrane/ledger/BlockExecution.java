@@ -22,7 +22,7 @@ import java.util.Optional;
  * {@link #finish} adds what depends on the header.
  */
 final class BlockExecution {
-  private static final long ID_DELETION_INTERVAL_MS = 10_000;
+  private static final long ID_DELETION_INTERVAL_MS = 60_000;
 
   private final ChainState parent;
   private final Overlay overlay;

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What a store needs to continue the chain from a checkpoint.
  *
- * @param transitions the transitions of all closed epochs, from epoch 0
+ * @param transitions the transitions of the closed epochs that the store lacks
  * @param frontier the complete subtrees that cover the ledger at {@code head}, largest first
  */
 public record CheckpointBase(

@@ -8,6 +8,6 @@ public sealed interface StateChange {
   /** Deletes a row, which need not exist. */
   record Delete(byte[] key) implements StateChange {}
 
-  /** Deletes the rows in [{@code fromKey}, {@code toKey}). A chain emits one in 10 s at most. */
+  /** Deletes the rows in [{@code fromKey}, {@code toKey}). A chain emits one a minute at most. */
   record DeleteRange(byte[] fromKey, byte[] toKey) implements StateChange {}
 }

@@ -16,6 +16,7 @@ final class StateKeys {
   private static final byte LOG_SEGMENT = 0x02;
   private static final byte OPENED_ID = 0x03;
   private static final byte IMPORTED_BLOCK = 0x04;
+  private static final byte EXPECTED_HASH = 0x05;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
@@ -50,6 +51,15 @@ final class StateKeys {
 
   static byte[] forImportedBlock(long height) {
     return createKey(IMPORTED_BLOCK, height);
+  }
+
+  static boolean isImportedBlock(byte[] key) {
+    return key.length == 9 && key[0] == IMPORTED_BLOCK;
+  }
+
+  /** Holds the hash that a row must have, while a checkpoint is staged. */
+  static byte[] forExpectedHash(byte[] key) {
+    return ByteBuffer.allocate(1 + key.length).put(EXPECTED_HASH).put(key).array();
   }
 
   static byte[] forBatch(long height) {

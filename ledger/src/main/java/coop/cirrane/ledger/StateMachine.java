@@ -18,19 +18,32 @@ import java.util.Optional;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
 public final class StateMachine implements Ledger {
-  private final StateContext context;
   private volatile ChainState finalizedState;
 
   /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
   public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
-    this(new StateContext(genesis, scheme, store, StateTable.openActive(store)));
+    this(new StateContext(genesis, scheme, store));
   }
 
   StateMachine(StateContext context) {
-    this.context = context;
-    finalizedState = ChainState.load(context);
-    context.finalizedHeight = finalizedState.height();
-    context.epochs.cacheEpoch(finalizedState.epoch());
+    finalizedState = loadState(context);
+  }
+
+  private static ChainState loadState(StateContext context) {
+    ChainState state = ChainState.load(context);
+    context.finalizedHeight = state.height();
+    context.epochs.cacheEpoch(state.epoch());
+    return state;
+  }
+
+  /** Continues from the checkpoint that the store has installed. */
+  void reloadState() {
+    StateContext context = getContext();
+    finalizedState = loadState(new StateContext(context.genesis, context.scheme, context.store));
+  }
+
+  StateContext getContext() {
+    return finalizedState.context;
   }
 
   @Override
@@ -40,7 +53,7 @@ public final class StateMachine implements Ledger {
 
   @Override
   public Optional<Head> findLatestHead() {
-    return context.store.findLatestHead();
+    return getContext().store.findLatestHead();
   }
 
   @Override
@@ -50,7 +63,7 @@ public final class StateMachine implements Ledger {
       return Optional.empty();
     }
     return Optional.of(
-        epochNumber == current.number() ? current : context.epochs.getEpoch(epochNumber));
+        epochNumber == current.number() ? current : getContext().epochs.getEpoch(epochNumber));
   }
 
   @Override
@@ -98,7 +111,7 @@ public final class StateMachine implements Ledger {
   private ChainState checkCurrent(LedgerState parent) {
     ChainState state = (ChainState) parent;
     checkArgument(
-        state.context.equals(context)
+        state.context.equals(getContext())
             && state.overlay.descendsFrom(state.blockHash(), finalizedState.blockHash()),
         "the state at height %s does not descend from the finalized state at height %s",
         state.height(),
@@ -114,8 +127,8 @@ public final class StateMachine implements Ledger {
     } catch (DecodingException e) {
       return false;
     }
-    SignatureScheme scheme = context.scheme;
-    Digest ledgerId = context.genesis.ledgerId();
+    SignatureScheme scheme = getContext().scheme;
+    Digest ledgerId = getContext().genesis.ledgerId();
     long ballotCost =
         body.ballots().stream()
             .flatMap(batch -> batch.records().stream())
@@ -136,7 +149,7 @@ public final class StateMachine implements Ledger {
   private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
     Optional<Epoch> offenseEpoch =
         evidence.epoch() >= epoch.number() ? Optional.of(epoch) : findEpoch(evidence.epoch());
-    return offenseEpoch.isPresent() && evidence.verify(context.scheme, offenseEpoch.get());
+    return offenseEpoch.isPresent() && evidence.verify(getContext().scheme, offenseEpoch.get());
   }
 
   @Override
@@ -145,7 +158,8 @@ public final class StateMachine implements Ledger {
     ChainState state = result.state();
     BlockHeader header = result.block().header();
     checkArgument(
-        state.context.equals(context) && header.parentHash().equals(finalizedState.blockHash()),
+        state.context.equals(getContext())
+            && header.parentHash().equals(finalizedState.blockHash()),
         "%s is not a child of the finalized block %s",
         result.block(),
         finalizedState.blockHash());
@@ -155,18 +169,20 @@ public final class StateMachine implements Ledger {
             : !header.closesEpoch(),
         "head must finalize %s, and is required for a boundary block",
         result.block());
-    context.store.append(result, head);
-    context.finalizedHeight = state.height();
+    getContext().storeBlock.accept(result, head);
+    getContext().finalizedHeight = state.height();
     state.overlay.release();
     for (BatchSummary previous : result.previousBatches()) {
-      context.batchCache.evictReplaced(previous, state.batches.byHeight().get(previous.height()));
+      getContext()
+          .batchCache
+          .evictReplaced(previous, state.batches.byHeight().get(previous.height()));
     }
-    context.epochs.cacheEpoch(state.epoch());
+    getContext().epochs.cacheEpoch(state.epoch());
     finalizedState = state;
   }
 
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
-    return context.store.readChain(fromHeight, maxByteCount);
+    return getContext().store.readChain(fromHeight, maxByteCount);
   }
 }

@@ -10,12 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 record StateTable(StateReader reader, byte namespace) implements StateReader {
   static final int FORMAT_VERSION = 1;
-  private static final byte[] DIRECTORY_KEY = {0};
-  private static final byte FIRST_NAMESPACE = 1;
 
   static StateTable openActive(StateReader reader) {
-    byte[] directory = reader.getState(DIRECTORY_KEY);
-    return new StateTable(reader, directory == null ? FIRST_NAMESPACE : directory[0]);
+    return new StateTable(reader, Namespaces.read(reader).active());
   }
 
   @Override

@@ -103,7 +103,7 @@ class AdmissionTest {
     assertFalse(chain.startBlock(opening.state()).addProposal(proposal));
     assertEquals(Optional.empty(), check(proposal));
     chain.approveBatch(chain.commit(opening).block().hash());
-    for (int second = 1; second <= 80; second++) {
+    for (int second = 1; second <= 120; second++) {
       chain.advanceTime(1_000);
       chain.commitEmptyBlock();
       chain.restart();

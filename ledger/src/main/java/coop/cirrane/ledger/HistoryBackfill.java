@@ -1,0 +1,86 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Restores the blocks that a checkpoint skipped, by executing them on the state that the checkpoint
+ * replaced. One thread uses it, which need not be the replica thread.
+ */
+public final class HistoryBackfill {
+  private final StateMachine replay;
+  private final long endHeight;
+
+  private HistoryBackfill(StateMachine replay, long endHeight) {
+    this.replay = replay;
+    this.endHeight = endHeight;
+  }
+
+  /**
+   * Returns the unfinished backfill of {@code ledger}, if there is one.
+   *
+   * @param storeBlock stores a block like {@link LedgerStore#append}, without moving the tip
+   */
+  public static Optional<HistoryBackfill> open(
+      StateMachine ledger, BiConsumer<ExecutedBlock, Optional<Head>> storeBlock) {
+    StateContext active = ledger.getContext();
+    Namespaces namespaces = Namespaces.read(active.store);
+    if (namespaces.backfill() == 0) {
+      return Optional.empty();
+    }
+    StateTable table = new StateTable(active.store, namespaces.backfill());
+    HistoryBackfill backfill =
+        new HistoryBackfill(
+            new StateMachine(
+                new StateContext(active.genesis, active.scheme, active.store, table, storeBlock)),
+            namespaces.backfillEndHeight());
+    backfill.deleteStateIfComplete();
+    return Optional.of(backfill).filter(_ -> !backfill.isComplete());
+  }
+
+  /** Returns the last block of the restored history. Thread-safe. */
+  public long getHeight() {
+    return replay.getFinalizedState().height();
+  }
+
+  public long getEndHeight() {
+    return endHeight;
+  }
+
+  public boolean isComplete() {
+    return getHeight() >= endHeight;
+  }
+
+  /**
+   * Returns false, and stores nothing, unless {@code segment} is final and continues the history.
+   */
+  public boolean applySegment(ChainSegment segment) {
+    LedgerState state = replay.getFinalizedState();
+    if (isComplete()
+        || !segment.blocks().getFirst().header().parentHash().equals(state.blockHash())
+        || !segment.verify(replay.getContext().scheme, state.epoch())) {
+      return false;
+    }
+    for (Block block : segment.blocks()) {
+      if (!isComplete()) {
+        try {
+          replay.commit(replay.execute(replay.getFinalizedState(), block), segment.findHead(block));
+        } catch (InvalidBlockException e) {
+          throw new IllegalStateException("the finalized " + block + " is invalid", e);
+        }
+      }
+    }
+    deleteStateIfComplete();
+    return true;
+  }
+
+  private void deleteStateIfComplete() {
+    if (isComplete()) {
+      LedgerStore store = replay.getContext().store;
+      store.writeState(Namespaces.read(store).endBackfill());
+    }
+  }
+}

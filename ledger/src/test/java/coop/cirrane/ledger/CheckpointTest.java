@@ -1,0 +1,295 @@
+package coop.cirrane.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckpointTest {
+  private final InMemoryLedgerStore store = new InMemoryLedgerStore();
+  private RandomInputs inputs = new RandomInputs(1);
+  private TestChain chain = new TestChain(inputs.network());
+
+  /** Serves an export, and passes each row through {@code alterRow} with its sequence number. */
+  private final class DirectSource implements CheckpointSource {
+    private final CheckpointExport export = CheckpointExport.open(chain.store()).orElseThrow();
+    private BiFunction<Integer, byte[], byte[]> alterRow = (_, row) -> row;
+    private int rowCount;
+
+    @Override
+    public List<EpochTransition> fetchTransitions(long fromEpoch) throws CheckpointException {
+      return List.of(
+          chain
+              .store()
+              .findTransition(fromEpoch)
+              .orElseThrow(() -> new CheckpointException("no transition")));
+    }
+
+    @Override
+    public void fetchRows(
+        List<RowRequest> requests, boolean isOrdered, BiPredicate<RowRequest, byte[]> acceptRow)
+        throws CheckpointException {
+      for (RowRequest request : requests) {
+        if (!acceptRow.test(
+            request,
+            alterRow.apply(rowCount++, export.createReader().apply(request).orElseThrow()))) {
+          throw new CheckpointException("false row");
+        }
+      }
+    }
+
+    void falsifyRow(int falseIndex) {
+      alterRow =
+          (index, row) -> {
+            byte[] copy = row.clone();
+            copy[index % copy.length] ^= (byte) (index == falseIndex ? 1 : 0);
+            return copy;
+          };
+    }
+
+    StateMachine importInto(LedgerStore target) throws CheckpointException {
+      StateMachine ledger = openLedger(target);
+      CheckpointImport.importCheckpoint(ledger, export.getOffer(), this);
+      return ledger;
+    }
+  }
+
+  private StateMachine openLedger(LedgerStore target) {
+    return new StateMachine(inputs.network().genesis(), inputs.network().scheme(), target);
+  }
+
+  private void extendChain(int blockCount) {
+    for (int count = 0; count < blockCount; count++) {
+      chain.commit(inputs.buildBlock(chain.ledger(), chain.getState()));
+    }
+  }
+
+  /** Executes the chain's remaining blocks, which compares every state hash. */
+  private void followChain(StateMachine ledger) throws InvalidBlockException {
+    while (ledger.getFinalizedState().height() < chain.getState().height()) {
+      ChainSegment segment =
+          chain.store().readChain(ledger.getFinalizedState().height() + 1, 0).orElseThrow();
+      for (Block block : segment.blocks()) {
+        ledger.commit(ledger.execute(ledger.getFinalizedState(), block), segment.findHead(block));
+      }
+    }
+  }
+
+  private static List<String> listRows(LedgerStore source, byte[] fromKey, byte[] toKey) {
+    List<String> rows = new ArrayList<>();
+    StateTable.openActive(source)
+        .scanState(
+            fromKey,
+            toKey,
+            (key, value) -> rows.add(HexFormat.of().formatHex(key) + "=" + Digest.hash(value)));
+    return rows;
+  }
+
+  private void assertSameState(LedgerStore imported) {
+    assertEquals(
+        listRows(chain.store(), StateKeys.COMMITTED_START, StateKeys.COMMITTED_END),
+        listRows(imported, StateKeys.COMMITTED_START, StateKeys.COMMITTED_END));
+    byte[] fromKey = StateKeys.forOpenedId(chain.getState().timestampMs(), Digest.ZERO);
+    byte[] toKey = StateKeys.forOpenedId(Long.MAX_VALUE, Digest.ZERO);
+    assertEquals(listRows(chain.store(), fromKey, toKey), listRows(imported, fromKey, toKey));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void importsAtAnyHeightAndContinuesChain(long seed) throws Exception {
+    inputs = new RandomInputs(seed);
+    chain = new TestChain(inputs.network());
+    List<StateMachine> ledgers = new ArrayList<>();
+    int boundaryCount = 0;
+    for (int height = 1; height <= 150; height++) {
+      extendChain(1);
+      InMemoryLedgerStore target = new InMemoryLedgerStore();
+      StateMachine ledger = new DirectSource().importInto(target);
+      assertSameState(target);
+      assertEquals(chain.ledger().findEpoch(1), ledger.findEpoch(1));
+      boolean isBoundary = chain.getState().view() == Views.BASE_VIEW;
+      boundaryCount += isBoundary ? 1 : 0;
+      if (isBoundary || height % 20 == 0) {
+        ledgers.add(ledger);
+      }
+    }
+    assertTrue(boundaryCount > 0);
+    for (StateMachine ledger : ledgers) {
+      followChain(ledger);
+      assertSameState(ledger.getContext().store);
+    }
+  }
+
+  @Test
+  void exportStaysReadableWhileChainMovesOn() throws Exception {
+    extendChain(60);
+    DirectSource source = new DirectSource();
+    extendChain(60);
+    followChain(source.importInto(store));
+    assertSameState(store);
+  }
+
+  @Test
+  void importedNodeServesCheckpoints() throws Exception {
+    extendChain(60);
+    new DirectSource().importInto(store);
+    chain = new TestChain(inputs.network(), store);
+    extendChain(2);
+    InMemoryLedgerStore target = new InMemoryLedgerStore();
+    new DirectSource().importInto(target);
+    assertSameState(target);
+  }
+
+  @Test
+  void detectsEveryFalseRow() throws Exception {
+    extendChain(40);
+    DirectSource honest = new DirectSource();
+    honest.importInto(new InMemoryLedgerStore());
+    for (int falseIndex = 0; falseIndex < honest.rowCount; falseIndex++) {
+      DirectSource source = new DirectSource();
+      source.falsifyRow(falseIndex);
+      InMemoryLedgerStore target = new InMemoryLedgerStore();
+      assertThrows(CheckpointException.class, () -> source.importInto(target));
+      assertEquals(0, openLedger(target).getFinalizedState().height());
+    }
+  }
+
+  @Test
+  void refusesFalseOffer() throws Exception {
+    extendChain(59);
+    CheckpointOffer older = new DirectSource().export.getOffer();
+    extendChain(1);
+    DirectSource source = new DirectSource();
+    CheckpointOffer offer = source.export.getOffer();
+    byte[] alteredRoot = offer.tipRow().clone();
+    alteredRoot[alteredRoot.length - 1] ^= 1;
+    Head unsigned =
+        new Head(offer.head().header(), offer.head().signers(), older.head().signature());
+    for (CheckpointOffer falseOffer :
+        List.of(
+            new CheckpointOffer(offer.head(), older.tipRow()),
+            new CheckpointOffer(offer.head(), alteredRoot),
+            new CheckpointOffer(unsigned, offer.tipRow()))) {
+      assertThrows(
+          CheckpointException.class,
+          () -> CheckpointImport.importCheckpoint(openLedger(store), falseOffer, source));
+    }
+    StateMachine ledger = source.importInto(store);
+    assertThrows(
+        CheckpointException.class, () -> CheckpointImport.importCheckpoint(ledger, older, source));
+  }
+
+  @Test
+  void resumesAfterPowerLossAtAnyWrite() throws Exception {
+    extendChain(20);
+    followChain(openLedger(store));
+    store.sync();
+    extendChain(40);
+    DirectSource complete = new DirectSource();
+    complete.importInto(store.copy());
+    DirectSource interrupted = new DirectSource();
+    interrupted.falsifyRow(complete.rowCount - 1);
+    assertThrows(CheckpointException.class, () -> interrupted.importInto(store));
+    extendChain(3);
+
+    List<Integer> rowCounts = new ArrayList<>();
+    for (int writeCount = 0; writeCount <= store.getUnsyncedWriteCount(); writeCount++) {
+      InMemoryLedgerStore survivor = store.copyAfterPowerLoss(writeCount);
+      assertEquals(20, openLedger(survivor).getFinalizedState().height());
+      DirectSource source = new DirectSource();
+      source.importInto(survivor);
+      assertSameState(survivor);
+      rowCounts.add(source.rowCount);
+    }
+    assertTrue(rowCounts.getLast() < rowCounts.getFirst(), rowCounts.toString());
+  }
+
+  @Test
+  void backfillsAcrossRestartsAndSecondCheckpoint() throws Exception {
+    extendChain(10);
+    followChain(openLedger(store));
+    extendChain(50);
+    new DirectSource().importInto(store);
+    HistoryBackfill first = HistoryBackfill.open(openLedger(store), store::append).orElseThrow();
+    ChainSegment next = chain.store().readChain(11, 0).orElseThrow();
+    Head otherHead = chain.store().findLatestHead().orElseThrow();
+    assertFalse(first.applySegment(chain.store().readChain(12, 0).orElseThrow()));
+    assertFalse(
+        first.applySegment(
+            new ChainSegment(
+                next.blocks(),
+                List.of(),
+                new Head(next.head().header(), next.head().signers(), otherHead.signature()))));
+    assertTrue(first.applySegment(next));
+    extendChain(50);
+    StateMachine ledger = new DirectSource().importInto(store);
+    extendChain(5);
+    followChain(ledger);
+
+    for (Optional<HistoryBackfill> backfill = HistoryBackfill.open(ledger, store::append);
+        backfill.isPresent();
+        backfill = HistoryBackfill.open(openLedger(store), store::append)) {
+      assertTrue(
+          backfill
+              .get()
+              .applySegment(
+                  chain.store().readChain(backfill.get().getHeight() + 1, 20_000).orElseThrow()));
+    }
+    assertEquals(((InMemoryLedgerStore) chain.store()).listEntries(), store.listEntries());
+    assertSameState(store);
+    Set<Byte> namespaces = new HashSet<>();
+    store.scanState(
+        new byte[] {1},
+        new byte[] {4},
+        (key, _) -> namespaces.add(key[0]) || !namespaces.isEmpty());
+    assertEquals(Set.of(Namespaces.read(store).active()), namespaces);
+  }
+
+  @Test
+  void logStaysProportionalToStateWhileKeysAreAppended() {
+    for (int round = 0; round < 100; round++) {
+      SignedProposal[] proposals = new SignedProposal[50];
+      String prefix = String.format(Locale.ROOT, "%03d/", Math.min(round, 20));
+      Arrays.setAll(
+          proposals,
+          index -> chain.createProposal(ProposalType.DISPATCH_RULE, prefix + index, "1"));
+      chain.approveProposals(proposals);
+      chain.advanceTime(5_000);
+      int rowCount =
+          listRows(chain.store(), StateKeys.COMMITTED_START, StateKeys.COMMITTED_END).size();
+      List<byte[]> items = new ArrayList<>();
+      StateTable.openActive(chain.store())
+          .scanState(
+              StateKeys.forLogSegment(0),
+              StateKeys.forLogSegment(Long.MAX_VALUE),
+              (_, segment) ->
+                  StateLog.readSegment(new ByteReader(segment), (key, _) -> items.add(key))
+                      != null);
+      assertTrue(items.size() < 8 * rowCount, items.size() + " items for " + rowCount + " rows");
+      assertTrue(rowCount < 21 * 50 + 80, "rowCount " + rowCount);
+    }
+  }
+}

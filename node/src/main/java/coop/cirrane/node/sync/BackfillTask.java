@@ -1,0 +1,78 @@
+package coop.cirrane.node.sync;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.ledger.HistoryBackfill;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the history that a checkpoint skipped, oldest block first, until it is complete or {@code
+ * stopSignal} opens. The thread is never interrupted, because that would close the store's files.
+ */
+record BackfillTask(
+    HistoryBackfill backfill, SyncClient client, PeerChooser peers, CountDownLatch stopSignal)
+    implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackfillTask.class);
+
+  /**
+   * The task sleeps this many times as long as it works, so it takes at most a quarter of a core.
+   */
+  private static final int SLEEP_FACTOR = 3;
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final int MAX_RETRY_DOUBLINGS = 8;
+
+  @Override
+  public void run() {
+    RateLimiter logLimiter = RateLimiter.create(0.1);
+    int failureCount = 0;
+    Duration delay = Duration.ZERO;
+    while (!backfill.isComplete()) {
+      if (Uninterruptibles.awaitUninterruptibly(stopSignal, delay)) {
+        return;
+      }
+      if (logLimiter.tryAcquire()) {
+        LOG.info(
+            "backfilling history: {} of {} blocks; {} failed requests since the last block",
+            backfill.getHeight(),
+            backfill.getEndHeight(),
+            failureCount);
+      }
+      Optional<Duration> workTime = fetchSegment();
+      failureCount = workTime.isPresent() ? 0 : failureCount + 1;
+      delay =
+          workTime.isPresent()
+              ? workTime.get().multipliedBy(SLEEP_FACTOR)
+              : MIN_RETRY_DELAY.multipliedBy(1L << Math.min(failureCount, MAX_RETRY_DOUBLINGS));
+    }
+    LOG.info("the history is complete up to height {}", backfill.getEndHeight());
+  }
+
+  /** Returns the time that executing the segment took, or empty if the peer delivered none. */
+  private Optional<Duration> fetchSegment() {
+    String peerId = peers.drawPeerIds(1, Set.of()).getLast();
+    Optional<ChainSegment> segment =
+        client
+            .sendRequest(
+                peerId,
+                new SyncMessage.ChainRequest(backfill.getHeight() + 1),
+                SyncMessage.Chain.class)
+            .join()
+            .flatMap(SyncMessage.Chain::segment);
+    if (segment.isEmpty()) {
+      return Optional.empty();
+    }
+    long startTimeNs = System.nanoTime();
+    if (!backfill.applySegment(segment.get())) {
+      LOG.warn("peer {} served a false segment at height {}", peerId, backfill.getHeight() + 1);
+      return Optional.empty();
+    }
+    return Optional.of(Duration.ofNanos(System.nanoTime() - startTimeNs));
+  }
+}

@@ -1,0 +1,155 @@
+package coop.cirrane.node.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.ledger.CheckpointException;
+import coop.cirrane.ledger.CheckpointImport;
+import coop.cirrane.ledger.CheckpointOffer;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.StateMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out whether the node is far behind, and if so imports a peer's checkpoint. */
+record CheckpointFetcher(
+    StateMachine ledger, SyncClient client, PeerChooser peers, long maxReplayCost) {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetcher.class);
+  private static final int PEERS_PER_ROUND = 6;
+  private static final int MAX_ROUND_COUNT = 6;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+
+  /** How long the other peers get after the first has answered. */
+  private static final Duration ANSWER_GRACE = Duration.ofMillis(300);
+
+  /** Replaying a block costs about as much as replaying this many entries. */
+  private static final int BLOCK_COST = 20;
+
+  private record PeerOffer(String peerId, CheckpointOffer offer) {}
+
+  /** Returns whether it imported a checkpoint. If not, the node catches up block by block. */
+  boolean fetchIfBehind(Duration probeTimeout) {
+    Set<String> failedPeerIds = new HashSet<>();
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      Set<String> peerIds = findPeersFarAhead(probeTimeout, failedPeerIds);
+      if (peerIds.isEmpty()) {
+        return false;
+      }
+      List<String> askedPeerIds = List.copyOf(peerIds);
+      for (PeerOffer offer : requestOffers(peerIds)) {
+        if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds)) {
+          return true;
+        }
+      }
+      askedPeerIds.stream().filter(peerId -> !peerIds.contains(peerId)).forEach(failedPeerIds::add);
+    }
+    LOG.warn("no peer delivered a checkpoint; catching up block by block");
+    return false;
+  }
+
+  private Set<String> findPeersFarAhead(Duration timeout, Set<String> failedPeerIds) {
+    LedgerState state = ledger.getFinalizedState();
+    Map<String, SyncMessage.Status> statuses =
+        requestStatuses(state.height(), timeout, failedPeerIds);
+    boolean isHistoryPruned =
+        statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
+    return statuses.entrySet().stream()
+        .filter(entry -> entry.getValue().height() > state.height())
+        .filter(
+            entry -> isHistoryPruned || estimateReplayCost(state, entry.getValue()) > maxReplayCost)
+        .map(Map.Entry::getKey)
+        .limit(PEERS_PER_ROUND)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private static long estimateReplayCost(LedgerState state, SyncMessage.Status status) {
+    return status.ledgerSize()
+        - state.ledgerSize()
+        + BLOCK_COST * (status.height() - state.height());
+  }
+
+  /** Asks further peers until one answers, since connections are still being established. */
+  private Map<String, SyncMessage.Status> requestStatuses(
+      long height, Duration timeout, Set<String> failedPeerIds) {
+    Map<String, SyncMessage.Status> statuses = new ConcurrentHashMap<>();
+    Set<String> askedPeerIds = new HashSet<>();
+    long requestTimeNs = System.nanoTime();
+    long deadlineNs = requestTimeNs + timeout.toNanos();
+    do {
+      long nowNs = System.nanoTime();
+      if (!statuses.isEmpty()) {
+        deadlineNs = nowNs + Math.min(deadlineNs - nowNs, ANSWER_GRACE.toNanos());
+      } else if (nowNs - requestTimeNs >= 0) {
+        requestTimeNs = nowNs + STATUS_INTERVAL.toNanos();
+        for (String peerId : peers.drawPeerIds(PEERS_PER_ROUND, failedPeerIds)) {
+          askedPeerIds.add(peerId);
+          client
+              .sendRequest(peerId, new SyncMessage.StatusRequest(height), SyncMessage.Status.class)
+              .thenAccept(status -> status.ifPresent(answer -> statuses.put(peerId, answer)));
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    } while (statuses.size() < askedPeerIds.size() && System.nanoTime() - deadlineNs < 0);
+    return Map.copyOf(statuses);
+  }
+
+  /** Returns the offers, highest first. Removes from {@code peerIds} the peers that are silent. */
+  private List<PeerOffer> requestOffers(Set<String> peerIds) {
+    Map<String, CompletableFuture<Optional<SyncMessage.Offer>>> responses = new LinkedHashMap<>();
+    peerIds.forEach(
+        peerId ->
+            responses.put(
+                peerId,
+                client.sendRequest(
+                    peerId, new SyncMessage.OfferRequest(), SyncMessage.Offer.class)));
+    peerIds.removeIf(peerId -> requireNonNull(responses.get(peerId)).join().isEmpty());
+    List<PeerOffer> offers = new ArrayList<>();
+    responses.forEach(
+        (peerId, response) ->
+            response
+                .join()
+                .flatMap(SyncMessage.Offer::offer)
+                .ifPresent(offer -> offers.add(new PeerOffer(peerId, offer))));
+    offers.sort(Comparator.comparingLong((PeerOffer offer) -> offer.offer.height()).reversed());
+    return offers;
+  }
+
+  private boolean importOffer(PeerOffer offer, Set<String> peerIds) {
+    long height = offer.offer.height();
+    LOG.info(
+        "fetching the checkpoint at height {} from peer {}; the local height is {}",
+        height,
+        offer.peerId,
+        ledger.getFinalizedState().height());
+    PeerCheckpointSource source = new PeerCheckpointSource(client, offer.peerId, height, peerIds);
+    long startTimeNs = System.nanoTime();
+    try {
+      CheckpointImport.importCheckpoint(ledger, offer.offer, source);
+    } catch (CheckpointException e) {
+      LOG.warn("bypassing peer {} and its checkpoint: {}", offer.peerId, e.getMessage());
+      peerIds.remove(offer.peerId);
+      return false;
+    }
+    LOG.info(
+        "installed the checkpoint at height {} with ledger size {}: {} bytes in {} ms",
+        height,
+        ledger.getFinalizedState().ledgerSize(),
+        source.getByteCount(),
+        Duration.ofNanos(System.nanoTime() - startTimeNs).toMillis());
+    return true;
+  }
+}

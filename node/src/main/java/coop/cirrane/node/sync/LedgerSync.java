@@ -1,0 +1,112 @@
+package coop.cirrane.node.sync;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.HistoryBackfill;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.StateMachine;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches and serves checkpoints, and backfills history. See docs/fast-sync.md. */
+public final class LedgerSync implements AutoCloseable {
+  /** The peer transport's channel for {@link #onFrame}. */
+  public static final int CHANNEL = 1;
+
+  private final StateMachine ledger;
+  private final Settings settings;
+  private final SyncClient client;
+  private final SyncServer server;
+  private final PeerChooser peers;
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private @Nullable Thread backfillThread;
+
+  /**
+   * The thresholds of fast sync.
+   *
+   * @param maxReplayCost the lag, in entries, above which a checkpoint is faster than the blocks
+   */
+  public record Settings(long maxReplayCost, Duration requestTimeout) {
+    public static final Settings DEFAULT = new Settings(200_000, Duration.ofSeconds(4));
+  }
+
+  /** {@code send} sends a frame to one peer, from any thread. */
+  public LedgerSync(
+      StateMachine ledger,
+      LedgerStore store,
+      String nodeId,
+      List<String> bootstrapPeerIds,
+      Settings settings,
+      BiConsumer<String, Encodable> send) {
+    this.ledger = ledger;
+    this.settings = settings;
+    client = new SyncClient(send, settings.requestTimeout);
+    server = new SyncServer(store, send);
+    peers = new PeerChooser(ledger, nodeId, bootstrapPeerIds);
+  }
+
+  /** Handles a frame of {@link #CHANNEL} without blocking. */
+  public void onFrame(String peerId, byte[] payload) {
+    SyncMessage message = ByteReader.decode(payload, SyncMessage::read);
+    switch (message.body()) {
+      case SyncMessage.Request request ->
+          server.submitRequest(peerId, message.requestId(), request);
+      case SyncMessage.Response response ->
+          client.onResponse(peerId, message.requestId(), response);
+    }
+  }
+
+  /**
+   * Moves the ledger to a peer's checkpoint if it is far behind, and returns whether it did. It
+   * blocks, and must be called before anything else uses the ledger.
+   *
+   * @param probeTimeout how long to wait for the first peer to answer
+   */
+  @CanIgnoreReturnValue
+  public boolean fetchCheckpointIfBehind(Duration probeTimeout) {
+    return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost)
+        .fetchIfBehind(probeTimeout);
+  }
+
+  /** Starts or resumes the backfill of the blocks that a checkpoint skipped, if there are any. */
+  public void startBackfill(
+      BiConsumer<ExecutedBlock, Optional<Head>> storeBlock,
+      MeterRegistry registry,
+      Consumer<Throwable> onFailure) {
+    Optional<HistoryBackfill> backfill = HistoryBackfill.open(ledger, storeBlock);
+    Gauge.builder(
+            "cirrane.sync.missing.blocks",
+            () -> backfill.map(open -> open.getEndHeight() - open.getHeight()).orElse(0L))
+        .description("Blocks that a checkpoint skipped and that are not backfilled yet")
+        .register(registry);
+    if (backfill.isPresent()) {
+      backfillThread =
+          Thread.ofPlatform()
+              .name("sync-backfill")
+              .daemon()
+              .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
+              .start(new BackfillTask(backfill.get(), client, peers, stopSignal));
+    }
+  }
+
+  @Override
+  public void close() {
+    stopSignal.countDown();
+    client.cancelRequests();
+    if (backfillThread != null) {
+      Uninterruptibles.joinUninterruptibly(backfillThread);
+    }
+    server.close();
+  }
+}

@@ -1,0 +1,153 @@
+package coop.cirrane.node.sync;
+
+import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.CheckpointException;
+import coop.cirrane.ledger.CheckpointSource;
+import coop.cirrane.ledger.RowRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches one peer's checkpoint. Other peers serve in parallel the rows that have not changed in
+ * their own state since; the offering peer serves the rest.
+ */
+final class PeerCheckpointSource implements CheckpointSource {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerCheckpointSource.class);
+
+  private final SyncClient client;
+  private final String offeringPeerId;
+  private final long height;
+  private final Set<String> peerIds;
+  private final RateLimiter logLimiter = RateLimiter.create(0.5);
+  private long rowCount;
+  private long byteCount;
+
+  private record Call(
+      String peerId,
+      List<RowRequest> requests,
+      CompletableFuture<Optional<SyncMessage.Rows>> response) {}
+
+  /** A peer that fails is removed from {@code peerIds}, which includes {@code offeringPeerId}. */
+  PeerCheckpointSource(SyncClient client, String offeringPeerId, long height, Set<String> peerIds) {
+    this.client = client;
+    this.offeringPeerId = offeringPeerId;
+    this.height = height;
+    this.peerIds = peerIds;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  @Override
+  public List<EpochTransition> fetchTransitions(long fromEpoch) throws CheckpointException {
+    return client
+        .sendRequest(
+            offeringPeerId,
+            new SyncMessage.TransitionsRequest(fromEpoch),
+            SyncMessage.Transitions.class)
+        .join()
+        .map(SyncMessage.Transitions::transitions)
+        .filter(transitions -> !transitions.isEmpty())
+        .orElseThrow(
+            () -> new CheckpointException("it did not serve the transition of epoch " + fromEpoch));
+  }
+
+  @Override
+  public void fetchRows(
+      List<RowRequest> requests, boolean isOrdered, BiPredicate<RowRequest, byte[]> acceptRow)
+      throws CheckpointException {
+    Deque<RowRequest> sharedQueue = new ArrayDeque<>();
+    Deque<RowRequest> offeringPeerQueue = new ArrayDeque<>();
+    (isOrdered ? offeringPeerQueue : sharedQueue).addAll(requests);
+    while (!sharedQueue.isEmpty() || !offeringPeerQueue.isEmpty()) {
+      int shareCount = Math.ceilDiv(sharedQueue.size(), peerIds.size());
+      List<Call> calls = new ArrayList<>();
+      for (String peerId : peerIds) {
+        boolean takesOwnQueue = peerId.equals(offeringPeerId) && !offeringPeerQueue.isEmpty();
+        List<RowRequest> share =
+            takeRequests(
+                takesOwnQueue ? offeringPeerQueue : sharedQueue,
+                takesOwnQueue ? offeringPeerQueue.size() : shareCount);
+        if (!share.isEmpty()) {
+          calls.add(
+              new Call(
+                  peerId,
+                  share,
+                  client.sendRequest(
+                      peerId, new SyncMessage.RowsRequest(height, share), SyncMessage.Rows.class)));
+        }
+      }
+      for (Call call : calls) {
+        int answeredCount = readResponse(call, acceptRow, offeringPeerQueue);
+        // Only the offering peer may hold the rows that it was asked for.
+        Deque<RowRequest> queue =
+            call.peerId.equals(offeringPeerId) ? offeringPeerQueue : sharedQueue;
+        call.requests
+            .subList(answeredCount, call.requests.size())
+            .reversed()
+            .forEach(queue::addFirst);
+      }
+      if (logLimiter.tryAcquire()) {
+        LOG.info(
+            "checkpoint at height {}: verified {} rows, {} MB, from {} peers",
+            height,
+            rowCount,
+            byteCount >> 20,
+            peerIds.size());
+      }
+    }
+  }
+
+  private static List<RowRequest> takeRequests(Deque<RowRequest> queue, int count) {
+    return Stream.generate(queue::remove)
+        .limit(Math.min(Math.min(count, queue.size()), SyncMessage.MAX_ROW_COUNT))
+        .toList();
+  }
+
+  /** Returns how many of the call's first requests are settled. Drops a peer that fails. */
+  private int readResponse(
+      Call call, BiPredicate<RowRequest, byte[]> acceptRow, Deque<RowRequest> offeringPeerQueue)
+      throws CheckpointException {
+    List<byte[]> values = call.response.join().map(SyncMessage.Rows::values).orElse(List.of());
+    // A short response is a failure, or a peer could serve one row per round.
+    if (values.size() > call.requests.size()
+        || (values.size() < call.requests.size()
+            && values.stream().mapToLong(value -> value.length).sum()
+                < SyncMessage.RESPONSE_BYTES)) {
+      dropPeer(call.peerId, "it sent no complete response in time");
+      return 0;
+    }
+    for (int index = 0; index < values.size(); index++) {
+      byte[] value = values.get(index);
+      if (value.length == 0 && !call.peerId.equals(offeringPeerId)) {
+        offeringPeerQueue.add(call.requests.get(index));
+      } else if (acceptRow.test(call.requests.get(index), value)) {
+        rowCount++;
+        byteCount += value.length;
+      } else {
+        dropPeer(call.peerId, value.length == 0 ? "it lacks a row" : "it served a false row");
+        return index;
+      }
+    }
+    return values.size();
+  }
+
+  private void dropPeer(String peerId, String reason) throws CheckpointException {
+    if (peerId.equals(offeringPeerId)) {
+      throw new CheckpointException(reason);
+    }
+    peerIds.remove(peerId);
+    LOG.warn("bypassing peer {}: {}", peerId, reason);
+  }
+}

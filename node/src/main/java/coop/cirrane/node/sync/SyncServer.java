@@ -1,0 +1,194 @@
+package coop.cirrane.node.sync;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.CheckpointExport;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.RowRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers sync requests on one background thread, at a limited rate. Each peer has at most one
+ * request in the queue, so peers take turns and the queue is bounded.
+ */
+final class SyncServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SyncServer.class);
+  private static final int BYTES_PER_SECOND = 16 << 20;
+
+  /** What a request, and each row that it names, counts toward the rate besides the response. */
+  private static final int REQUEST_COST_BYTES = 8 << 10;
+
+  private static final int ROW_COST_BYTES = 256;
+
+  private static final int MAX_EXPORT_COUNT = 4;
+  private static final Duration EXPORT_REUSE_TIME = Duration.ofSeconds(5);
+  private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** An export keeps the store from freeing replaced rows, so no peer may hold one forever. */
+  private static final Duration MAX_EXPORT_AGE = Duration.ofHours(1);
+
+  private final LedgerStore store;
+  private final BiConsumer<String, Encodable> send;
+  private final Set<String> queuedPeerIds = ConcurrentHashMap.newKeySet();
+  private final RateLimiter rateLimiter = RateLimiter.create(BYTES_PER_SECOND);
+  private final NavigableMap<Long, OpenExport> exportsByHeight = new TreeMap<>();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("sync-server").daemon().factory());
+
+  private static final class OpenExport {
+    final CheckpointExport export;
+    final long openTimeNs = System.nanoTime();
+    long useTimeNs = openTimeNs;
+
+    OpenExport(CheckpointExport export) {
+      this.export = export;
+    }
+  }
+
+  SyncServer(LedgerStore store, BiConsumer<String, Encodable> send) {
+    this.store = store;
+    this.send = send;
+    thread.scheduleWithFixedDelay(this::closeUnusedExports, 10, 10, TimeUnit.SECONDS);
+  }
+
+  /** Never blocks. Drops the request if the peer has another in the queue. */
+  void submitRequest(String peerId, long requestId, SyncMessage.Request request) {
+    if (queuedPeerIds.add(peerId)) {
+      try {
+        thread.execute(() -> serveRequest(peerId, requestId, request));
+      } catch (RejectedExecutionException e) {
+        checkState(thread.isShutdown(), "the sync thread rejected a task: %s", e);
+      }
+    }
+  }
+
+  private void serveRequest(String peerId, long requestId, SyncMessage.Request request) {
+    queuedPeerIds.remove(peerId);
+    if (thread.isShutdown()) {
+      return;
+    }
+    try {
+      byte[] frame = new SyncMessage(requestId, createResponse(request)).encode();
+      int rowCount = request instanceof SyncMessage.RowsRequest rows ? rows.rows().size() : 0;
+      rateLimiter.acquire(REQUEST_COST_BYTES + ROW_COST_BYTES * rowCount + frame.length);
+      send.accept(peerId, writer -> writer.writeFixed(frame));
+    } catch (RuntimeException e) {
+      LOG.warn("cannot answer a sync request of peer {}", peerId, e);
+    }
+  }
+
+  private SyncMessage.Response createResponse(SyncMessage.Request request) {
+    return switch (request) {
+      case SyncMessage.StatusRequest(long height) -> createStatus(height);
+      case SyncMessage.OfferRequest() ->
+          new SyncMessage.Offer(openExport().map(open -> open.export.getOffer()));
+      case SyncMessage.TransitionsRequest(long fromEpoch) -> readTransitions(fromEpoch);
+      case SyncMessage.RowsRequest(long height, List<RowRequest> rows) -> readRows(height, rows);
+      case SyncMessage.ChainRequest(long fromHeight) ->
+          new SyncMessage.Chain(store.readChain(fromHeight, SyncMessage.RESPONSE_BYTES));
+    };
+  }
+
+  private SyncMessage.Status createStatus(long peerHeight) {
+    return store
+        .findLatestHead()
+        .map(
+            head ->
+                new SyncMessage.Status(
+                    head.header().height(),
+                    head.header().ledgerSize(),
+                    store.readChain(peerHeight + 1, 0).isPresent()))
+        .orElseGet(() -> new SyncMessage.Status(0, 0, false));
+  }
+
+  private Optional<OpenExport> openExport() {
+    boolean isNewestRecent =
+        !exportsByHeight.isEmpty()
+            && !hasElapsed(exportsByHeight.lastEntry().getValue().openTimeNs, EXPORT_REUSE_TIME);
+    if (!isNewestRecent && exportsByHeight.size() < MAX_EXPORT_COUNT) {
+      CheckpointExport.open(store)
+          .map(export -> exportsByHeight.put(export.getOffer().height(), new OpenExport(export)))
+          .ifPresent(replaced -> replaced.export.close());
+    }
+    Optional<OpenExport> newest =
+        Optional.ofNullable(exportsByHeight.lastEntry()).map(Map.Entry::getValue);
+    newest.ifPresent(open -> open.useTimeNs = System.nanoTime());
+    return newest;
+  }
+
+  private SyncMessage.Transitions readTransitions(long fromEpoch) {
+    List<EpochTransition> transitions = new ArrayList<>();
+    int byteCount = 0;
+    while (transitions.size() < SyncMessage.MAX_TRANSITION_COUNT
+        && byteCount < SyncMessage.RESPONSE_BYTES) {
+      Optional<EpochTransition> transition = store.findTransition(fromEpoch + transitions.size());
+      if (transition.isEmpty()) {
+        break;
+      }
+      transitions.add(transition.get());
+      byteCount += transition.get().encode().length;
+    }
+    return new SyncMessage.Transitions(transitions);
+  }
+
+  private SyncMessage.Rows readRows(long height, List<RowRequest> requests) {
+    OpenExport open = exportsByHeight.get(height);
+    if (open != null) {
+      open.useTimeNs = System.nanoTime();
+    }
+    Function<RowRequest, Optional<byte[]>> findRow =
+        open == null ? CheckpointExport.createCurrentReader(store) : open.export.createReader();
+    List<byte[]> values = new ArrayList<>();
+    for (int byteCount = 0;
+        values.size() < requests.size() && byteCount < SyncMessage.RESPONSE_BYTES; ) {
+      values.add(findRow.apply(requests.get(values.size())).orElse(new byte[0]));
+      byteCount += values.getLast().length;
+    }
+    return new SyncMessage.Rows(values);
+  }
+
+  private void closeUnusedExports() {
+    closeExports(
+        open ->
+            hasElapsed(open.useTimeNs, EXPORT_IDLE_TIMEOUT)
+                || hasElapsed(open.openTimeNs, MAX_EXPORT_AGE));
+  }
+
+  private void closeExports(Predicate<OpenExport> isObsolete) {
+    for (OpenExport open : exportsByHeight.values().stream().filter(isObsolete).toList()) {
+      exportsByHeight.remove(open.export.getOffer().height());
+      open.export.close();
+    }
+  }
+
+  private static boolean hasElapsed(long startTimeNs, Duration interval) {
+    return System.nanoTime() - startTimeNs >= interval.toNanos();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    closeExports(_ -> true);
+  }
+}
