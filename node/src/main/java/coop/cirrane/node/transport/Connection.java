@@ -15,6 +15,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One TLS connection: the exchange of {@link Hello} frames, then frames in both directions. */
@@ -25,13 +27,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private static final int CHUNK_BYTES = 64 << 10;
 
+  private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Longer than most pauses, since each abandoned dial costs a paused peer one handshake. */
+  private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(60);
+
   private static final int MAX_HELLO_BYTES = 256;
   private static final int MAX_GUEST_PAYLOAD_BYTES = 64 << 10;
 
   private final PeerTransport transport;
   private final ReplicaThread thread;
   private final Channel channel;
-  private final SslHandler tlsHandler;
+  private final PeerTls tls;
   private final FrameDecoder decoder = new FrameDecoder();
 
   /** The peer that this node dialed, or null if the connection was accepted. */
@@ -43,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The bytes of an incomplete frame that the transport has accounted for. */
   int bufferedByteCount;
 
+  private final long creationTimeNs = System.nanoTime();
   private long remoteIncarnation;
   private boolean isWriting;
   private boolean isClosed;
@@ -51,12 +59,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       PeerTransport transport,
       ReplicaThread thread,
       Channel channel,
-      SslHandler tlsHandler,
+      PeerTls tls,
       @Nullable Peer dialedPeer) {
     this.transport = transport;
     this.thread = thread;
     this.channel = channel;
-    this.tlsHandler = tlsHandler;
+    this.tls = tls;
     this.dialedPeer = dialedPeer;
   }
 
@@ -67,6 +75,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && remoteIncarnation == newer.remoteIncarnation
         && isDialed != (newer.dialedPeer != null)
         && isDialed == (transport.getIncarnation() < remoteIncarnation);
+  }
+
+  Duration getAge() {
+    return Duration.ofNanos(System.nanoTime() - creationTimeNs);
+  }
+
+  /** Starts TLS only now, so that a dial to a node that is down costs no TLS engine. */
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel.pipeline().addFirst(tls.createHandler(channel, dialedPeer != null));
+    Runnable closeIfUnauthenticated =
+        () -> {
+          if (peer == null) {
+            close();
+          }
+        };
+    Duration timeout = dialedPeer == null ? ACCEPT_TIMEOUT : DIAL_TIMEOUT;
+    var timer =
+        channel
+            .eventLoop()
+            .schedule(closeIfUnauthenticated, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   @Override
@@ -84,6 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private Digest getRemoteKeyHash() throws IOException {
+    SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     return TlsKey.hashPublicKey(tlsHandler.engine().getSession().getPeerCertificates()[0]);
   }
 
@@ -199,17 +230,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void closeAfter(long delayMs) {
     thread.schedule(delayMs, this::close);
-  }
-
-  /** Closes the connection unless the peer's {@link Hello} arrives in time. */
-  void limitSetupTime(long timeoutMs) {
-    thread.schedule(
-        timeoutMs,
-        () -> {
-          if (peer == null) {
-            close();
-          }
-        });
   }
 
   /** Closes the socket at once, without waiting for a TLS close_notify to be written. */

@@ -63,13 +63,17 @@ final class Dialer {
     isScheduled = false;
     long nowNs = System.nanoTime();
     List<Peer> duePeers = new ArrayList<>();
+    boolean hasWaitingPeer = false;
     for (Peer peer : peersByWeight) {
       if (peer.connection == null && !peer.isDialing) {
-        scheduleDials(INTERVAL_MS);
+        hasWaitingPeer = true;
         if (nowNs - peer.nextDialTimeNs >= 0) {
           duePeers.add(peer);
         }
       }
+    }
+    if (hasWaitingPeer) {
+      scheduleDials(duePeers.isEmpty() ? MIN_BACKOFF_MS : INTERVAL_MS);
     }
     if (duePeers.isEmpty()) {
       return;

@@ -10,11 +10,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Opens TCP sockets on the replica thread, with the options that peer connections need. */
@@ -32,7 +34,9 @@ final class PeerSockets implements AutoCloseable {
       new PooledByteBufAllocator(true, 1, 1, 8 << 10, 7, 256, 64, true);
 
   private static final int READ_BYTES = 64 << 10;
-  private static final int ACCEPTS_PER_POLL = 4;
+  private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
+  private static final int ACCEPTS_PER_INTERVAL = 5;
+  private static final long ACCEPT_INTERVAL_MS = 20;
   private static final int MAX_RESOLVER_THREAD_COUNT = 4;
 
   private static final ImmutableMap<ChannelOption<?>, Object> OPTIONS =
@@ -44,6 +48,10 @@ final class PeerSockets implements AutoCloseable {
               ChannelOption.RECVBUF_ALLOCATOR,
               new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1))
           .put(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(4 << 10, 8 << 10))
+          // The default window is 64 KB until it has been used, which delays the first block on
+          // each
+          // connection by two round trips. See journal/peer-transport.md.
+          .put(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
           .put(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2_500)
           // A backlog stays in the outbound queue, where it can expire, instead of in the kernel.
           .put(EpollChannelOption.TCP_NOTSENT_LOWAT, 256L << 10)
@@ -74,9 +82,8 @@ final class PeerSockets implements AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, Limits.MAX_NODE_COUNT)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL))
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .handler(new AcceptPacer())
             .childHandler(createInitializer(initializeChannel));
     OPTIONS.forEach(
         (option, value) -> bootstrap.childOption((ChannelOption<Object>) option, value));
@@ -108,6 +115,22 @@ final class PeerSockets implements AutoCloseable {
             .handler(createInitializer(initializeChannel));
     OPTIONS.forEach((option, value) -> bootstrap.option((ChannelOption<Object>) option, value));
     bootstrap.connect(address);
+  }
+
+  /** Limits the rate of inbound handshakes. The other connections wait in the listen backlog. */
+  private final class AcceptPacer extends ChannelInboundHandlerAdapter {
+    private int acceptedCount;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object acceptedChannel) {
+      if (++acceptedCount % ACCEPTS_PER_INTERVAL == 0) {
+        var config = context.channel().config();
+        config.setAutoRead(false);
+        eventLoop.schedule(
+            () -> config.setAutoRead(true), ACCEPT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      }
+      context.fireChannelRead(acceptedChannel);
+    }
   }
 
   private static ChannelInitializer<Channel> createInitializer(

@@ -15,10 +15,10 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,10 +44,9 @@ public final class PeerTransport implements AutoCloseable {
   private static final int BROADCAST_PEER_COUNT = 8;
 
   private static final int LARGE_FRAME_BYTES = 8 << 10;
-  private static final long ACCEPT_TIMEOUT_MS = 20_000;
 
-  /** Longer than most pauses, since each abandoned dial costs a paused peer one handshake. */
-  private static final long DIAL_TIMEOUT_MS = 60_000;
+  /** A peer that loses its connection sooner than this is redialed with a growing backoff. */
+  private static final Duration STABLE_CONNECTION_AGE = Duration.ofSeconds(10);
 
   /** Receives the frames of one channel on the replica thread. */
   @FunctionalInterface
@@ -185,12 +184,10 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   private void initializeChannel(Channel channel, @Nullable Peer dialedPeer) {
-    SslHandler tlsHandler = tls.createHandler(channel, dialedPeer != null);
-    Connection connection = new Connection(this, thread, channel, tlsHandler, dialedPeer);
-    channel.pipeline().addLast(tlsHandler, connection);
+    Connection connection = new Connection(this, thread, channel, tls, dialedPeer);
+    channel.pipeline().addLast(connection);
     // A separate task, because a failed write closes the channel in the middle of another one.
     channel.closeFuture().addListener(_ -> thread.execute(() -> onClosed(connection)));
-    connection.limitSetupTime(dialedPeer == null ? ACCEPT_TIMEOUT_MS : DIAL_TIMEOUT_MS);
     if (dialedPeer == null) {
       unauthenticatedConnections.add(connection);
       if (unauthenticatedConnections.size() > Limits.MAX_NODE_COUNT) {
@@ -215,7 +212,6 @@ public final class PeerTransport implements AutoCloseable {
       peers.addConnected(peer, 1);
       LOG.debug("connected to peer {}", peer.id);
     }
-    peer.failedDialCount = 0;
     peer.attach(connection);
     peer.updateReadInterest();
   }
@@ -227,6 +223,9 @@ public final class PeerTransport implements AutoCloseable {
     if (peer != null && peer.detach(connection)) {
       LOG.debug("lost the connection to peer {}", peer.id);
       peers.addConnected(peer, -1);
+      if (connection.getAge().compareTo(STABLE_CONNECTION_AGE) > 0) {
+        peer.failedDialCount = 0;
+      }
       dialer.retry(peer);
     } else if (peer == null && connection.dialedPeer != null) {
       connection.dialedPeer.isDialing = false;
