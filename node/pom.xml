@@ -79,6 +79,12 @@
       <version>1.87</version>
     </dependency>
     <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>1.5.9</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>coop.cirrane</groupId>
       <artifactId>cirrane-client</artifactId>
       <version>${project.version}</version>

@@ -3,12 +3,19 @@ package coop.cirrane.client;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.OpenBallots;
+import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.Tally;
+import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.ValueResponse;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -16,18 +23,24 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
 /** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
 final class AnswerVerifier {
+  static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
+
   private final ClientContext context;
   private final ReceiptVerifier verifier;
 
@@ -91,6 +104,77 @@ final class AnswerVerifier {
             () ->
                 new VerificationException(
                     "the transitions do not lead to the snapshot of epoch " + number));
+  }
+
+  Tally verifyTally(TallyResponse response, Digest proposalId) {
+    Tally tally = response.tally();
+    Tally expected =
+        response.receipt() == null
+            ? recountOpenBallots(requireNonNull(response.openBallots(), "open_ballots is missing"))
+            : recountReceipt(verifyReceipt(response.receipt(), proposalId), tally);
+    check(
+        tally.equals(expected) && tally.proposalId().equals(proposalId),
+        "the tally differs from the ballots on proposal %s",
+        proposalId);
+    return tally;
+  }
+
+  private Tally recountReceipt(VerifiedReceipt receipt, Tally reported) {
+    ChoiceVector lateChoices =
+        ChoiceVector.create(
+            receipt.snapshot().nodeCount(),
+            index ->
+                Objects.requireNonNullElse(reported.votes().get(index).lateChoice(), Choice.BLANK));
+    return Tally.create(
+        new Epoch(verifier.genesis(), receipt.snapshot()),
+        receipt.proposal(),
+        receipt.entry(),
+        receipt.choicesByNode(),
+        lateChoices);
+  }
+
+  private Tally recountOpenBallots(OpenBallots open) {
+    BlockHeader header = open.openingHeader();
+    Digest openingHash = header.computeHash();
+    verifier.verifyTransitions(open.transitions());
+    Epoch epoch =
+        verifier
+            .findEpoch(header.epoch())
+            .orElseThrow(
+                () ->
+                    new VerificationException(
+                        "the transitions to epoch " + header.epoch() + " are missing"));
+    check(
+        MerkleProofs.verifyInclusion(
+            MerkleHashes.hashLeaf(open.proposal().id()),
+            open.position(),
+            header.batchSize(),
+            open.batchPath(),
+            header.batchRoot()),
+        "batch_path does not lead from position %s to the opening header's batch_root",
+        open.position());
+    check(
+        open.ballots().stream().allMatch(record -> record.verify(SCHEME, epoch, openingHash)),
+        "a ballot signature is invalid");
+    return open.toTally(epoch);
+  }
+
+  OpenProposalList verifyOpenProposals(OpenProposalList list, EntryQuery query) {
+    check(
+        list.proposals().stream()
+                .allMatch(
+                    item ->
+                        item.proposal().id().equals(item.proposalId())
+                            && query.matchesProposal(item.proposal().proposal()))
+            && (list.nextCursor() == null || list.nextCursor() > query.fromIndex()),
+        "the list does not match the query");
+    check(
+        SignedProposal.verifyAll(
+            SCHEME,
+            verifier.genesis().ledgerId(),
+            Lists.transform(list.proposals(), OpenProposalList.Item::proposal)),
+        "a member signature is invalid");
+    return list;
   }
 
   EntryList verifyEntries(EntryList list, EntryQuery query) {

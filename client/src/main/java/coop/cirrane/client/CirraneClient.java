@@ -4,12 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.api.ClusterStatus;
+import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.api.Tally;
+import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -23,11 +28,11 @@ import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
-import coop.cirrane.crypto.NativeSignatureScheme;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
@@ -46,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * not block.
  */
 public final class CirraneClient implements AutoCloseable {
+  /** How long a node waits for the answers of its peers. */
+  private static final Duration PROBE_TIME = Duration.ofSeconds(1);
+
   private final ClientContext context;
   private final ReceiptTracker tracker;
   private final RequestExecutor requests;
@@ -176,7 +184,10 @@ public final class CirraneClient implements AutoCloseable {
   public CompletableFuture<EntryList> listEntries(
       EntryQuery query, Duration wait, Duration timeout) {
     RequestTarget target =
-        query.toTarget().add("wait_ms", wait.toMillis()).add("known_epoch", getKnownEpoch());
+        query
+            .toTarget("/v1/entries")
+            .add("wait_ms", wait.toMillis())
+            .add("known_epoch", getKnownEpoch());
     return requests.execute(
         target.toGet(),
         wait,
@@ -313,7 +324,7 @@ public final class CirraneClient implements AutoCloseable {
               "the first block is not at height %s",
               fromHeight);
           check(
-              segment.verify(NativeSignatureScheme.INSTANCE, epoch),
+              segment.verify(AnswerVerifier.SCHEME, epoch),
               "the blocks from height %s are not final",
               fromHeight);
           return segment;
@@ -333,6 +344,40 @@ public final class CirraneClient implements AutoCloseable {
           checkSelfContained(response.receipt());
           return answers.verifyValue(response, type, key);
         });
+  }
+
+  /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */
+  public CompletableFuture<Tally> getTally(Digest proposalId, Duration timeout) {
+    return get(
+        createTarget("/v1/proposals/" + proposalId + "/tally"),
+        TallyResponse.class,
+        timeout,
+        response -> answers.verifyTally(response, proposalId));
+  }
+
+  /**
+   * Lists open proposals. Their signatures are verified; that they are open is the node's report.
+   */
+  public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
+    return get(
+        query.toTarget("/v1/proposals/open"),
+        OpenProposalList.class,
+        timeout,
+        list -> answers.verifyOpenProposals(list, query));
+  }
+
+  /** Returns a node's forecast for an unsigned proposal, which cannot be verified. */
+  public CompletableFuture<DryRunResult> previewProposal(Proposal proposal, Duration timeout) {
+    return post("/v1/proposals/dry-run", proposal, DryRunResult.class, timeout);
+  }
+
+  /** Returns a node's report on the nodes that it reaches, which cannot be verified. */
+  public CompletableFuture<ClusterStatus> getStatus(Duration timeout) {
+    return requests.execute(
+        new RequestTarget("/v1/status").toGet(),
+        PROBE_TIME,
+        timeout,
+        body -> Json.parse(body, ClusterStatus.class));
   }
 
   /** Returns a node's report on its own process, which cannot be verified. */

@@ -40,16 +40,19 @@ public record EntryQuery(
           && outcome == null
           && (!isOffenseOnly || item.evidence() != null);
     }
-    Proposal proposal = item.proposal().proposal();
     return !isOffenseOnly
-        && (memberId == null || memberId.equals(proposal.memberId()))
-        && (type == null || type.equals(proposal.type()))
-        && (key == null || key.equals(proposal.key()))
-        && (outcome == null || outcome == decision.outcome());
+        && (outcome == null || outcome == decision.outcome())
+        && matchesProposal(item.proposal().proposal());
   }
 
-  RequestTarget toTarget() {
-    return new RequestTarget("/v1/entries")
+  boolean matchesProposal(Proposal proposal) {
+    return (memberId == null || memberId.equals(proposal.memberId()))
+        && (type == null || type.equals(proposal.type()))
+        && (key == null || key.equals(proposal.key()));
+  }
+
+  RequestTarget toTarget(String path) {
+    return new RequestTarget(path)
         .add("from", fromIndex)
         .add("limit", pageSize)
         .add("kind", isOffenseOnly ? "offense" : null)

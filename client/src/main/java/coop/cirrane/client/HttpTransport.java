@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends HTTP requests over reused connections. The state is confined to one event loop. */
 final class HttpTransport {
-  private static final int MAX_IDLE_CONNECTIONS_PER_NODE = 8;
+  private static final int MAX_IDLE_CONNECTIONS_PER_NODE = 32;
 
   /** {@code target} is a path with its query. A request with a body is a POST. */
   record Request(String target, byte @Nullable [] jsonBody, @Nullable String operatorToken) {

@@ -3,8 +3,11 @@ package coop.cirrane.ledger;
 import com.google.errorprone.annotations.FormatMethod;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,17 @@ public final class ProposalRules {
     } catch (IllegalArgumentException e) {
       return reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage());
     }
+  }
+
+  /**
+   * Returns the edit of {@code snapshot} that the proposal makes, if its type makes one. Throws
+   * {@link IllegalArgumentException} if the edit does not apply.
+   */
+  public static Optional<SnapshotChange> findChange(
+      Proposal proposal, Snapshot snapshot, SignatureScheme scheme) {
+    return Governance.isGovernanceType(proposal.type())
+        ? Optional.of(Governance.parseEffect(proposal).createChange(snapshot, scheme))
+        : Optional.empty();
   }
 
   /** Checks everything except the caps on open proposals. */

@@ -88,6 +88,7 @@ public final class CirraneNode implements AutoCloseable {
   private final NodeIdentity identity;
   private final NodeMetrics metrics;
   private final Replica replica;
+  private final ApiServer api;
   private boolean isClosed;
 
   /** Opens the node's files and starts it. It is ready once it has rejoined its peers. */
@@ -153,7 +154,7 @@ public final class CirraneNode implements AutoCloseable {
             host,
             listeners);
     transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
-    ApiServer api = services.add(new ApiServer(config.api(), createNodeAccess()));
+    api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
     policyEngine.ifPresent(
         engine ->
@@ -166,7 +167,11 @@ public final class CirraneNode implements AutoCloseable {
     LOG.info("the API listens on {}", api.start());
   }
 
-  private NodeAccess createNodeAccess() {
+  public ApiServer getApi() {
+    return api;
+  }
+
+  public NodeAccess createNodeAccess() {
     return new NodeAccess(
         config.nodeId(),
         genesis,

@@ -54,6 +54,10 @@ public final class ClientSession implements AutoCloseable {
     return getVerifier().genesis();
   }
 
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   public Duration getRemainingTime() {
     Duration remaining = timeout.minusNanos(System.nanoTime() - startTimeNs);
     return remaining.isNegative() ? Duration.ZERO : remaining;

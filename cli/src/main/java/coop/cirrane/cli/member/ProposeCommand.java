@@ -2,67 +2,50 @@ package coop.cirrane.cli.member;
 
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Signs and submits proposals. */
-@Command(name = "propose", description = "Sign and submit a proposal, and wait for its outcome.")
+@Command(
+    name = "propose",
+    description = "Sign and submit a proposal or a file of them, and wait for the outcome.")
 public final class ProposeCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private ProposalOptions proposalOptions;
+  @Mixin private SubmitOptions submitOptions;
 
-  @Option(names = "--member-key", required = true)
-  private Path memberKeyFile;
-
-  @Option(names = "--type", required = true)
-  private String type;
-
-  @Option(names = "--key", required = true)
-  private String key;
-
-  @Option(names = "--value", required = true)
-  private String value;
-
-  @Option(names = "--deadline", defaultValue = "1h")
-  private Duration deadline;
-
-  @Option(names = "--expected-version", defaultValue = "-1")
-  private long expectedVersion;
-
-  @Option(names = "--receipt")
-  private @Nullable Path receiptFile;
-
-  @Option(names = "--no-wait")
-  private boolean isNoWait;
+  @Option(
+      names = "--dry-run",
+      description = "Check the proposal and show its effect. Nothing is signed or submitted.")
+  private boolean isDryRun;
 
   @Override
-  public Integer call() throws IOException {
-    Outcomes.checkWritable("--receipt", receiptFile);
-    MemberKey memberKey = MemberKey.read(memberKeyFile);
+  public Integer call() throws IOException, InterruptedException {
+    MemberKey memberKey = proposalOptions.readMemberKey();
     try (ClientSession session = new ClientSession(connection)) {
-      Proposal proposal =
-          new ProposalDraft(type, key, value, deadline, expectedVersion)
-              .toProposal(session.getGenesis(), memberKey, System.currentTimeMillis());
-      SignedProposal signed =
-          SignedProposal.sign(session.getGenesis().ledgerId(), proposal, memberKey.toPrivateKey());
-      if (isNoWait) {
-        return Outcomes.printReceived(
-            output, session.call((client, timeout) -> client.submit(signed, timeout)));
+      if (!isDryRun) {
+        session.getClient().connect(); // The handshake overlaps with the signing.
       }
-      VerifiedReceipt receipt = session.call((client, timeout) -> client.propose(signed, timeout));
-      Outcomes.saveReceipt(session, receipt, receiptFile);
-      return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
+      List<Row<Proposal>> rows =
+          proposalOptions.createProposals(session.getGenesis(), memberKey, output);
+      if (isDryRun) {
+        return proposalOptions.hasFile()
+            ? DryRun.checkAll(session, rows, output)
+            : DryRun.checkOne(session, rows.getFirst().value(), output);
+      }
+      List<Row<SignedProposal>> signed =
+          ProposalOptions.signAll(rows, session.getGenesis(), memberKey);
+      return proposalOptions.hasFile()
+          ? submitOptions.submitAll(session, signed, output)
+          : submitOptions.submitOne(session, signed.getFirst().value(), output);
     }
   }
 }

@@ -3,6 +3,8 @@ package coop.cirrane.core.epoch;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -71,6 +73,17 @@ public final class Genesis implements Encodable {
 
   public Digest ledgerId() {
     return ledgerId;
+  }
+
+  /** Throws {@link IllegalArgumentException}, which lists the types, if there is no such type. */
+  @CanIgnoreReturnValue
+  public ProposalType getType(String typeName) {
+    return findType(typeName)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "type must be one of %s, got \"%s\""
+                        .formatted(Lists.transform(types, ProposalType::name), typeName)));
   }
 
   public Optional<ProposalType> findType(String typeName) {

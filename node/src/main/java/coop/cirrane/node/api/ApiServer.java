@@ -98,6 +98,8 @@ public final class ApiServer implements AutoCloseable {
     new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
     new LedgerRoutes(node, gateway).register(router);
     new EntryRoutes(node.archive(), gateway, monitor).register(router);
+    new OpenProposalRoutes(node.archive(), gateway).register(router);
+    new StatusRoute(node, gateway, monitor).register(router);
     new DiagnosticRoutes(node, monitor, connectionTotals).register(router);
   }
 

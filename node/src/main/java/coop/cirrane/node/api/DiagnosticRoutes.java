@@ -1,11 +1,14 @@
 package coop.cirrane.node.api;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.io.Resources;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 
 /** The routes that describe this process. None of them is a view of the ledger. */
@@ -34,10 +37,22 @@ final class DiagnosticRoutes {
                 200,
                 "text/plain; version=0.0.4; charset=utf-8",
                 node.meterRegistry().scrape().getBytes(StandardCharsets.UTF_8)));
+    router.addPublicRoute(
+        "GET",
+        "/v1/openapi.json",
+        _ -> ApiResponse.createContent(200, ApiResponse.JSON_CONTENT_TYPE, readOpenApiDocument()));
     router.addPublicRoute("GET", "/v1/health", _ -> describePhase(monitor.fetchStatus().join()));
     router.addPublicRoute("GET", "/v1/ready", _ -> checkReadiness());
     router.addPublicRoute(
         "GET", "/v1/diagnostics", _ -> ApiResponse.createJson(collectDiagnostics()));
+  }
+
+  private static byte[] readOpenApiDocument() {
+    try {
+      return Resources.toByteArray(Resources.getResource(DiagnosticRoutes.class, "openapi.json"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private ApiResponse describePhase(ReplicaStatus status) {

@@ -3,7 +3,6 @@ package coop.cirrane.node.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
-import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.EpochResponse;
@@ -17,7 +16,6 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.ledger.KeyValue;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -140,11 +138,7 @@ final class LedgerRoutes {
     String type = request.getText("type");
     String key = request.getText("key");
     long knownEpoch = request.getKnownEpoch();
-    checkArgument(
-        node.genesis().findType(type).isPresent(),
-        "type must be one of %s, got \"%s\"",
-        Lists.transform(node.genesis().types(), ProposalType::name),
-        type);
+    node.genesis().getType(type);
     checkArgument(
         Utf8.encodedLength(key) <= Limits.MAX_KEY_BYTES,
         "key must have at most %s bytes",

@@ -8,6 +8,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.ledger.LedgerState;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,6 +20,9 @@ public final class ReplicaGateway {
   private static final long CALL_TIMEOUT_MS = 5_000;
 
   private final NodeAccess node;
+
+  /** Keeps a burst of queries from queueing ahead of consensus messages. */
+  private final Semaphore readPermit = new Semaphore(1, true);
 
   ReplicaGateway(NodeAccess node) {
     this.node = node;
@@ -45,7 +49,12 @@ public final class ReplicaGateway {
 
   /** Reads the finalized state on the replica thread. The caller decides on a barrier. */
   public <T> T readState(Function<LedgerState, T> read) {
-    return call(_ -> read.apply(node.ledger().getFinalizedState())).join();
+    readPermit.acquireUninterruptibly();
+    try {
+      return call(_ -> read.apply(node.ledger().getFinalizedState())).join();
+    } finally {
+      readPermit.release();
+    }
   }
 
   /**

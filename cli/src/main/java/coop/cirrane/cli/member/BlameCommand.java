@@ -1,0 +1,125 @@
+package coop.cirrane.cli.member;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.node.runtime.ForkReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Names the signers of two conflicting finalizations. */
+@Command(
+    name = "blame",
+    description =
+        "Name the nodes that signed two conflicting finalizations, offline. Exits with 1 if the signatures prove nothing.")
+final class BlameCommand implements Callable<Integer> {
+  @Mixin private Output output;
+
+  @Parameters(
+      arity = "1..2",
+      paramLabel = "FILE",
+      description = "Two receipts or heads, or the fork.json of a halted node.")
+  private List<Path> files;
+
+  @Option(
+      names = "--genesis",
+      required = true,
+      paramLabel = "FILE",
+      description = "The genesis file.")
+  private Path genesisFile;
+
+  @Option(
+      names = "--transitions",
+      paramLabel = "FILE",
+      description =
+          "A receipt or an answer of /v1/epochs/N, for heads and fork.json after epoch 0.")
+  private @Nullable Path transitionsFile;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Save the evidence.")
+  private @Nullable Path outputFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Outcomes.checkWritable("--output", outputFile);
+    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    List<EpochTransition> transitions =
+        transitionsFile == null
+            ? List.of()
+            : readTransitions(Json.readFile(transitionsFile, JsonNode.class));
+    ForkAnalysis.Finding finding;
+    try {
+      finding =
+          files.size() == 1
+              ? ForkAnalysis.analyzeReport(
+                  genesis, Json.readFile(files.getFirst(), ForkReport.class), transitions)
+              : ForkAnalysis.analyzeChains(
+                  genesis,
+                  readChain(files.getFirst(), transitions),
+                  readChain(files.getLast(), transitions));
+    } catch (VerificationException e) {
+      throw new CommandException(
+          ExitCode.NEGATIVE_RESULT, "a finalization is not authentic: " + e.getMessage(), e);
+    }
+    ObjectNode report =
+        Output.createObject()
+            .put("explanation", finding.explanation())
+            .put("offender_weight", finding.offenders().stream().mapToLong(NodeInfo::weight).sum());
+    ArrayNode offenders = report.putArray("offenders");
+    finding
+        .offenders()
+        .forEach(
+            node ->
+                offenders
+                    .addObject()
+                    .put("node_id", node.nodeId())
+                    .put("member_id", node.memberId())
+                    .put("weight", node.weight()));
+    if (outputFile != null && finding.proof().isPresent()) {
+      Json.writeFile(outputFile, finding.proof().get());
+    }
+    output.printResult(report);
+    return finding.proof().isPresent() ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
+  }
+
+  private static EpochChain readChain(Path file, List<EpochTransition> givenTransitions)
+      throws IOException {
+    JsonNode document = Json.readFile(file, JsonNode.class);
+    if (document.has("head")) {
+      return new EpochChain(
+          Json.parse(Json.toBytes(document.get("head")), Head.class), readTransitions(document));
+    }
+    Head head = Json.readFile(file, Head.class);
+    return new EpochChain(
+        head, ForkAnalysis.selectTransitions(givenTransitions, head.header().epoch()));
+  }
+
+  private static List<EpochTransition> readTransitions(JsonNode document) {
+    checkArgument(
+        document.path("transitions").isArray(),
+        "expected a JSON object with the array `transitions`");
+    return document
+        .get("transitions")
+        .valueStream()
+        .map(item -> Json.parse(Json.toBytes(item), EpochTransition.class))
+        .toList();
+  }
+}

@@ -1,0 +1,35 @@
+package coop.cirrane.cli.member;
+
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Genesis;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A mixin that selects decisions. */
+final class FilterOptions {
+  @Option(
+      names = "--member",
+      paramLabel = "MEMBER_ID",
+      description = "Only this member's proposals.")
+  private @Nullable String memberId;
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "Only proposals of this type.")
+  private @Nullable String type;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only proposals for this key.")
+  private @Nullable String key;
+
+  @Option(
+      names = "--outcome",
+      paramLabel = "OUTCOME",
+      description = "Only passed, rejected, expired, withdrawn or superseded proposals.")
+  private @Nullable Outcome outcome;
+
+  EntryQuery toQuery(Genesis genesis) {
+    if (type != null) {
+      genesis.getType(type);
+    }
+    return new EntryQuery(0, 1, false, memberId, type, key, outcome);
+  }
+}

@@ -1,0 +1,63 @@
+package coop.cirrane.cli.member;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.Output;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.OpenProposalList;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Lists entries or open proposals. */
+@Command(
+    name = "list",
+    description = "List decisions by member, type, key and outcome, or the open proposals.")
+public final class ListCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private FilterOptions filterOptions;
+  @Mixin private PageOptions pageOptions;
+
+  @Option(names = "--open", description = "List the proposals that have no outcome yet.")
+  private boolean isOpen;
+
+  @Override
+  public Integer call() throws IOException {
+    try (ClientSession session = new ClientSession(connection)) {
+      EntryQuery query = filterOptions.toQuery(session.getGenesis());
+      if (!isOpen) {
+        return pageOptions.printEntries(session, query, output);
+      }
+      checkArgument(query.outcome() == null, "--open excludes --outcome");
+      return pageOptions.printRows(
+          session,
+          "proposals",
+          output,
+          (cursor, pageSize) -> {
+            OpenProposalList list =
+                session.call(
+                    (client, timeout) ->
+                        client.listOpenProposals(query.withRange(cursor, pageSize), timeout));
+            return new PageOptions.Page(
+                Lists.transform(list.proposals(), item -> describeOpenProposal(item.proposal())),
+                list.nextCursor());
+          });
+    }
+  }
+
+  private static ObjectNode describeOpenProposal(SignedProposal signed) {
+    ObjectNode row =
+        Output.createObject()
+            .put("deadline", Instant.ofEpochMilli(signed.proposal().deadlineMs()).toString());
+    EntryFormat.addProposal(row, signed);
+    return row;
+  }
+}

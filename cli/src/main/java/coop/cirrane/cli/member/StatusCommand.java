@@ -1,0 +1,33 @@
+package coop.cirrane.cli.member;
+
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.ClusterStatus;
+import coop.cirrane.core.json.Json;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Explains a stall. */
+@Command(
+    name = "status",
+    description =
+        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    try (ClientSession session = new ClientSession(connection)) {
+      ClusterStatus status = session.call(CirraneClient::getStatus);
+      output.printResult(Json.MAPPER.valueToTree(status));
+      return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
+          ? ExitCode.SUCCESS
+          : ExitCode.NEGATIVE_RESULT;
+    }
+  }
+}

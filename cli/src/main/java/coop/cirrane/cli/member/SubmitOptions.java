@@ -1,0 +1,105 @@
+package coop.cirrane.cli.member;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.cli.Output;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A mixin that submits signed proposals and reports their results. */
+final class SubmitOptions {
+  @Option(
+      names = "--receipt",
+      paramLabel = "FILE",
+      description = "Save the receipt of one proposal.")
+  private @Nullable Path receiptFile;
+
+  @Option(
+      names = "--receipt-dir",
+      paramLabel = "DIR",
+      description = "Save each receipt of a file's proposals as PROPOSAL_ID.json.")
+  private @Nullable Path receiptDirectory;
+
+  @Option(
+      names = "--no-wait",
+      description = "Return once a node has received the proposal, which is not a commit.")
+  private boolean isNoWait;
+
+  boolean hasReceiptDirectory() {
+    return receiptDirectory != null;
+  }
+
+  int submitOne(ClientSession session, SignedProposal signed, Output output) throws IOException {
+    checkArgument(
+        receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
+    checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
+    Outcomes.checkWritable("--receipt", receiptFile);
+    if (isNoWait) {
+      return Outcomes.printReceived(
+          output, session.call((client, timeout) -> client.submit(signed, timeout)));
+    }
+    CompletableFuture<VerifiedReceipt> result =
+        session.getClient().propose(signed, session.getRemainingTime());
+    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+        .execute(
+            () -> {
+              if (!result.isDone()) {
+                output.printProgress("Waiting for the outcome of proposal " + signed.id());
+              }
+            });
+    VerifiedReceipt receipt = ClientSession.await(result);
+    Outcomes.saveReceipt(session, receipt, receiptFile);
+    return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
+  }
+
+  int submitAll(ClientSession session, List<Row<SignedProposal>> rows, Output output)
+      throws IOException, InterruptedException {
+    checkArgument(receiptFile == null, "--receipt is for one proposal; use --receipt-dir");
+    checkArgument(receiptDirectory == null || !isNoWait, "--no-wait excludes --receipt-dir");
+    if (receiptDirectory != null) {
+      Files.createDirectories(receiptDirectory);
+      checkArgument(
+          Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
+    }
+    CirraneClient client = session.getClient();
+    Duration timeout = session.getTimeout();
+    if (isNoWait) {
+      return new RowRunner<SignedProposal, SubmissionResult>(
+              output, RowRunner.MAX_REQUEST_COUNT, SignedProposal::proposal)
+          .run(
+              rows,
+              signed -> client.submit(signed, timeout),
+              (_, row) -> row.put("status", "received"));
+    }
+    return new RowRunner<SignedProposal, VerifiedReceipt>(
+            output, RowRunner.MAX_STREAMED_COUNT, SignedProposal::proposal)
+        .run(
+            rows,
+            signed -> client.propose(signed, timeout),
+            (receipt, row) -> {
+              row.put("status", Json.toName(receipt.outcome()))
+                  .put("ledger_index", receipt.entry().index());
+              if (!receipt.decision().reason().isEmpty()) {
+                row.put("message", receipt.decision().reason());
+              }
+              if (receiptDirectory != null) {
+                Json.writeFile(
+                    receiptDirectory.resolve(receipt.proposalId() + ".json"),
+                    session.makeSelfContained(receipt, timeout));
+              }
+            });
+  }
+}

@@ -1,0 +1,61 @@
+package coop.cirrane.cli.member;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.json.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Converts the cells of a spreadsheet's value column to JSON text, and never guesses a number. */
+final class ValueCells {
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("-?(0|[1-9][0-9]*),[0-9]+");
+  private static final Pattern THOUSANDS_OR_DECIMAL =
+      Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  /** Digits with signs, separators and symbols, and perhaps a currency code, but no words. */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile(
+          "([A-Z]{3}\\h)?[^\\p{L}\\p{N}]*\\p{N}[^\\p{L}]*([eE][+-]?[0-9]+|\\h[A-Z]{3})?");
+
+  private static final Pattern SPREADSHEET_ARTIFACT =
+      Pattern.compile("=.*|#[A-Z/0]+[!?]?", Pattern.DOTALL);
+
+  private final boolean hasDecimalCommas;
+
+  ValueCells(List<String> column) {
+    hasDecimalCommas =
+        column.stream()
+            .anyMatch(
+                cell ->
+                    DECIMAL_COMMA.matcher(cell).matches()
+                        && !THOUSANDS_OR_DECIMAL.matcher(cell).matches());
+  }
+
+  String toJson(String cell) {
+    checkArgument(
+        !THOUSANDS_OR_DECIMAL.matcher(cell).matches() || (cell.contains(".") && !hasDecimalCommas),
+        "value \"%s\" is ambiguous, because its separator can mark thousands or decimals; omit a thousands separator, or append a 0 to decimals",
+        cell);
+    if (cell.startsWith("{")
+        || cell.startsWith("[")
+        || cell.startsWith("\"")
+        || cell.equals("null")
+        || JSON_NUMBER.matcher(cell).matches()) {
+      return cell;
+    }
+    if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
+      return cell.toLowerCase(Locale.ROOT);
+    }
+    if (DECIMAL_COMMA.matcher(cell).matches()) {
+      return cell.replace(',', '.');
+    }
+    checkArgument(
+        !FORMATTED_NUMBER.matcher(cell).matches() && !SPREADSHEET_ARTIFACT.matcher(cell).matches(),
+        "value \"%s\" looks like a formatted number, a date or a formula; write a plain number such as 1234.5, or put text in double quotes",
+        cell);
+    return Json.MAPPER.getNodeFactory().textNode(cell).toString();
+  }
+}

@@ -1,0 +1,102 @@
+package coop.cirrane.cli.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.runtime.ForkReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlameCommandTest {
+  private final TestNetwork network = TestNetwork.createNative(10, 10, 10, 10, 10, 10);
+  private final Epoch epoch = Epoch.createFirst(network.genesis());
+
+  @TempDir private Path directory;
+
+  /** Finalizes a different block at height 1 for each {@code key}. */
+  private Head createHead(String key, long view, int... signerIndexes) {
+    TestChain chain = new TestChain(network);
+    BlockBuilder builder = chain.ledger().startBlock(chain.getState(), view, 0, chain.getTimeMs());
+    assertTrue(builder.addProposal(chain.createProposal(ProposalType.DISPATCH_RULE, key, "1")));
+    BlockHeader header = builder.build().block().header();
+    Attestation.Aggregate signature =
+        network.attestAggregate(
+            epoch,
+            new Statement(VoteKind.FINALIZE, view, header.computeHash()).toSignedBytes(epoch.id()),
+            signerIndexes);
+    return new Head(header, signature.signers(), signature.signature());
+  }
+
+  private Path writeFile(String name, Object value) throws IOException {
+    Json.writeFile(directory.resolve(name), value);
+    return directory.resolve(name);
+  }
+
+  private CommandResult blame(Head first, Head second) throws IOException {
+    return CommandResult.runCommand(
+        "evidence",
+        "blame",
+        writeFile("first.json", first),
+        writeFile("second.json", second),
+        "--genesis",
+        writeFile("genesis.json", network.genesis()),
+        "--output",
+        directory.resolve("evidence.json"));
+  }
+
+  @Test
+  void namesExactlyTheNodesThatSignedBoth() throws IOException {
+    Head first = createHead("a", 0, 0, 1, 2, 3, 4);
+    Head second = createHead("b", 0, 1, 2, 3, 4, 5);
+    List<String> expected = IntStream.rangeClosed(1, 4).mapToObj(TestNetwork::getNodeId).toList();
+    assertEquals(expected, blame(first, second).assertExitCode(0).findValuesAsText("node_id"));
+    Path genesisFile = directory.resolve("genesis.json");
+    CommandResult.runCommand(
+            "evidence", "verify", directory.resolve("evidence.json"), "--genesis", genesisFile)
+        .assertExitCode(0);
+    Path forkFile =
+        writeFile(
+            "fork.json", ForkReport.create(epoch, first.toCertificate(), second.toCertificate()));
+    assertEquals(
+        expected,
+        CommandResult.runCommand("evidence", "blame", forkFile, "--genesis", genesisFile)
+            .assertExitCode(0)
+            .findValuesAsText("node_id"));
+  }
+
+  @Test
+  void namesNobodyWithoutProof() throws IOException {
+    Head first = createHead("a", 0, 0, 1, 2, 3, 4);
+    JsonNode otherView =
+        blame(first, createHead("b", Views.WINDOW_LENGTH, 1, 2, 3, 4, 5)).assertExitCode(1);
+    assertTrue(otherView.get("explanation").asText().startsWith("The finalizations conflict"));
+    assertTrue(otherView.get("offenders").isEmpty());
+    assertTrue(blame(first, first).assertExitCode(1).get("offenders").isEmpty());
+    assertTrue(
+        blame(first, createHead("b", 0, 1, 2, 3, 4))
+            .assertExitCode(1)
+            .get("error")
+            .asText()
+            .contains("not authentic"));
+    assertFalse(Files.exists(directory.resolve("evidence.json")));
+  }
+}

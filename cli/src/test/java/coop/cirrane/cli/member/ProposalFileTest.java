@@ -1,0 +1,102 @@
+package coop.cirrane.cli.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.json.Json;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.config.MemberKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProposalFileTest {
+  @TempDir private Path directory;
+
+  private CommandResult signFile(String name, String content) throws IOException {
+    Path genesisFile = directory.resolve("genesis.json");
+    Path keyFile = directory.resolve("member.key");
+    Json.writeFile(genesisFile, TestNetwork.createNative(1, 1, 1, 1).genesis());
+    MemberKey.generate("member").write(keyFile);
+    return CommandResult.runCommand(
+        "sign",
+        "--genesis",
+        genesisFile,
+        "--member-key",
+        keyFile,
+        "--file",
+        Files.writeString(directory.resolve(name), content),
+        "--output",
+        directory.resolve("signed.jsonl"));
+  }
+
+  @Test
+  void readsATableAsASpreadsheetSavesIt() throws IOException {
+    String table =
+        "\ufeffTariffs 2027;;\r\n\r\nType;Key;Value\r\nTariff_Parameter;peak;0,150\r\n;;\r\ndispatch_rule;on;TRUE\r\ndispatch_rule;season;summer\r\ndispatch_rule;limits;\"{\"\"max\"\": 5}\"\r\n";
+    assertEquals(
+        List.of("0.150", "true", "\"summer\"", "{\"max\": 5}"),
+        signFile("proposals.csv", table).assertExitCode(0).findValuesAsText("value"));
+  }
+
+  @Test
+  void keepsEveryDigitOfAJsonNumber() throws IOException {
+    String lines =
+        "\ufeff{\"type\":\"dispatch_rule\",\"key\":\"a\",\"value\":0.12345678901234567890}\r\n\r\n{\"type\":\"dispatch_rule\",\"key\":\"b\",\"value\":null,\"deadline\":\"14d\"}";
+    assertEquals(
+        List.of("0.12345678901234567890", "null"),
+        signFile("proposals.jsonl", lines).assertExitCode(0).findValuesAsText("value"));
+  }
+
+  @Test
+  void namesEveryInvalidRowAndSignsNothing() throws IOException {
+    CommandResult result =
+        signFile(
+            "proposals.csv",
+            "type;key;value;deadline\ndispatch_rule;a;1;\nunknown;b;1;\ndispatch_rule;c;1,234;\ndispatch_rule;d;1;soon\nweight_change;node;1.5;\n");
+    result.assertExitCode(2);
+    for (String expected :
+        List.of(
+            "line 3: type must be",
+            "line 4: value \"1,234\" is ambiguous",
+            "line 5: deadline",
+            "line 6: value of a weight_change")) {
+      assertTrue(result.stderr().contains(expected), result.stderr());
+    }
+    assertFalse(Files.exists(directory.resolve("signed.jsonl")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,234",
+        "1.234",
+        "1.234,5",
+        "1,234.5",
+        "1 234",
+        "12%",
+        "€5",
+        "5 EUR",
+        "(5)",
+        "+5",
+        ".5",
+        "007",
+        "5-",
+        "\u22125",
+        "1,5E+3",
+        "01/02/2027",
+        "=A1",
+        "#N/A"
+      })
+  void neverGuessesANumber(String cell) {
+    assertThrows(
+        IllegalArgumentException.class, () -> new ValueCells(List.of(cell, "0,5")).toJson(cell));
+  }
+}

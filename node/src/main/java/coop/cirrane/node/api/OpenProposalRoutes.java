@@ -1,0 +1,216 @@
+package coop.cirrane.node.api;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.OpenBallots;
+import coop.cirrane.core.api.OpenProposalList;
+import coop.cirrane.core.api.Tally;
+import coop.cirrane.core.api.TallyResponse;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.MemberSignature;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.BallotColumn;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.KeyValue;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The routes that show proposals before their outcome: dry run, tally and the open list. */
+final class OpenProposalRoutes {
+  /** Bounds the replica thread's work for one page. */
+  private static final int MAX_BATCHES_PER_PAGE = 8;
+
+  private static final MemberSignature NO_SIGNATURE =
+      new MemberSignature(
+          0, 1, List.of(), Ed25519Signature.fromBytes(new byte[Ed25519Signature.LENGTH]));
+
+  private final LedgerArchive archive;
+  private final ReplicaGateway gateway;
+
+  OpenProposalRoutes(LedgerArchive archive, ReplicaGateway gateway) {
+    this.archive = archive;
+    this.gateway = gateway;
+  }
+
+  void register(Router router) {
+    router.addPublicRoute("POST", "/v1/proposals/dry-run", this::previewProposal);
+    router.addPublicRoute("GET", "/v1/proposals/open", this::listOpenProposals);
+    router.addPublicRoute("GET", "/v1/proposals/{proposal_id}/tally", this::getTally);
+  }
+
+  private ApiResponse previewProposal(ApiRequest request) {
+    SignedProposal unsigned = new SignedProposal(request.parseBody(Proposal.class), NO_SIGNATURE);
+    gateway.awaitBarrier();
+    return ApiResponse.createJson(gateway.readState(state -> forecastEffect(state, unsigned)));
+  }
+
+  private static DryRunResult forecastEffect(LedgerState state, SignedProposal unsigned) {
+    state
+        .checkProposal(unsigned, System.currentTimeMillis())
+        .ifPresent(
+            rejection -> {
+              throw new ApiException(ApiErrors.fromRejection(rejection));
+            });
+    Proposal proposal = unsigned.proposal();
+    Optional<KeyValue> current = state.findValue(proposal.type(), proposal.key());
+    Epoch epoch = state.epoch();
+    return new DryRunResult(
+        epoch.number(),
+        epoch.getRequiredWeight(epoch.genesis().getType(proposal.type())),
+        epoch.snapshot().totalWeight(),
+        current.map(KeyValue::version).orElse(0L),
+        current.map(KeyValue::value).orElse(null),
+        state.findSupersededReason(proposal).orElse(null));
+  }
+
+  private ApiResponse listOpenProposals(ApiRequest request) {
+    long cursor = request.getIndex("from", 0);
+    int pageSize = request.getPageSize();
+    Predicate<Proposal> filter =
+        createFilter(request, "member_id", Proposal::memberId)
+            .and(createFilter(request, "type", Proposal::type))
+            .and(createFilter(request, "key", Proposal::key));
+    gateway.awaitBarrier();
+    return ApiResponse.createJson(
+        gateway.readState(state -> readOpenPage(state, cursor, pageSize, filter)));
+  }
+
+  private static Predicate<Proposal> createFilter(
+      ApiRequest request, String name, Function<Proposal, String> getField) {
+    Optional<String> expected = request.findText(name);
+    return proposal -> expected.isEmpty() || expected.get().equals(getField.apply(proposal));
+  }
+
+  /** A cursor is the opening height times the greatest batch size, plus the position. */
+  private static OpenProposalList readOpenPage(
+      LedgerState state, long cursor, int pageSize, Predicate<Proposal> filter) {
+    if (state.hasQueuedWork()) {
+      throw createEpochChangeError();
+    }
+    List<OpenProposalList.Item> items = new ArrayList<>();
+    List<Batch> batches =
+        state.getBatches().stream()
+            .filter(
+                batch ->
+                    batch.hasOpenProposals()
+                        && batch.openingHeader().height() >= cursor / Limits.MAX_BATCH_SIZE)
+            .limit(MAX_BATCHES_PER_PAGE + 1)
+            .toList();
+    for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+      Batch batch = batches.get(batchIndex);
+      long firstCursor = batch.openingHeader().height() * Limits.MAX_BATCH_SIZE;
+      for (int position = (int) Math.max(0, cursor - firstCursor);
+          position < batch.size();
+          position++) {
+        if (items.size() == pageSize || batchIndex == MAX_BATCHES_PER_PAGE) {
+          return new OpenProposalList(items, firstCursor + position);
+        }
+        SignedProposal signed = batch.proposals().get(position);
+        if (!batch.isDecided(position) && filter.test(signed.proposal())) {
+          items.add(new OpenProposalList.Item(signed.id(), signed));
+        }
+      }
+    }
+    return new OpenProposalList(items, null);
+  }
+
+  private static ApiException createEpochChangeError() {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE, "the open proposals are being carried over into a new epoch");
+  }
+
+  /** What the replica thread copies out of a batch. */
+  private record OpenBatch(
+      Epoch epoch,
+      BlockHeader header,
+      List<SignedProposal> proposals,
+      int position,
+      List<BallotRecord> records) {}
+
+  private ApiResponse getTally(ApiRequest request) {
+    Digest proposalId = request.getDigest("proposal_id");
+    long knownEpoch = request.getKnownEpoch();
+    gateway.awaitBarrier();
+    Optional<OpenBatch> open = gateway.readState(state -> findOpenBatch(state, proposalId));
+    if (open.isPresent()) {
+      return ApiResponse.createJson(createOpenTally(open.get(), knownEpoch));
+    }
+    long ledgerIndex =
+        archive
+            .findDecisionIndex(proposalId)
+            .orElseThrow(
+                () ->
+                    ProposalRoutes.createAbsenceError(
+                        archive, "proposal " + proposalId + " is not open and has no outcome"));
+    Receipt receipt =
+        archive.createReceipt(ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch);
+    Epoch epoch = archive.findEpoch(receipt.entry().epoch()).orElseThrow();
+    ChoiceVector counted =
+        BallotColumn.count(
+                epoch.snapshot(), receipt.ballots(), (Entry.Decision) receipt.entry().content())
+            .choicesByNode();
+    return ApiResponse.createJson(
+        new TallyResponse(
+            Tally.create(
+                epoch,
+                receipt.proposal(),
+                receipt.entry(),
+                counted,
+                archive.readRecordedChoices(ledgerIndex)),
+            receipt,
+            null));
+  }
+
+  private Optional<OpenBatch> findOpenBatch(LedgerState state, Digest proposalId) {
+    Optional<OpenProposal> open = state.findOpenProposal(proposalId);
+    if (open.isEmpty() && state.ledgerSize() > archive.getLedgerSize()) {
+      throw new HistoryUnavailableException("this node is catching up");
+    }
+    return open.map(
+        found -> {
+          Batch batch = found.batch().orElseThrow(OpenProposalRoutes::createEpochChangeError);
+          return new OpenBatch(
+              state.epoch(),
+              batch.openingHeader(),
+              batch.proposals(),
+              found.position(),
+              batch.getRecords());
+        });
+  }
+
+  private TallyResponse createOpenTally(OpenBatch batch, long knownEpoch) {
+    int position = batch.position();
+    OpenBallots ballots =
+        new OpenBallots(
+            batch.proposals().get(position),
+            batch.header(),
+            position,
+            new MerkleTree(Lists.transform(batch.proposals(), SignedProposal::id))
+                .proveInclusion(position),
+            batch.records().stream()
+                .filter(record -> record.choices().get(position) != Choice.BLANK)
+                .toList(),
+            LedgerRoutes.readTransitions(archive, knownEpoch, batch.epoch().number()));
+    return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots);
+  }
+}

@@ -1,0 +1,490 @@
+package coop.cirrane.node.api;
+
+import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ClusterStatus;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.MemberSignature;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.CirraneNode;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.config.MemberKey;
+import coop.cirrane.node.runtime.Resources;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpApiTest {
+  private static final String OPERATOR_PATH = "/v1/operator/ballots";
+  private static ApiCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ApiCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static ApiError assertError(ErrorCode expected, HttpResponse<String> response) {
+    assertEquals(expected.getHttpStatus(), response.statusCode(), response.body());
+    ApiError error = Json.parse(response.body(), ApiError.class);
+    assertEquals(expected, error.code(), error.message());
+    return error;
+  }
+
+  private static long decide(String key) {
+    return Json.parse(
+            cluster.post(0, "/v1/proposals?wait_ms=60000", cluster.createProposal(key, "1")).body(),
+            Receipt.class)
+        .entry()
+        .index();
+  }
+
+  /** Sends bytes that an HTTP client library would refuse, and returns all that comes back. */
+  private static String sendRaw(String request) throws IOException {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getUrl(0).getPort())) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+  }
+
+  @Test
+  void namesTheCauseOfEachRefusalAndChangesNothing() {
+    String head =
+        Json.parse(cluster.get(0, "/v1/head").body(), HeadResponse.class).ledgerRoot().toHex();
+    MemberKey member = cluster.getMemberKey(0);
+    String rule = ProposalType.DISPATCH_RULE;
+    SignedProposal valid = cluster.createProposal("refused", "1");
+    Map<ErrorCode, SignedProposal> proposalsByCode =
+        Map.of(
+            ErrorCode.INVALID_SIGNATURE,
+                new SignedProposal(
+                    valid.proposal(), cluster.createProposal("other", "1").signature()),
+            ErrorCode.UNKNOWN_MEMBER,
+                cluster.createProposal(
+                    MemberKey.generate("member-0"), rule, "refused", "1", 60_000),
+            ErrorCode.UNKNOWN_TYPE,
+                cluster.createProposal(member, "unknown", "refused", "1", 60_000),
+            ErrorCode.INVALID_VALUE, cluster.createProposal("refused", "{"),
+            ErrorCode.DEADLINE_PASSED,
+                cluster.createProposal(member, rule, "refused", "1", -60_000),
+            ErrorCode.DEADLINE_TOO_FAR,
+                cluster.createProposal(
+                    member, rule, "refused", "1", Duration.ofDays(31).toMillis()));
+    proposalsByCode.forEach(
+        (code, proposal) -> assertError(code, cluster.post(0, "/v1/proposals", proposal)));
+    ObjectNode oversized =
+        Json.MAPPER
+            .<ObjectNode>valueToTree(valid)
+            .put("value", "1".repeat(Limits.MAX_VALUE_BYTES + 1));
+    assertTrue(
+        assertError(ErrorCode.BAD_REQUEST, cluster.post(0, "/v1/proposals", oversized))
+            .message()
+            .contains("value must have 1 to 16384 bytes"));
+    assertError(
+        ErrorCode.TOO_LARGE,
+        cluster.post(0, "/v1/proposals", " ".repeat(ApiLimits.MAX_REQUEST_BYTES + 1)));
+    for (String path :
+        List.of(
+            "/v1/proposals",
+            "/v1/proposals/batch",
+            "/v1/proposals/dry-run",
+            "/v1/withdrawals",
+            "/v1/evidence")) {
+      for (String body : List.of("", "null", "[]", "{}", "7", "{\"a\":", "[".repeat(5_000))) {
+        assertError(ErrorCode.BAD_REQUEST, cluster.post(0, path, body));
+      }
+    }
+    for (String target :
+        List.of(
+            "/v1/entries?from=-1",
+            "/v1/entries?limit=1001",
+            "/v1/entries?outcome=won",
+            "/v1/entries?from=1&from=2",
+            "/v1/proposals/abc/receipt",
+            "/v1/epochs/last",
+            "/v1/values?type=dispatch_rule",
+            "/v1/proofs/inclusion?index=5&size=5",
+            "/v1/stream")) {
+      assertError(ErrorCode.BAD_REQUEST, cluster.get(0, target));
+    }
+    assertError(ErrorCode.NOT_FOUND, cluster.get(0, "/v1/proposals/" + valid.id() + "/receipt"));
+    assertError(ErrorCode.METHOD_NOT_ALLOWED, cluster.post(0, "/v1/head", ""));
+    assertEquals(
+        head,
+        Json.parse(cluster.get(0, "/v1/head").body(), HeadResponse.class).ledgerRoot().toHex());
+  }
+
+  @Test
+  void reportsEachProposalOfABatchSeparately() {
+    SignedProposal valid = cluster.createProposal("batch", "1");
+    SignedProposal forged =
+        new SignedProposal(cluster.createProposal("forged", "1").proposal(), valid.signature());
+    HttpResponse<String> response =
+        cluster.post(0, "/v1/proposals/batch", List.of(valid, forged, Map.of(), valid));
+    assertEquals(202, response.statusCode());
+    assertEquals(
+        List.of("received", "invalid_signature", "bad_request", "received"),
+        Json.parse(response.body(), JsonNode.class)
+            .valueStream()
+            .map(result -> result.at(result.has("error") ? "/error/code" : "/status").asText())
+            .toList());
+    assertEquals(
+        200, cluster.get(3, "/v1/proposals/" + valid.id() + "/receipt?wait_ms=60000").statusCode());
+    assertEquals(
+        1,
+        Json.parse(cluster.get(0, "/v1/entries?key=batch").body(), EntryList.class)
+            .entries()
+            .size());
+  }
+
+  @Test
+  void resumesTheEventStreamAfterTheLastEventId() {
+    long firstIndex = decide("event");
+    long secondIndex = decide("event");
+    try (Stream<String> lines =
+        cluster
+            .send(
+                cluster
+                    .startRequest(1, "/v1/events?key=event")
+                    .header("Last-Event-ID", Long.toString(firstIndex)),
+                HttpResponse.BodyHandlers.ofLines())
+            .body()) {
+      Iterator<String> ids = lines.filter(line -> line.startsWith("id: ")).iterator();
+      assertEquals("id: " + secondIndex, ids.next());
+      long thirdIndex = decide("event");
+      assertEquals("id: " + thirdIndex, ids.next());
+    }
+  }
+
+  @Test
+  void guardsOperatorRoutesAndRefusesOtherOrigins() throws IOException {
+    String authorization = "Bearer " + cluster.readOperatorToken(0);
+    assertError(ErrorCode.UNAUTHORIZED, cluster.get(0, OPERATOR_PATH));
+    assertError(
+        ErrorCode.UNAUTHORIZED,
+        cluster.send(
+            cluster.startRequest(1, OPERATOR_PATH).header("Authorization", authorization)));
+    assertEquals(
+        200,
+        cluster
+            .send(cluster.startRequest(0, OPERATOR_PATH).header("Authorization", authorization))
+            .statusCode());
+    for (String path : List.of(OPERATOR_PATH, "/v1/head", "/v1/stream")) {
+      assertError(
+          ErrorCode.FORBIDDEN,
+          cluster.send(
+              cluster
+                  .startRequest(0, path)
+                  .header("Authorization", authorization)
+                  .header("Origin", "http://page.invalid")));
+      assertTrue(
+          sendRaw(
+                  "GET "
+                      + path
+                      + " HTTP/1.1\r\nHost: rebound.invalid\r\nConnection: close\r\nAuthorization: "
+                      + authorization
+                      + "\r\n\r\n")
+              .startsWith("HTTP/1.1 403"));
+    }
+  }
+
+  @Test
+  void closesAConnectionAfterMalformedInput() throws IOException {
+    assertTrue(sendRaw("not HTTP\r\n\r\n").startsWith("HTTP/1.1 400"));
+    String handshake =
+        """
+        GET /v1/stream HTTP/1.1\r
+        Host: localhost\r
+        Upgrade: websocket\r
+        Connection: Upgrade\r
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+        Sec-WebSocket-Version: 13\r
+        Sec-WebSocket-Protocol: cirrane.v1\r
+        \r
+        """;
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getUrl(0).getPort())) {
+      socket.getOutputStream().write(handshake.getBytes(StandardCharsets.US_ASCII));
+      assertEquals(
+          "HTTP/1.1 101",
+          new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII));
+      socket
+          .getOutputStream()
+          .write(
+              HexFormat.of().parseHex("828100000000" + "63")); // A masked binary frame with tag 99.
+      assertTrue(
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)
+              .contains("tag must be < 7, got 99"));
+    }
+  }
+
+  @Test
+  void refusesAFloodBeforeItsSignaturesAndAdmitsAnotherMember() {
+    NodeAccess node = cluster.getNode(4).createNodeAccess();
+    ReplicaGateway gateway = new ReplicaGateway(node);
+    MemberSignature otherSignature = cluster.createProposal("other", "1").signature();
+    SignedProposal forged =
+        new SignedProposal(cluster.createProposal("flood", "1").proposal(), otherSignature);
+    SignedProposal honest =
+        cluster.createProposal(
+            cluster.getMemberKey(1), ProposalType.DISPATCH_RULE, "honest", "1", 600_000);
+    List<Optional<ErrorCode>> results = Collections.synchronizedList(new ArrayList<>());
+    ProposalIntake.ResultListener listener = (_, error) -> results.add(error.map(ApiError::code));
+    try (ProposalIntake intake =
+        new ProposalIntake(
+            node,
+            gateway,
+            new NodeMonitor(node, gateway),
+            new Subscriptions(node.archive(), Runnable::run),
+            new ApiMetrics(node.meterRegistry()))) {
+      while (results.isEmpty()) {
+        intake.submit(InetAddress.getLoopbackAddress(), forged, listener);
+      }
+      intake.submit(InetAddress.getLoopbackAddress(), honest, listener);
+      assertEquals(List.of(Optional.of(ErrorCode.OVERLOADED)), results);
+      intake.start();
+      TestSupport.waitUntil(
+          "the other member's proposal is received", () -> results.contains(Optional.empty()));
+    }
+    assertTrue(results.indexOf(Optional.empty()) < 200);
+    assertEquals(
+        200,
+        cluster.get(0, "/v1/proposals/" + honest.id() + "/receipt?wait_ms=60000").statusCode());
+  }
+
+  @Test
+  void refusesRequestsPastTheLimitOfAnAddress() {
+    CountDownLatch released = new CountDownLatch(1);
+    cluster
+        .getNode(4)
+        .getApi()
+        .getRouter()
+        .addPublicRoute(
+            "POST",
+            "/blocked",
+            _ -> {
+              released.await();
+              return ApiResponse.createJson(true);
+            });
+    BlockingQueue<HttpResponse<String>> responses = new LinkedBlockingQueue<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 20)
+          .forEach(
+              _ ->
+                  threads.execute(
+                      () ->
+                          responses.add(
+                              cluster.post(
+                                  4, "/blocked", " ".repeat(ApiLimits.MAX_REQUEST_BYTES)))));
+      HttpResponse<String> refusal = Uninterruptibles.takeUninterruptibly(responses);
+      released.countDown();
+      assertError(ErrorCode.OVERLOADED, refusal);
+      assertEquals(Optional.of("1"), refusal.headers().firstValue("Retry-After"));
+    }
+    assertEquals(200, cluster.get(4, "/v1/head").statusCode());
+  }
+
+  @Test
+  void answersNothingAboutTheCurrentStateWithoutAQuorum() throws IOException {
+    long index = decide("before-stall");
+    TestSupport.waitUntil(
+        "node 2 holds the entry", () -> cluster.getNode(2).getArchive().getLedgerSize() > index);
+    Digest decidedId =
+        Json.parse(cluster.get(2, "/v1/entries?limit=1&from=" + index).body(), EntryList.class)
+            .entries()
+            .getFirst()
+            .proposal()
+            .id();
+    decide("after");
+    TestSupport.waitUntil(
+        "node 2 holds the next entry",
+        () -> cluster.getNode(2).getArchive().getLedgerSize() > index + 1);
+    cluster.stopNode(0);
+    try {
+      ClusterStatus status = cluster.createClient(cluster.getUrl(2)).getStatus(TIMEOUT).join();
+      assertTrue(status.explanation().contains("node-0"), status.explanation());
+      assertEquals("node-0", status.missingNodes().getFirst().nodeId());
+      cluster.stopNode(1);
+      Stream.of(
+              "/v1/head",
+              "/v1/entries?from=" + index,
+              "/v1/entries?key=absent",
+              "/v1/evidence",
+              "/v1/events",
+              "/v1/epochs/current",
+              "/v1/epochs/9",
+              "/v1/values?type=dispatch_rule&key=before-stall",
+              "/v1/proposals/open",
+              "/v1/proposals/" + Digest.ZERO + "/receipt",
+              "/v1/proposals/" + decidedId + "/tally",
+              "/v1/proofs/inclusion?index=0&size=999999",
+              "/v1/blocks?from_height=999999")
+          .map(
+              target ->
+                  CompletableFuture.supplyAsync(
+                      () -> cluster.get(2, target), Thread::startVirtualThread))
+          .toList()
+          .forEach(
+              response -> {
+                ApiError error = assertError(ErrorCode.UNAVAILABLE, response.join());
+                assertTrue(error.reachableWeight() <= 45, error.message());
+                assertEquals(67, error.requiredWeight());
+              });
+      assertEquals(200, cluster.get(2, "/v1/proposals/" + decidedId + "/receipt").statusCode());
+      assertEquals(200, cluster.get(2, "/v1/entries?limit=1&from=" + index).statusCode());
+    } finally {
+      cluster.startNodes(0, 1);
+    }
+  }
+
+  @Test
+  void theJavaScriptExampleGetsAValidReceipt() throws Exception {
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "command -v node").start().waitFor() == 0,
+        "Node.js is not installed");
+    Process process =
+        new ProcessBuilder(
+                "node",
+                Path.of(System.getProperty("cirrane.root"), "examples", "propose.mjs").toString(),
+                cluster.getUrl(0).toString(),
+                cluster.getMemberKeyFile(2).toString(),
+                ProposalType.TARIFF_PARAMETER,
+                "tarif été",
+                '"' + "é".repeat(200) + '"')
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(0, process.waitFor(), output);
+    assertEquals(
+        Outcome.PASSED,
+        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, cluster.getGenesis())
+            .verify(Json.parse(output, Receipt.class))
+            .outcome());
+  }
+
+  @Test
+  void servesHttpsToAClientThatTrustsItsCertificate(@TempDir Path directory) throws Exception {
+    Path keyStoreFile = directory.resolve("store.p12");
+    assertEquals(
+        0,
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-alias",
+                "api",
+                "-dname",
+                "CN=test",
+                "-ext",
+                "san=ip:127.0.0.1",
+                "-storepass",
+                "password",
+                "-keystore",
+                keyStoreFile.toString())
+            .start()
+            .waitFor());
+    KeyStore store = KeyStore.getInstance(keyStoreFile.toFile(), "password".toCharArray());
+    Path certificateFile =
+        writePem(
+            directory.resolve("certificate.pem"),
+            "CERTIFICATE",
+            store.getCertificate("api").getEncoded());
+    Path keyFile =
+        writePem(
+            directory.resolve("key.pem"),
+            "PRIVATE KEY",
+            store.getKey("api", "password".toCharArray()).getEncoded());
+    CirraneNode node = cluster.getNode(3);
+    ReceiptVerifier verifier =
+        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, cluster.getGenesis());
+    try (Resources resources = new Resources()) {
+      ApiServer server =
+          resources.add(
+              new ApiServer(
+                  new ApiConfig(
+                      TestSupport.reserveAddress(resources),
+                      certificateFile,
+                      keyFile,
+                      List.of(),
+                      node.getConfig().api().operatorTokenFile()),
+                  node.createNodeAccess()));
+      server.getListeners().forEach(node::addListener);
+      List<URI> urls = List.of(URI.create("https://127.0.0.1:" + server.start().getPort()));
+      CirraneClient client =
+          resources.add(
+              new CirraneClient(
+                  resources.add(new ClientContext(verifier, 1, 1, certificateFile)), urls));
+      assertEquals(
+          Outcome.PASSED,
+          client.propose(cluster.createProposal("tls", "1"), TIMEOUT).join().outcome());
+      assertTrue(client.getHead(TIMEOUT).join().ledgerSize() > 0);
+      assertFalse(
+          resources
+              .add(new CirraneClient(resources.add(new ClientContext(verifier, 1, 1)), urls))
+              .connect()
+              .join());
+    }
+  }
+
+  private static Path writePem(Path file, String label, byte[] bytes) throws IOException {
+    return Files.writeString(
+        file,
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(bytes), label));
+  }
+}

@@ -1,0 +1,184 @@
+package coop.cirrane.node.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.networknt.schema.JsonSchemaFactory;
+import com.networknt.schema.SpecVersion;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.node.TestSupport;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the OpenAPI document against the routes and the answers of a running node. */
+class OpenApiTest {
+  private final Set<String> calledOperations = new TreeSet<>();
+  private ApiCluster cluster;
+  private JsonNode document;
+
+  @Test
+  void describesEveryRouteAndItsMessages(@TempDir Path directory) throws IOException {
+    try (ApiCluster started = new ApiCluster(directory)) {
+      cluster = started;
+      document = Json.parse(cluster.get(0, "/v1/openapi.json").body(), JsonNode.class);
+      Map<String, Boolean> documented = new TreeMap<>();
+      document
+          .get("paths")
+          .forEachEntry(
+              (path, operations) ->
+                  operations.forEachEntry(
+                      (method, operation) ->
+                          documented.put(
+                              method.toUpperCase(Locale.ROOT) + " " + path,
+                              operation.has("security"))));
+      assertFalse(documented.remove("GET " + ApiLimits.STREAM_PATH));
+      Map<String, Boolean> served = new TreeMap<>();
+      cluster.getNode(0).getApi().getRouter().getRoutes().stream()
+          .filter(
+              route -> route.template().startsWith("/v1/") || route.template().equals("/metrics"))
+          .forEach(
+              route -> served.put(route.method() + " " + route.template(), route.isOperatorOnly()));
+      assertEquals(served, documented);
+      callEveryOperation();
+      assertEquals(documented.keySet(), calledOperations);
+    }
+  }
+
+  private void callEveryOperation() throws IOException {
+    SignedProposal open = cluster.createProposal("open", "1");
+    SignedProposal change =
+        cluster.createProposal(
+            cluster.getMemberKey(1), ProposalType.WEIGHT_CHANGE, "node-4", "11", 600_000);
+    call(202, "/v1/evidence", cluster.createEvidence());
+    call(200, "/v1/proposals/dry-run", change.proposal());
+    call(200, "/v1/proposals?wait_ms=60000&known_epoch=0", change);
+    TestSupport.waitUntil(
+        "epoch 1 has started", () -> cluster.get(0, "/v1/epochs/1").statusCode() == 200);
+    call(202, "/v1/proposals", open);
+    call(
+        202,
+        "/v1/proposals/batch",
+        List.of(cluster.createProposal("key", "1"), cluster.createProposal("key", "{")));
+    call(400, "/v1/proposals", cluster.createProposal("key", "{"));
+    TestSupport.waitUntil(
+        "node-1 has voted",
+        () ->
+            cluster
+                .get(0, "/v1/proposals/" + open.id() + "/tally")
+                .body()
+                .contains("\"yes_weight\":25"));
+    for (String target :
+        List.of(
+            "/v1/proposals/open?from=0&limit=5&member_id=member-0&type=dispatch_rule&key=open",
+            "/v1/proposals/" + open.id() + "/tally",
+            "/v1/proposals/" + change.id() + "/tally",
+            "/v1/proposals/" + change.id() + "/receipt?wait_ms=1",
+            "/v1/evidence",
+            "/v1/head",
+            "/v1/entries",
+            "/v1/entries?kind=decision&outcome=expired",
+            "/v1/events?from=0",
+            "/v1/values?type=weight_change&key=node-4",
+            "/v1/proofs/inclusion?index=0&size=2",
+            "/v1/proofs/consistency?old_size=1&new_size=2",
+            "/v1/epochs/current",
+            "/v1/blocks?from_height=1",
+            "/v1/genesis",
+            "/v1/status",
+            "/v1/diagnostics",
+            "/v1/health",
+            "/v1/ready",
+            "/v1/openapi.json",
+            "/metrics",
+            "/v1/operator/ballots?offset=0")) {
+      call(200, target, null);
+    }
+    call(404, "/v1/epochs/5", null);
+    call(
+        200, "/v1/operator/ballots", Map.of("vote", "abstain", "proposal_ids", List.of(open.id())));
+    call(
+        202,
+        "/v1/withdrawals",
+        Withdrawal.sign(
+            cluster.getGenesis().ledgerId(), open.id(), cluster.getMemberKey(0).toPrivateKey()));
+  }
+
+  private void call(int expectedStatus, String target, Object body) throws IOException {
+    String method = body == null ? "GET" : "POST";
+    QueryStringDecoder decoder = new QueryStringDecoder(target);
+    String template =
+        cluster.getNode(0).getApi().getRouter().match(method, decoder.rawPath()).route().template();
+    calledOperations.add(method + " " + template);
+    JsonNode operation = document.get("paths").get(template).get(method.toLowerCase(Locale.ROOT));
+    List<String> parameterNames =
+        operation
+            .path("parameters")
+            .valueStream()
+            .map(parameter -> resolveReference(parameter).get("name").asText())
+            .toList();
+    assertTrue(parameterNames.containsAll(decoder.parameters().keySet()), target);
+    HttpRequest.Builder request =
+        cluster
+            .startRequest(0, target)
+            .header("Authorization", "Bearer " + cluster.readOperatorToken(0));
+    if (body != null) {
+      assertValid(
+          operation.at("/requestBody/content/application~1json/schema"),
+          Json.toBytes(body),
+          target);
+      request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(body)));
+    }
+    HttpResponse<InputStream> response =
+        cluster.send(request, HttpResponse.BodyHandlers.ofInputStream());
+    try (InputStream input = response.body()) {
+      assertEquals(expectedStatus, response.statusCode(), target);
+      String contentType =
+          response.headers().firstValue("content-type").orElseThrow().split(";")[0];
+      JsonNode content =
+          resolveReference(
+                  operation
+                      .get("responses")
+                      .get(expectedStatus < 400 ? Integer.toString(expectedStatus) : "default"))
+              .get("content")
+              .get(contentType);
+      assertNotNull(content, target);
+      if (content.has("schema")) {
+        assertValid(content.get("schema"), input.readAllBytes(), target);
+      }
+    }
+  }
+
+  private JsonNode resolveReference(JsonNode node) {
+    return node.has("$ref") ? document.at(node.get("$ref").asText().substring(1)) : node;
+  }
+
+  private void assertValid(JsonNode schema, byte[] json, String target) {
+    ObjectNode root = schema.<ObjectNode>deepCopy().set("components", document.get("components"));
+    assertEquals(
+        Set.of(),
+        JsonSchemaFactory.getInstance(SpecVersion.VersionFlag.V202012)
+            .getSchema(root)
+            .validate(Json.parse(json, JsonNode.class)),
+        target);
+  }
+}
