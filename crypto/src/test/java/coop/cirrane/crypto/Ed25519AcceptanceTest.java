@@ -16,13 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pins each acceptance rule on which Ed25519 libraries differ. */
 class Ed25519AcceptanceTest {
-  private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
-  private static final BigInteger FIELD_PRIME =
-      BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
-  private static final BigInteger GROUP_ORDER =
+  static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
+  static final BigInteger FIELD_PRIME = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+  static final BigInteger GROUP_ORDER =
       BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
-  private static final byte[] MESSAGE = {1, 2, 3};
-  private static final byte[] IDENTITY = encodeInteger(BigInteger.ONE);
+  static final byte[] MESSAGE = {1, 2, 3};
+  static final byte[] IDENTITY = encodeInteger(BigInteger.ONE);
 
   private final byte[] key = derivePoint(1);
   private final byte[] noncePoint = derivePoint(2);
@@ -100,17 +99,17 @@ class Ed25519AcceptanceTest {
         Ed25519Signature.fromBytes(Bytes.concat(r, encodeInteger(s))));
   }
 
-  private static BigInteger computeS(byte[] publicKey, byte[] r, BigInteger nonceScalar) {
+  static BigInteger computeS(byte[] publicKey, byte[] r, BigInteger nonceScalar) {
     BigInteger challenge =
         decodeInteger(Hashing.sha512().hashBytes(Bytes.concat(r, publicKey, MESSAGE)).asBytes());
     return nonceScalar.add(challenge.multiply(deriveScalar(1))).mod(GROUP_ORDER);
   }
 
-  private static byte[] derivePoint(int seedIndex) {
+  static byte[] derivePoint(int seedIndex) {
     return Ed25519PrivateKey.fromSeed(createSeed(seedIndex)).getPublicKey().toBytes();
   }
 
-  private static BigInteger deriveScalar(int seedIndex) {
+  static BigInteger deriveScalar(int seedIndex) {
     byte[] digest = Hashing.sha512().hashBytes(createSeed(seedIndex)).asBytes();
     return decodeInteger(Arrays.copyOf(digest, 32))
         .clearBit(255)
@@ -120,19 +119,19 @@ class Ed25519AcceptanceTest {
   }
 
   /** (x, y) + (0, -1) = (-x, -y). */
-  private static byte[] addOrderTwoPoint(byte[] point) {
+  static byte[] addOrderTwoPoint(byte[] point) {
     BigInteger encoding = decodeInteger(point);
     BigInteger negatedY = FIELD_PRIME.subtract(encoding.clearBit(255));
     return encodeInteger(encoding.testBit(255) ? negatedY : negatedY.setBit(255));
   }
 
-  private static BigInteger decodeInteger(byte[] littleEndian) {
+  static BigInteger decodeInteger(byte[] littleEndian) {
     byte[] bytes = littleEndian.clone();
     Bytes.reverse(bytes);
     return new BigInteger(1, bytes);
   }
 
-  private static byte[] encodeInteger(BigInteger value) {
+  static byte[] encodeInteger(BigInteger value) {
     byte[] bytes = value.toByteArray();
     Bytes.reverse(bytes);
     return Arrays.copyOf(bytes, 32);

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
@@ -204,7 +205,9 @@ final class BlockExecution {
         opened.map(state::createView),
         Collections.unmodifiableList(votedBatches),
         Collections.unmodifiableList(appender.nodes),
-        nextSnapshot.isPresent() ? evaluator.pendingChanges.listChanges() : List.of(),
+        nextSnapshot
+            .map(next -> SnapshotChange.computeDifference(parent.epoch().snapshot(), next))
+            .orElse(List.of()),
         listStateChanges(block.header()),
         previousBatches);
   }

@@ -42,6 +42,7 @@ import coop.cirrane.node.signer.LocalSigner;
 import coop.cirrane.node.signer.RemoteSigner;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.StorageMaintenance;
 import coop.cirrane.node.transport.Addresses;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -83,6 +84,7 @@ public final class CirraneNode implements AutoCloseable {
   private final DataDirectory directory;
   private final ReplicaThread replicaThread;
   private final LedgerStorage storage;
+  private final StorageMaintenance maintenance;
   private final PeerTransport transport;
   private final Optional<PolicyEngine> policyEngine;
   private final NodeIdentity identity;
@@ -154,6 +156,18 @@ public final class CirraneNode implements AutoCloseable {
             host,
             listeners);
     transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    maintenance =
+        services.add(
+            new StorageMaintenance(
+                storage,
+                scheme,
+                config.nodeId(),
+                Optional.ofNullable(config.retentionDays()).map(Duration::ofDays),
+                (peerId, message) ->
+                    transport.send(List.of(peerId), StorageMaintenance.CHANNEL, message)));
+    transport.registerChannel(StorageMaintenance.CHANNEL, maintenance::onMessage);
+    maintenance.start(meterRegistry);
+
     api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
     policyEngine.ifPresent(
@@ -181,7 +195,8 @@ public final class CirraneNode implements AutoCloseable {
         getArchive(),
         meterRegistry,
         directory.getRoot(),
-        transport::getSentByteCount);
+        transport::getSentByteCount,
+        maintenance::fetchReceipt);
   }
 
   private PolicyEngine createPolicyEngine() throws IOException {

@@ -14,6 +14,7 @@ import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +46,14 @@ public final class ReceiptCommand implements Callable<Integer> {
     Head head = headFile == null ? null : Json.readFile(headFile, Head.class);
     try (ClientSession session = new ClientSession(connection)) {
       VerifiedReceipt receipt =
-          session.call((client, timeout) -> client.awaitOutcome(proposalId, timeout));
+          session.call(
+              (client, timeout) -> {
+                CompletableFuture<VerifiedReceipt> outcome =
+                    client.awaitOutcome(proposalId, timeout);
+                // Only this request makes a node that has pruned the outcome ask its peers.
+                client.getReceipt(proposalId, timeout).thenAccept(outcome::complete);
+                return outcome;
+              });
       if (head != null) {
         receipt = proveAgainstHead(session, receipt.toReceipt(), head);
       }

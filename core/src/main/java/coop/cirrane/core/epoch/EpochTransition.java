@@ -53,6 +53,11 @@ public record EpochTransition(Head closingHead, List<SnapshotChange> changes) im
         next.hash().equals(closingHead.header().nextSnapshotHash()),
         "changes of epoch %s do not produce next_snapshot_hash",
         closedEpoch.number());
+    // No signature covers the list itself, so only one list is accepted.
+    checkArgument(
+        changes.equals(SnapshotChange.computeDifference(closedEpoch.snapshot(), next)),
+        "changes of epoch %s are redundant or out of order",
+        closedEpoch.number());
     return new Epoch(closedEpoch.genesis(), next);
   }
 }

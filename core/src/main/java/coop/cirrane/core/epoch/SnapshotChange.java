@@ -7,7 +7,11 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One edit of a snapshot: the effect of a passed governance proposal. */
 public sealed interface SnapshotChange extends Encodable {
@@ -46,6 +50,41 @@ public sealed interface SnapshotChange extends Encodable {
       }
     }
     return new Snapshot(epoch, members.values(), nodes.values());
+  }
+
+  /**
+   * Returns the one list of changes that a transition from {@code base} to {@code next} may hold:
+   * one change per differing member, then one per differing node, each in the order of the IDs.
+   */
+  static List<SnapshotChange> computeDifference(Snapshot base, Snapshot next) {
+    Map<String, SnapshotChange> memberChanges = new TreeMap<>();
+    for (MemberInfo member : base.members()) {
+      if (next.findMember(member.memberId()).isEmpty()) {
+        memberChanges.put(member.memberId(), new RemoveMember(member.memberId()));
+      }
+    }
+    for (MemberInfo member : next.members()) {
+      if (!base.findMember(member.memberId()).equals(Optional.of(member))) {
+        memberChanges.put(member.memberId(), new PutMember(member));
+      }
+    }
+    Map<String, SnapshotChange> nodeChanges = new TreeMap<>();
+    for (NodeInfo node : base.nodes()) {
+      if (next.indexOf(node.nodeId()) < 0) {
+        nodeChanges.put(node.nodeId(), new RemoveNode(node.nodeId()));
+      }
+    }
+    for (NodeInfo node : next.nodes()) {
+      int baseIndex = base.indexOf(node.nodeId());
+      if (baseIndex < 0 || !base.getNode(baseIndex).equals(node)) {
+        boolean isWeightOnly =
+            baseIndex >= 0 && base.getNode(baseIndex).withWeight(node.weight()).equals(node);
+        nodeChanges.put(
+            node.nodeId(),
+            isWeightOnly ? new SetWeight(node.nodeId(), node.weight()) : new PutNode(node));
+      }
+    }
+    return Stream.concat(memberChanges.values().stream(), nodeChanges.values().stream()).toList();
   }
 
   /** Changes the weight of an existing node. */

@@ -144,7 +144,7 @@ final class VoteForms {
         in.getObject("second", VoteForms::readClaim));
   }
 
-  private static void writeClaim(FieldWriter out, SignedClaim claim) {
+  static void writeClaim(FieldWriter out, SignedClaim claim) {
     switch (claim) {
       case SignedClaim.OfVote(Statement statement, _) ->
           out.put("kind", statement.kind())
@@ -156,7 +156,7 @@ final class VoteForms {
     writeAttestation(out, claim.attestation());
   }
 
-  private static SignedClaim readClaim(FieldReader in) {
+  static SignedClaim readClaim(FieldReader in) {
     return in.has("opening_hash")
         ? new SignedClaim.OfSheet(
             new Sheet(in.getDigest("opening_hash"), readChoices(in)), readAttestation(in))

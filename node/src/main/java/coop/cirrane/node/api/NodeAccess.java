@@ -1,11 +1,16 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /** The parts of a running node that the API uses. */
@@ -18,4 +23,5 @@ public record NodeAccess(
     LedgerArchive archive,
     PrometheusMeterRegistry meterRegistry,
     Path dataDirectory,
-    LongSupplier peerBytesSent) {}
+    LongSupplier peerBytesSent,
+    BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers) {}

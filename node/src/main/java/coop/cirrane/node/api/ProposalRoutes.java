@@ -16,6 +16,7 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,9 +114,24 @@ final class ProposalRoutes {
       ledgerIndex = node.archive().findDecisionIndex(proposalId);
     }
     if (ledgerIndex.isEmpty()) {
-      throw createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome");
+      return fetchFromPeers(proposalId, node.archive().getFirstHeldIndex() > 0)
+          .orElseThrow(
+              () ->
+                  createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome"));
     }
-    return createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch);
+    try {
+      return createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch);
+    } catch (HistoryUnavailableException e) {
+      return fetchFromPeers(proposalId, true).orElseThrow(() -> e);
+    }
+  }
+
+  private Optional<ApiResponse> fetchFromPeers(Digest proposalId, boolean lacksHistory) {
+    return node.archive()
+        .findLatestHead()
+        .filter(_ -> lacksHistory)
+        .flatMap(head -> node.fetchReceiptFromPeers().apply(proposalId, head))
+        .map(ApiResponse::createJson);
   }
 
   /** Reports that a proposal is absent, unless it could be in the entries that this node lacks. */

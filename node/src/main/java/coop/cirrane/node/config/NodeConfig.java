@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param signer if set, {@code signingKeyFile} and the local journal are not used
  * @param bootstrapPeers addresses to fetch the chain from when the known nodes are not reachable
  * @param guestTlsKeyHashes keys outside the snapshot that may fetch the chain from this node
+ * @param retentionDays how long blocks are kept; null to keep all
  */
 public record NodeConfig(
     String nodeId,
@@ -35,7 +36,8 @@ public record NodeConfig(
     List<Digest> guestTlsKeyHashes,
     ApiConfig api,
     PolicyConfig policy,
-    ReplicaConfig replica) {
+    ReplicaConfig replica,
+    @Nullable Integer retentionDays) {
   public static final String FILE_NAME = "node.json";
   public static final String TLS_KEY_FILE_NAME = "tls.key";
   public static final String SIGNING_KEY_FILE_NAME = "signing.key";
@@ -68,6 +70,10 @@ public record NodeConfig(
     checkArgument(
         replica.bootstrapPeerIds().isEmpty(),
         "replica.bootstrap_peer_ids is derived; set bootstrap_peers instead");
+    checkArgument(
+        retentionDays == null || retentionDays >= 1,
+        "retention_days must be >= 1 or absent, got %s",
+        retentionDays);
     bootstrapPeers = List.copyOf(bootstrapPeers);
     guestTlsKeyHashes = List.copyOf(guestTlsKeyHashes);
   }
@@ -90,7 +96,8 @@ public record NodeConfig(
         List.of(),
         ApiConfig.createDefault(apiListenAddress),
         PolicyConfig.NONE,
-        ReplicaConfig.DEFAULT);
+        ReplicaConfig.DEFAULT,
+        null);
   }
 
   public static NodeConfig read(Path file) throws IOException {
@@ -125,7 +132,8 @@ public record NodeConfig(
         guestTlsKeyHashes,
         api,
         policy,
-        replica);
+        replica,
+        retentionDays);
   }
 
   public NodeConfig withSigner(RemoteSignerConfig newSigner) {
@@ -141,7 +149,8 @@ public record NodeConfig(
         guestTlsKeyHashes,
         api,
         policy,
-        replica);
+        replica,
+        retentionDays);
   }
 
   public NodeConfig withBootstrapPeers(List<String> addresses) {
@@ -157,7 +166,8 @@ public record NodeConfig(
         guestTlsKeyHashes,
         api,
         policy,
-        replica);
+        replica,
+        retentionDays);
   }
 
   public NodeConfig withPolicy(PolicyConfig newPolicy) {
@@ -173,7 +183,8 @@ public record NodeConfig(
         guestTlsKeyHashes,
         api,
         newPolicy,
-        replica);
+        replica,
+        retentionDays);
   }
 
   public NodeConfig withReplica(ReplicaConfig newReplica) {
@@ -189,6 +200,7 @@ public record NodeConfig(
         guestTlsKeyHashes,
         api,
         policy,
-        newReplica);
+        newReplica,
+        retentionDays);
   }
 }

@@ -193,6 +193,10 @@ public final class Auditor implements Closeable {
         head.isPresent() || !block.header().closesEpoch(),
         "block %s closes its epoch without a head",
         height);
+    check(
+        head.isEmpty() || head.get().header().computeChainHash().equals(block.hash()),
+        "block %s has the finalization of another block",
+        height);
     Epoch epoch = executed.epoch();
     ArchivedBlock expected = ArchivedBlock.create(executed, head);
     onExecuted.accept(executed, expected);
@@ -207,9 +211,7 @@ public final class Auditor implements Closeable {
           check(
               ledger.verifySignatures(epoch, block), "block %s holds an invalid signature", height);
           check(
-              head.isEmpty()
-                  || (head.get().header().computeChainHash().equals(block.hash())
-                      && head.get().verify(scheme, epoch)),
+              head.isEmpty() || head.get().verify(scheme, epoch),
               "block %s lacks a valid finalization",
               height);
         });

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class StorageMaintenance implements AutoCloseable {
   private static final int RECEIPT_PEERS_PER_ROUND = 4;
 
   private static final int RECEIPT_ROUND_COUNT = 3;
+  private static final int MAX_CONCURRENT_FETCH_COUNT = 4;
 
   private final LedgerStorage storage;
   private final String nodeId;
@@ -63,6 +65,7 @@ public final class StorageMaintenance implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("storage-maintenance").daemon().factory());
+  private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
   private long nextScrubHeight;
 
   /**
@@ -144,6 +147,17 @@ public final class StorageMaintenance implements AutoCloseable {
    * result does not prove that the proposal is undecided.
    */
   public Optional<Receipt> fetchReceipt(Digest proposalId, Head head) {
+    if (!fetchPermits.tryAcquire()) {
+      return Optional.empty();
+    }
+    try {
+      return askPeersForReceipt(proposalId, head);
+    } finally {
+      fetchPermits.release();
+    }
+  }
+
+  private Optional<Receipt> askPeersForReceipt(Digest proposalId, Head head) {
     List<String> peerIds = StoragePeers.drawPeerIds(storage.getLatestEpoch().snapshot(), nodeId);
     List<EpochTransition> transitions =
         storage.getArchive().readTransitions(0, head.header().epoch());

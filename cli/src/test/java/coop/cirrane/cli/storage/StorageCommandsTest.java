@@ -1,0 +1,221 @@
+package coop.cirrane.cli.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.cli.Main;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.Receipt;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the commands on the committed data directory and test vectors. */
+class StorageCommandsTest {
+  private static final Path ROOT = Path.of(System.getProperty("cirrane.root"));
+  private static final Path VECTORS = ROOT.resolve("test-vectors");
+
+  @TempDir private Path directory;
+  private Path data;
+  private List<Path> segments;
+
+  @BeforeEach
+  void copySegments() throws IOException {
+    data = directory.resolve("data");
+    Path target = Files.createDirectories(data.resolve("segments"));
+    segments = new ArrayList<>();
+    try (Stream<Path> files = Files.list(ROOT.resolve("node/src/test/fixtures/data-v1/segments"))) {
+      for (Path file : files.sorted().toList()) {
+        segments.add(Files.copy(file, target.resolve(file.getFileName())));
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static JsonNode runCommand(int expectedExitCode, Object... arguments) {
+    StringWriter stdout = new StringWriter();
+    StringWriter stderr = new StringWriter();
+    String[] words =
+        Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--json", "--genesis", VECTORS.resolve("genesis.json")))
+            .map(String::valueOf)
+            .toArray(String[]::new);
+    assertEquals(
+        expectedExitCode,
+        Main.execute(new PrintWriter(stdout), new PrintWriter(stderr), words),
+        stdout + " " + stderr);
+    return Json.parse(stdout.toString(), JsonNode.class);
+  }
+
+  private static void flipBit(Path file, long offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) offset] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void verifyGivesTheResultOfEachVector() throws IOException {
+    for (JsonNode vector : Json.readFile(VECTORS.resolve("cases.json"), JsonNode.class)) {
+      String file = vector.get("file").asText();
+      boolean isMalformed = file.contains("duplicate-field") || file.contains("trailing-value");
+      runCommand(
+          vector.get("valid").asBoolean() ? 0 : isMalformed ? 2 : 1,
+          "verify",
+          VECTORS.resolve(file));
+    }
+    JsonNode result = runCommand(0, "verify", VECTORS.resolve("valid/receipt-rejected.json"));
+    assertEquals("rejected", result.get("outcome").asText());
+    assertEquals(76, result.get("required_weight").asLong());
+    runCommand(2, "verify", directory.resolve("absent.json"));
+  }
+
+  @Test
+  void verifyChecksGivenAndTrustedHeads() throws IOException {
+    Path laterHead = VECTORS.resolve("valid/receipt-later-head.json");
+    Path headFile = directory.resolve("head.json");
+    Path snapshotFile = directory.resolve("snapshot.json");
+    Json.writeFile(headFile, Json.readFile(laterHead, Receipt.class).head());
+    runCommand(
+        0,
+        "verify",
+        laterHead,
+        "--head",
+        headFile,
+        "--trusted-head",
+        headFile,
+        "--save-snapshot",
+        snapshotFile);
+    runCommand(1, "verify", VECTORS.resolve("valid/receipt-unanimous.json"), "--head", headFile);
+    runCommand(
+        1,
+        "verify",
+        VECTORS.resolve("valid/receipt-unanimous.json"),
+        "--trusted-head",
+        headFile,
+        "--snapshot",
+        snapshotFile);
+
+    ObjectNode shortReceipt =
+        Json.readFile(VECTORS.resolve("valid/receipt-epoch-2.json"), ObjectNode.class);
+    shortReceipt.putArray("transitions");
+    Path shortFile = directory.resolve("short.json");
+    Json.writeFile(shortFile, shortReceipt);
+    runCommand(1, "verify", shortFile);
+    runCommand(0, "verify", shortFile, "--trusted-head", headFile, "--snapshot", snapshotFile);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void auditFindsAFlippedBitInAnySegment(long seed) throws IOException {
+    assertEquals(2, runCommand(0, "audit", "--data-dir", data).get("epoch").asLong());
+    Random random = new Random(seed);
+    for (Path segment : segments) {
+      long offset = random.nextLong(Files.size(segment));
+      flipBit(segment, offset);
+      runCommand(1, "audit", "--data-dir", data);
+      flipBit(segment, offset);
+    }
+    Files.delete(segments.get(1));
+    assertTrue(
+        runCommand(1, "audit", "--data-dir", data).get("error").asText().contains("are missing"));
+    runCommand(2, "audit", "--data-dir", directory);
+    runCommand(2, "audit");
+  }
+
+  @Test
+  void backupIsIncrementalAndRestoreKeepsTheJournal() throws IOException {
+    JsonNode expected = runCommand(0, "audit", "--data-dir", data);
+    Path backup = directory.resolve("backup");
+    byte[] lastSegment = Files.readAllBytes(segments.getLast());
+    Files.write(segments.getLast(), Arrays.copyOf(lastSegment, 100));
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    Files.write(segments.getLast(), lastSegment);
+    // A killed backup leaves a torn file.
+    Path backupFile = backup.resolve(segments.getFirst().getFileName());
+    Files.write(backupFile, Arrays.copyOf(Files.readAllBytes(backupFile), 5_000));
+    JsonNode result = runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    assertEquals(expected.get("block_count"), result.get("block_count"));
+    assertEquals(
+        0,
+        runCommand(0, "backup", "--data-dir", data, "--output", backup)
+            .get("copied_block_count")
+            .asLong());
+
+    Path restored = Files.createDirectory(directory.resolve("restored"));
+    Path journal = Files.writeString(restored.resolve("journal"), "signing state");
+    flipBit(backupFile, 6_000);
+    runCommand(1, "restore", "--from", backup, "--data-dir", restored);
+    assertFalse(Files.exists(restored.resolve("segments")));
+    flipBit(backupFile, 6_000);
+    runCommand(0, "restore", "--from", backup, "--data-dir", restored);
+    assertEquals("signing state", Files.readString(journal));
+    assertEquals(
+        expected.get("ledger_root"),
+        runCommand(0, "audit", "--data-dir", restored).get("ledger_root"));
+    runCommand(2, "restore", "--from", backup, "--data-dir", restored);
+    runCommand(2, "backup", "--data-dir", data, "--output", restored);
+  }
+
+  @Test
+  void exportsAuditedEntries() throws IOException {
+    Path csv = directory.resolve("entries.csv");
+    JsonNode report =
+        runCommand(0, "export", "--data-dir", data, "--format", "csv", "--output", csv);
+    assertEquals(report.get("ledger_size").asInt() + 1, Files.readAllLines(csv).size());
+    assertTrue(Files.readString(csv).contains(",\"'=SUM(A1)\",\"'-1\","));
+    assertTrue(Files.readString(csv).contains(",\"\"\"a,b\"\"\","));
+
+    Path lines = directory.resolve("entries.jsonl");
+    runCommand(
+        0,
+        "export",
+        "--data-dir",
+        data,
+        "--format",
+        "jsonl",
+        "--outcome",
+        "rejected",
+        "--output",
+        lines);
+    assertEquals(
+        List.of("peak"),
+        Files.readAllLines(lines).stream()
+            .map(line -> Json.parse(line, JsonNode.class).get("key").asText())
+            .toList());
+
+    Path archive = directory.resolve("archive");
+    runCommand(0, "export", "--data-dir", data, "--format", "segments", "--output", archive);
+    assertEquals(
+        report.get("ledger_root"),
+        runCommand(0, "audit", "--data-dir", archive).get("ledger_root"));
+
+    flipBit(segments.getLast(), 50);
+    runCommand(
+        1,
+        "export",
+        "--data-dir",
+        data,
+        "--format",
+        "csv",
+        "--output",
+        directory.resolve("damaged.csv"));
+    assertFalse(Files.exists(directory.resolve("damaged.csv")));
+  }
+}

@@ -1,0 +1,112 @@
+package coop.cirrane.node.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Archives whose checksums are right and whose contents are false. */
+class AuditorTest {
+  @TempDir private Path directory;
+  private final TestNetwork network = TestNetwork.createModelled(1, 1, 1, 1, 1, 1);
+  private final TestChain chain = new TestChain(network);
+
+  private ArchivedBlock createRecord(ExecutedBlock executed) {
+    return ArchivedBlock.create(executed, chain.ledger().findLatestHead());
+  }
+
+  private ArchivedBlock openProposal(SignedProposal proposal) {
+    return createRecord(chain.commitBlock(builder -> assertTrue(builder.addProposal(proposal))));
+  }
+
+  private SignedProposal createProposal() {
+    return chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+  }
+
+  private Auditor.Report auditRecords(ArchivedBlock... records) throws IOException {
+    Path archive = Files.createTempDirectory(directory, "archive");
+    try (ArchiveWriter writer = new ArchiveWriter(archive, network.genesis().ledgerId())) {
+      for (ArchivedBlock record : records) {
+        writer.append(record);
+      }
+    }
+    try (Auditor auditor = Auditor.create(network.genesis(), network.scheme(), (_, _) -> {})) {
+      auditor.addDirectory(archive);
+      return auditor.awaitChecks();
+    }
+  }
+
+  private void assertRefused(String expectedMessage, ArchivedBlock... records) {
+    String message =
+        assertThrows(VerificationException.class, () -> auditRecords(records)).getMessage();
+    assertTrue(message.contains(expectedMessage), message);
+  }
+
+  @Test
+  void refusesAFinalizedBlockWithAFalseMemberSignature() {
+    assertRefused(
+        "invalid signature",
+        openProposal(
+            new SignedProposal(createProposal().proposal(), createProposal().signature())));
+  }
+
+  @Test
+  void refusesAFinalizedBlockWithAFalseBallot() throws IOException {
+    ArchivedBlock opening = openProposal(createProposal());
+    Digest batch = opening.block().hash();
+    BallotRecord forged =
+        new BallotRecord(
+            TestNetwork.parseChoices("y"),
+            chain.signSheet(batch, "n", 0, 1, 2, 3, 4).attestation());
+    assertRefused(
+        "invalid signature",
+        opening,
+        createRecord(chain.commitBlock(builder -> assertTrue(builder.addBallots(batch, forged)))));
+  }
+
+  @Test
+  void refusesFalseEntriesAndHeadsAndIgnoresBlocksWithoutAHead() throws IOException {
+    ArchivedBlock opening = openProposal(createProposal());
+    ArchivedBlock deciding = createRecord(chain.approveBatch(opening.block().hash()));
+    assertEquals(6, auditRecords(opening, deciding).ballotCount());
+    assertRefused(
+        "differ from its execution",
+        opening,
+        new ArchivedBlock(deciding.block(), deciding.head(), List.of(), List.of(), List.of()));
+    Head fourOfSix =
+        new ReceiptForger(network)
+            .replaceFinalization(deciding.head().orElseThrow(), VoteKind.FINALIZE, 0, 1, 2, 3);
+    for (Head head : List.of(fourOfSix, opening.head().orElseThrow())) {
+      assertRefused(
+          "finalization",
+          opening,
+          new ArchivedBlock(
+              deciding.block(), Optional.of(head), deciding.entries(), List.of(), List.of()));
+    }
+    assertEquals(
+        1,
+        auditRecords(
+                opening,
+                new ArchivedBlock(
+                    deciding.block(), Optional.empty(), deciding.entries(), List.of(), List.of()))
+            .blockCount());
+  }
+}

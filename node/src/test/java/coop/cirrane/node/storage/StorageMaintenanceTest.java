@@ -1,0 +1,283 @@
+package coop.cirrane.node.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.EntryFilter;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 is the node under test. One store stands for the disks of all of its peers. */
+class StorageMaintenanceTest {
+  private static final String NODE_ID = TestNetwork.getNodeId(0);
+
+  @TempDir private Path directory;
+  private final SampleLedger sample = SampleLedger.createModelled();
+  private Path data;
+  private LedgerStorage peerStorage;
+  private LedgerStorage storage;
+  private StorageMaintenance maintenance;
+  private Predicate<String> hasRetention = _ -> false;
+  private UnaryOperator<StorageMessage.Body> editResponse = UnaryOperator.identity();
+
+  @BeforeEach
+  void createStores() throws IOException {
+    sample.addRandomBatches(new Random(1), 30, 20);
+    data = directory.resolve("data");
+    peerStorage = sample.openFilledStorage(directory.resolve("peer"));
+    sample.openFilledStorage(data).close();
+  }
+
+  private void startNode() throws IOException {
+    storage = sample.openFilledStorage(data);
+    maintenance =
+        new StorageMaintenance(
+            storage,
+            sample.scheme(),
+            NODE_ID,
+            Optional.empty(),
+            (peerId, message) -> {
+              StorageMessage request = ByteReader.decode(message.encode(), StorageMessage::read);
+              StorageMessage.Body response =
+                  new HistoryServer(peerStorage, hasRetention.test(peerId))
+                      .createResponse((StorageMessage.Request) request.body());
+              maintenance.onMessage(
+                  peerId,
+                  new StorageMessage(request.requestId(), editResponse.apply(response)).encode());
+            });
+  }
+
+  private void stopNode() throws IOException {
+    maintenance.close();
+    storage.close();
+  }
+
+  @AfterEach
+  void closeStores() throws IOException {
+    stopNode();
+    peerStorage.close();
+  }
+
+  private void scrubAll() throws IOException {
+    long height = 1;
+    do {
+      height = maintenance.getScrubber().scrubSegment(height);
+    } while (height != 1);
+  }
+
+  private void assertRepaired() throws IOException {
+    stopNode();
+    startNode();
+    sample.assertComplete(storage);
+    try (Auditor auditor = Auditor.create(sample.genesis(), sample.scheme(), (_, _) -> {})) {
+      auditor.addDirectory(data);
+      assertEquals(sample.getHeight(), auditor.awaitChecks().blockCount());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void scrubRepairsFlippedTruncatedAndDeletedSegments(long seed) throws IOException {
+    Random random = new Random(seed);
+    startNode();
+    stopNode();
+    List<Path> files = TestFiles.listSegments(data);
+    // The blocks of open batches, in the last files, are covered by a separate test.
+    for (Path file : files.subList(0, files.size() - 8)) {
+      switch (random.nextInt(5)) {
+        case 0 -> TestFiles.flipBit(file, random.nextLong(Files.size(file)));
+        case 1 -> TestFiles.flipBit(file, Files.size(file) - 1 - random.nextInt(12));
+        case 2 -> TestFiles.truncateFile(file, random.nextLong(Files.size(file)));
+        case 3 -> Files.delete(file);
+        default -> {}
+      }
+    }
+    startNode();
+    scrubAll();
+    assertTrue(maintenance.getScrubber().getRepairedBlockCount() > 0);
+    assertRepaired();
+  }
+
+  @Test
+  void repairsTheOpenSegmentWhileBlocksArrive() throws IOException {
+    startNode();
+    TestFiles.flipBit(TestFiles.listSegments(data).getLast(), 40);
+    scrubAll();
+    sample.addRandomBatches(new Random(2), 2, 5);
+    sample.copyTo(storage.getLedger(), sample.getHeight());
+    assertEquals(1, maintenance.getScrubber().getRepairedBlockCount());
+    assertRepaired();
+  }
+
+  @Test
+  void bypassesPeersThatServeFalseBlocks() throws IOException {
+    TestFiles.truncateFile(TestFiles.listSegments(data).getFirst(), 0);
+    startNode();
+    assertThrows(HistoryUnavailableException.class, () -> storage.getArchive().readEntries(0, 1));
+    List<UnaryOperator<ArchivedBlock>> forgeries =
+        List.of(
+            block ->
+                new ArchivedBlock(
+                    block.block(),
+                    block.head(),
+                    block.entries().stream().skip(1).toList(),
+                    List.of(),
+                    List.of()),
+            block ->
+                new ArchivedBlock(
+                    block.block(),
+                    block.head(),
+                    block.entries().stream()
+                        .map(
+                            entry ->
+                                new Entry(
+                                    entry.index(),
+                                    entry.previousHash(),
+                                    entry.epoch(),
+                                    entry.timestampMs(),
+                                    new Entry.EpochChange(Digest.ZERO)))
+                        .toList(),
+                    List.of(),
+                    List.of()),
+            block ->
+                new ArchivedBlock(
+                    block.block(),
+                    peerStorage.getStore().findLatestHead(),
+                    block.entries(),
+                    List.of(),
+                    List.of()),
+            block ->
+                new ArchivedBlock(
+                    block.block(),
+                    block.head(),
+                    block.entries(),
+                    List.copyOf(sample.proposalsByName().values()),
+                    List.of()),
+            block ->
+                new ArchivedBlock(
+                    block.block(),
+                    block.head(),
+                    block.entries(),
+                    List.of(),
+                    List.of(new SnapshotChange.RemoveNode(NODE_ID))));
+    for (UnaryOperator<ArchivedBlock> forge : forgeries) {
+      editResponse =
+          response ->
+              new StorageMessage.BlocksResponse(
+                  ((StorageMessage.BlocksResponse) response)
+                      .blocks().stream()
+                          .map(
+                              proved ->
+                                  new StorageMessage.ProvedBlock(
+                                      forge.apply(proved.archived()), proved.lastEntryPath()))
+                          .toList());
+      maintenance.getScrubber().repairReportedBlocks();
+      assertThrows(HistoryUnavailableException.class, () -> storage.getArchive().readEntries(0, 1));
+    }
+    editResponse = UnaryOperator.identity();
+    maintenance.getScrubber().repairReportedBlocks();
+    assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
+    assertRepaired();
+  }
+
+  private void pruneAll() throws IOException {
+    sample.addRandomBatches(new Random(3), 1, 1);
+    sample.copyTo(storage.getLedger(), sample.getHeight());
+    sample.copyTo(peerStorage.getLedger(), sample.getHeight());
+    maintenance.getPruner().pruneBefore(sample.chain().getTimeMs() - 50_000);
+  }
+
+  @Test
+  void prunesOnlyAfterMoreThanAThirdOfTheWeightConfirms() throws IOException {
+    startNode();
+    // The total weight is 115. These hold 25 + 12 = 37, and with node 4 they hold 45.
+    Set<String> archivalNodeIds =
+        new HashSet<>(Set.of(TestNetwork.getNodeId(1), TestNetwork.getNodeId(2)));
+    hasRetention = peerId -> !archivalNodeIds.contains(peerId);
+    pruneAll();
+    assertEquals(0, storage.getArchive().getFirstHeldIndex());
+    archivalNodeIds.add(TestNetwork.getNodeId(4));
+    int fileCount = TestFiles.listSegments(data).size();
+    pruneAll();
+    assertTrue(storage.getArchive().getFirstHeldIndex() > 0);
+    assertTrue(TestFiles.listSegments(data).size() < fileCount / 2);
+    assertEquals(
+        new StorageMessage.HoldingResponse(0),
+        new HistoryServer(storage, false).createResponse(new StorageMessage.HoldingRequest()));
+  }
+
+  @Test
+  void prunedNodeServesHeldReceiptsAndFetchesTheOthers() throws IOException {
+    startNode();
+    pruneAll();
+    stopNode();
+    startNode();
+    sample.assertComplete(storage);
+    scrubAll();
+    assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
+    LedgerArchive archive = storage.getArchive();
+    Digest proposalId = sample.proposalsByName().get("unanimous").id();
+    Head head = archive.findLatestHead().orElseThrow();
+    assertEquals(OptionalLong.empty(), archive.findDecisionIndex(proposalId));
+    assertThrows(
+        HistoryUnavailableException.class, () -> archive.listEntries(EntryFilter.OFFENSES, 0, 1));
+    assertEquals(
+        Optional.of(peerStorage.getArchive().createReceipt(0, head, 0)),
+        maintenance.fetchReceipt(proposalId, head));
+
+    editResponse =
+        _ ->
+            new StorageMessage.ReceiptResponse(
+                Optional.of(
+                    peerStorage
+                        .getArchive()
+                        .createBundle(List.of(1L), head, 0)
+                        .groups()
+                        .getFirst()));
+    assertEquals(Optional.empty(), maintenance.fetchReceipt(proposalId, head));
+  }
+
+  @Test
+  void finishesAnInterruptedPruning() throws IOException {
+    startNode();
+    TestFiles.copyDirectory(data.resolve("segments"), directory.resolve("before"));
+    pruneAll();
+    List<Path> heldFiles = TestFiles.listSegments(data);
+    stopNode();
+    for (Path file : SegmentFile.listFiles(directory.resolve("before")).values()) {
+      Path target = data.resolve("segments").resolve(file.getFileName());
+      if (!Files.exists(target)) {
+        Files.copy(file, target);
+      }
+    }
+    startNode();
+    sample.assertComplete(storage);
+    maintenance.getPruner().pruneBefore(0);
+    assertEquals(heldFiles, TestFiles.listSegments(data));
+  }
+}

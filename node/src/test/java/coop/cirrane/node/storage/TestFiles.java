@@ -1,0 +1,48 @@
+package coop.cirrane.node.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Damages and copies stored files. */
+public final class TestFiles {
+  private TestFiles() {}
+
+  public static List<Path> listSegments(Path dataDirectory) throws IOException {
+    return List.copyOf(
+        SegmentFile.listFiles(dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY)).values());
+  }
+
+  public static void flipBit(Path file, long offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) offset] ^= 0x10;
+    Files.write(file, bytes);
+  }
+
+  static void truncateFile(Path file, long length) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(length);
+    }
+  }
+
+  /** Replaces {@code target} with a copy of {@code source}. */
+  static void copyDirectory(Path source, Path target) throws IOException {
+    LedgerStorage.deleteDirectory(target);
+    Files.createDirectories(target.getParent());
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  static long countBytes(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(Files::isRegularFile).mapToLong(path -> path.toFile().length()).sum();
+    }
+  }
+}
