@@ -116,7 +116,7 @@ final class EpochInstance {
             });
     fetcher = new BlockFetcher(context, certificates, tree);
     disseminator = new Disseminator(context, pacemaker);
-    mempool = new Mempool(context, this::proposeSoon);
+    mempool = new Mempool(context, certificates, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, detector::reportConflict);
     claimExchange = new ClaimExchange(context, certificates, detector, sheetPool);
     ballotCaster =
@@ -423,6 +423,7 @@ final class EpochInstance {
     if (context.isOpen()) {
       followView();
       proposer.propose();
+      mempool.verifyNextChunk();
     }
   }
 
@@ -513,7 +514,7 @@ final class EpochInstance {
     onExecuted(executed);
     ballotCaster.onCommitted();
     proposer.onCommitted(block);
-    mempool.removeProposals(block.getBody().proposals());
+
     for (Rejoin rejoin : block.getBody().rejoins()) {
       committedRejoins.put(rejoin.nodeIndex(), rejoin);
       hasUncoveredRejoin = true;

@@ -6,6 +6,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ final class Mempool {
   }
 
   private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
   private final Runnable onWork;
   private final LinkedHashMap<Integer, SenderQueue> queuesBySender = new LinkedHashMap<>();
   private final LinkedHashMap<Digest, SignedProposal> readyProposals = new LinkedHashMap<>();
@@ -46,8 +49,10 @@ final class Mempool {
   private long queuedByteCount;
   private boolean isVerifying;
 
-  Mempool(EpochContext context, Runnable onWork) {
+  Mempool(EpochContext context, CertificateStore certificates, BlockTree tree, Runnable onWork) {
     this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
     this.onWork = onWork;
   }
 
@@ -155,14 +160,6 @@ final class Mempool {
     return hasAdded;
   }
 
-  /** Forgets the proposals that another leader's block opened. */
-  void removeProposals(List<SignedProposal> opened) {
-    if (!readyProposals.isEmpty()) {
-      opened.forEach(proposal -> readyProposals.remove(proposal.id()));
-      verifyNextChunk();
-    }
-  }
-
   void clear() {
     queuesBySender.clear();
     queuedByteCount = 0;
@@ -172,10 +169,24 @@ final class Mempool {
     rejoinsByNode.clear();
   }
 
-  private void verifyNextChunk() {
-    if (isVerifying || queuesBySender.isEmpty() || readyProposals.size() >= MAX_READY_COUNT) {
+  /**
+   * The next leader waits for the current one's last block, which opens most of what both were
+   * sent.
+   */
+  private boolean isAboutToPropose() {
+    long window = certificates.getCurrentWindow();
+    return context.isLeader(window)
+        || (context.isLeader(window + 1) && tree.hasBlockAt(Views.getLastView(window)));
+  }
+
+  void verifyNextChunk() {
+    if (isVerifying
+        || queuesBySender.isEmpty()
+        || readyProposals.size() >= MAX_READY_COUNT
+        || !isAboutToPropose()) {
       return;
     }
+    LedgerState tip = tree.getTipState();
     Map<Integer, List<SignedProposal>> chunk = new LinkedHashMap<>();
     for (int count = 0; count < VERIFICATION_CHUNK_SIZE && !queuesBySender.isEmpty(); ) {
       Map.Entry<Integer, SenderQueue> turn = queuesBySender.pollFirstEntry();
@@ -186,7 +197,9 @@ final class Mempool {
           turnCount++, count++) {
         SignedProposal proposal = queue.proposals.pollFirstEntry().getValue();
         addBytes(queue, -estimateByteCount(proposal));
-        if (!readyProposals.containsKey(proposal.id()) && !context.isIgnored(turn.getKey())) {
+        if (!readyProposals.containsKey(proposal.id())
+            && !context.isIgnored(turn.getKey())
+            && !tip.containsProposal(proposal)) {
           taken.add(proposal);
         }
       }
