@@ -41,6 +41,9 @@ final class BallotCaster {
     long sentWindow = -1;
     long sentMs;
 
+    /** Whether the opening block is final. The policy may have seen forged content in any other. */
+    boolean isOpeningFinal;
+
     OwnSheet(Batch batch, ChoiceVector choices) {
       this.proposals = batch.proposals();
       this.openingView = batch.openingHeader().view();
@@ -161,6 +164,7 @@ final class BallotCaster {
     }
     OwnSheet own = previous != null ? previous : new OwnSheet(batch, choices);
     own.choices = choices;
+    own.isOpeningFinal = opening == null;
     sheets.put(openingHash, own);
     context.sign(
         new SigningRequest.SignSheet(context.epoch.id(), batch.openingHeader(), choices),
@@ -220,7 +224,15 @@ final class BallotCaster {
         .isPresent();
   }
 
-  void onCommitted() {
+  void onCommitted(Digest blockHash) {
+    OwnSheet own = sheets.get(blockHash);
+    if (own != null) {
+      own.isOpeningFinal = true;
+    }
+    removeRecordedSheets();
+  }
+
+  private void removeRecordedSheets() {
     LedgerState finalized = context.environment.getFinalizedState();
     unrecordedSheets
         .entrySet()
@@ -232,7 +244,7 @@ final class BallotCaster {
 
   /** Forgets the batches that need no further sheet. */
   void sweep() {
-    onCommitted();
+    removeRecordedSheets();
     LedgerState finalized = context.environment.getFinalizedState();
     dueBatches
         .entrySet()
@@ -260,7 +272,7 @@ final class BallotCaster {
     Map<Digest, Choice> choices = new HashMap<>(carriedChoices);
     for (OwnSheet own : sheets.values()) {
       for (int position = 0; position < own.choices.size(); position++) {
-        if (own.choices.get(position) != Choice.BLANK) {
+        if (own.isOpeningFinal && own.choices.get(position) != Choice.BLANK) {
           choices.put(own.proposals.get(position).id(), own.choices.get(position));
         }
       }

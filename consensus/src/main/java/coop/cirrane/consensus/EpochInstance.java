@@ -512,7 +512,7 @@ final class EpochInstance {
     detector.onCommitted(block);
     tree.prune();
     onExecuted(executed);
-    ballotCaster.onCommitted();
+    ballotCaster.onCommitted(block.hash());
     proposer.onCommitted(block);
 
     for (Rejoin rejoin : block.getBody().rejoins()) {
