@@ -3,6 +3,8 @@ package coop.cirrane.cli.ceremony;
 import static coop.cirrane.cli.ceremony.CeremonyFixture.runCommand;
 import static coop.cirrane.node.TestSupport.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,20 +13,32 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.PolicyConfig;
 import coop.cirrane.node.config.SignerConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.runtime.ForkReport;
+import coop.cirrane.node.runtime.NodeHost;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.signer.SignerServer;
 import java.io.IOException;
@@ -33,6 +47,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -222,23 +238,54 @@ class OperatorWorkflowTest {
                 assertTrue(metrics.matches("(?s).*\n" + name.group() + "[ {].*"), name.group()));
   }
 
+  /** Signs with three of the four keys, which is far beyond the fault bound. */
+  private Certificate createFinalization(long blockNumber) throws IOException {
+    Statement statement = new Statement(VoteKind.FINALIZE, 1_000, new Digest(blockNumber, 0, 0, 1));
+    List<BlsSignature> signatures = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      signatures.add(
+          SigningKeys.read(readConfig(index).signingKeyFile())
+              .toBlsKey()
+              .sign(statement.toSignedBytes(Epoch.createFirst(genesis).id())));
+    }
+    return new Certificate(
+        statement,
+        NodeSet.of(4, IntStream.range(0, 3)),
+        NativeSignatureScheme.INSTANCE.aggregate(signatures).orElseThrow());
+  }
+
   @Test
-  void refusesToStartAfterForkOrOnAnotherLedger() throws IOException {
+  void keepsConflictingFinalizationsAndRefusesToRestart() throws IOException {
+    Message conflict =
+        new Message.Certificates(0, List.of(createFinalization(1), createFinalization(2)));
+    waitUntil(
+        "the node stops",
+        () -> {
+          nodes.get(0).getTransport().send(List.of("n1"), NodeHost.CONSENSUS_CHANNEL, conflict);
+          return nodes.get(1).getTermination().isCompletedExceptionally();
+        });
+    nodes.get(1).close();
+    ForkReport report =
+        Json.readFile(readConfig(1).dataDirectory().resolve("fork.json"), ForkReport.class);
+    assertEquals(List.of("n0", "n1", "n2"), report.second().signerIds());
+    assertNotEquals(report.first().blockHash(), report.second().blockHash());
+    assertNotNull(report.evidence());
+    assertTrue(
+        assertThrows(IllegalArgumentException.class, () -> startNode(1))
+            .getMessage()
+            .contains("conflicting finalizations"));
+  }
+
+  @Test
+  void stopsOnUncaughtExceptionAndRefusesAnotherLedger() throws IOException {
     CirraneNode node = nodes.get(1);
-    NodeConfig config = readConfig(1);
+    assertTrue(assertThrows(IOException.class, () -> startNode(1)).getMessage().contains("in use"));
     node.runOnReplica(
         _ -> {
           throw new IllegalStateException("planted failure");
         });
     waitUntil("the node stops", node.getTermination()::isCompletedExceptionally);
     node.close();
-
-    Path forkFile = Files.writeString(config.dataDirectory().resolve("fork.json"), "{}");
-    assertTrue(
-        assertThrows(IllegalArgumentException.class, () -> startNode(1))
-            .getMessage()
-            .contains("conflicting finalizations"));
-    Files.delete(forkFile);
     Json.writeFile(
         fixture.genesisFile, new Genesis("other", 0, genesis.types(), genesis.snapshot()));
     assertTrue(

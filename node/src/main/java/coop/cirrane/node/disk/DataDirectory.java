@@ -2,6 +2,7 @@ package coop.cirrane.node.disk;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -20,9 +21,13 @@ public final class DataDirectory implements AutoCloseable {
     DurableFiles.createDirectories(root);
     FileChannel channel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (channel.tryLock() == null) {
+    try {
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
       channel.close();
-      throw new IOException("data directory " + root + " is in use by another process");
+      throw new IOException("data directory " + root + " is in use by another node or command", e);
     }
     return new DataDirectory(root, channel);
   }
