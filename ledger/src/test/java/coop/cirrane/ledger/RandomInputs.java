@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Offers a block builder seeded inputs of every outcome, including some that it must refuse. */
-final class RandomInputs {
+public final class RandomInputs {
   private static final List<String> TYPES =
       List.of(ProposalType.DISPATCH_RULE, ProposalType.TARIFF_PARAMETER, TestNetwork.CHARTER_TYPE);
 
@@ -20,16 +20,16 @@ final class RandomInputs {
   private final List<SignedProposal> offeredProposals = new ArrayList<>();
   private long timeMs = TestChain.START_TIME_MS;
 
-  RandomInputs(long seed) {
+  public RandomInputs(long seed) {
     random = new Random(seed);
     network = TestNetwork.createModelled(random.ints(7 + random.nextInt(12), 40, 100).toArray());
   }
 
-  TestNetwork network() {
+  public TestNetwork network() {
     return network;
   }
 
-  ExecutedBlock buildBlock(Ledger ledger, LedgerState parent) {
+  public ExecutedBlock buildBlock(Ledger ledger, LedgerState parent) {
     Epoch epoch = parent.epoch();
     int nodeCount = epoch.snapshot().nodeCount();
     timeMs += random.nextInt(1_000);

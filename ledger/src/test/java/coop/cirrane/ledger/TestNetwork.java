@@ -56,9 +56,18 @@ public final class TestNetwork {
   /** {@code scheme} is {@link NativeSignatureScheme} or {@link ModelledSignatureScheme}. */
   public TestNetwork(
       SignatureScheme scheme, int commitQuorumPercent, int regionCount, int[] weights) {
+    this(scheme, commitQuorumPercent, regionCount, MEMBER_COUNT, weights);
+  }
+
+  public TestNetwork(
+      SignatureScheme scheme,
+      int commitQuorumPercent,
+      int regionCount,
+      int memberCount,
+      int[] weights) {
     this.scheme = scheme;
     List<MemberInfo> members =
-        IntStream.range(0, MEMBER_COUNT)
+        IntStream.range(0, memberCount)
             .mapToObj(TestNetwork::getMemberId)
             .map(memberId -> new MemberInfo(memberId, getEd25519Signer(memberId).getPublicKey()))
             .toList();
@@ -68,7 +77,7 @@ public final class TestNetwork {
                 index ->
                     createNode(
                         getNodeId(index),
-                        getMemberId(index % MEMBER_COUNT),
+                        getMemberId(index % memberCount),
                         weights[index],
                         "region-" + index % regionCount))
             .toList();

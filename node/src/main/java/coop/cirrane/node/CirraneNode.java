@@ -8,6 +8,7 @@ import coop.cirrane.consensus.NodeIdentity;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaListener;
 import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
@@ -43,6 +44,7 @@ import coop.cirrane.node.signer.RemoteSigner;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.StorageMaintenance;
+import coop.cirrane.node.sync.LedgerSync;
 import coop.cirrane.node.transport.Addresses;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -93,6 +95,9 @@ public final class CirraneNode implements AutoCloseable {
   private final ApiServer api;
   private boolean isClosed;
 
+  /** Used on the replica thread only. */
+  private boolean isReplicaStarted;
+
   /** Opens the node's files and starts it. It is ready once it has rejoined its peers. */
   public static CirraneNode start(NodeConfig config) throws IOException {
     Resources resources = new Resources();
@@ -141,6 +146,8 @@ public final class CirraneNode implements AutoCloseable {
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);
     resources.add(services);
+    transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    startSync(new SigningHistory(journalRecords).isUsable());
     metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
     listeners.add(new RuntimeListener());
     listeners.add(metrics);
@@ -155,7 +162,6 @@ public final class CirraneNode implements AutoCloseable {
             policy,
             host,
             listeners);
-    transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
     maintenance =
         services.add(
             new StorageMaintenance(
@@ -175,7 +181,6 @@ public final class CirraneNode implements AutoCloseable {
             new BallotRoutes(config.nodeId(), engine, api.getGateway(), getArchive())
                 .register(api.getRouter()));
 
-    transport.listen(Addresses.resolve(config.peerListenAddress()));
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
     policyEngine.ifPresent(PolicyEngine::start);
     LOG.info("the API listens on {}", api.start());
@@ -225,15 +230,40 @@ public final class CirraneNode implements AutoCloseable {
         index < 0 ? config.nodeId() : genesis.snapshot().getNode(index).memberId());
   }
 
-  private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
+  /** Connects to the peers, and blocks while a node that is far behind fetches a checkpoint. */
+  private void startSync(boolean hasUsableJournal) throws IOException {
+    List<String> bootstrapPeerIds = config.toReplicaConfig().bootstrapPeerIds();
+    LedgerSync sync =
+        services.add(
+            new LedgerSync(
+                storage.getLedger(),
+                storage.getStore(),
+                config.nodeId(),
+                bootstrapPeerIds,
+                LedgerSync.Settings.DEFAULT,
+                (peerId, message) -> transport.send(List.of(peerId), LedgerSync.CHANNEL, message)));
+    transport.registerChannel(LedgerSync.CHANNEL, sync::onFrame);
+    replicaThread.execute(this::connectPeers);
+    transport.listen(Addresses.resolve(config.peerListenAddress()));
+    if (sync.fetchCheckpointAtStart(!hasUsableJournal || !bootstrapPeerIds.isEmpty())) {
+      replicaThread.execute(this::connectPeers);
+    }
+    sync.startBackfill(storage.getStore()::backfill, meterRegistry, this::fail);
+  }
+
+  private void connectPeers() {
     long epochNumber = getLedger().getFinalizedState().epoch().number();
     for (long number = Math.max(0, epochNumber - GUEST_EPOCH_COUNT);
-        number < epochNumber;
+        number <= epochNumber;
         number++) {
       getLedger().findEpoch(number).ifPresent(epoch -> transport.setSnapshot(epoch.snapshot()));
     }
     config.guestTlsKeyHashes().forEach(transport::allowGuest);
     config.bootstrapPeers().forEach(transport::addBootstrapPeer);
+  }
+
+  private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
+    isReplicaStarted = true;
     LOG.info(
         "node {} of ledger {} starts at height {}",
         config.nodeId(),
@@ -244,6 +274,9 @@ public final class CirraneNode implements AutoCloseable {
   }
 
   private void onConsensusFrame(String peerId, byte[] payload) {
+    if (!isReplicaStarted) {
+      return;
+    }
     Message message = ByteReader.decode(payload, Message::read);
     try {
       replica.onMessage(peerId, message);

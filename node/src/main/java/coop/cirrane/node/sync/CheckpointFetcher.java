@@ -33,8 +33,10 @@ record CheckpointFetcher(
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
-  /** How long the other peers get after the first has answered. */
-  private static final Duration ANSWER_GRACE = Duration.ofMillis(300);
+  private static final int SUFFICIENT_ANSWER_COUNT = 3;
+
+  /** How long the other peers get after enough have answered. */
+  private static final Duration ANSWER_GRACE = Duration.ofMillis(200);
 
   /** Replaying a block costs about as much as replaying this many entries. */
   private static final int BLOCK_COST = 20;
@@ -92,7 +94,10 @@ record CheckpointFetcher(
     do {
       long nowNs = System.nanoTime();
       if (!statuses.isEmpty()) {
-        deadlineNs = nowNs + Math.min(deadlineNs - nowNs, ANSWER_GRACE.toNanos());
+        // The first peers to answer may be behind themselves.
+        Duration grace =
+            statuses.size() < SUFFICIENT_ANSWER_COUNT ? timeout.dividedBy(8) : ANSWER_GRACE;
+        deadlineNs = nowNs + Math.min(deadlineNs - nowNs, grace.toNanos());
       } else if (nowNs - requestTimeNs >= 0) {
         requestTimeNs = nowNs + STATUS_INTERVAL.toNanos();
         for (String peerId : peers.drawPeerIds(PEERS_PER_ROUND, failedPeerIds)) {

@@ -1,7 +1,6 @@
 package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Encodable;
@@ -23,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerSync implements AutoCloseable {
   /** The peer transport's channel for {@link #onFrame}. */
   public static final int CHANNEL = 1;
+
+  /** A node whose last block is younger starts without asking its peers. */
+  private static final Duration RECENT_STATE_AGE = Duration.ofSeconds(20);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration JOINING_PROBE_TIMEOUT = Duration.ofSeconds(15);
 
   private final StateMachine ledger;
   private final Settings settings;
@@ -71,10 +76,16 @@ public final class LedgerSync implements AutoCloseable {
    * Moves the ledger to a peer's checkpoint if it is far behind, and returns whether it did. It
    * blocks, and must be called before anything else uses the ledger.
    *
-   * @param probeTimeout how long to wait for the first peer to answer
+   * @param isJoining whether the node is wiped or joins through a bootstrap peer, so that it is
+   *     worth waiting longer for the first answer
    */
-  @CanIgnoreReturnValue
-  public boolean fetchCheckpointIfBehind(Duration probeTimeout) {
+  public boolean fetchCheckpointAtStart(boolean isJoining) {
+    long stateAgeMs = System.currentTimeMillis() - ledger.getFinalizedState().timestampMs();
+    return stateAgeMs > RECENT_STATE_AGE.toMillis()
+        && fetchCheckpointIfBehind(isJoining ? JOINING_PROBE_TIMEOUT : PROBE_TIMEOUT);
+  }
+
+  boolean fetchCheckpointIfBehind(Duration probeTimeout) {
     return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost)
         .fetchIfBehind(probeTimeout);
   }

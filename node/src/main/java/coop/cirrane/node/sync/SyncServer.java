@@ -1,6 +1,7 @@
 package coop.cirrane.node.sync;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.codec.Encodable;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -49,12 +49,14 @@ final class SyncServer implements AutoCloseable {
 
   private final LedgerStore store;
   private final BiConsumer<String, Encodable> send;
-  private final Set<String> queuedPeerIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, QueuedRequest> requestsByPeer = new ConcurrentHashMap<>();
   private final RateLimiter rateLimiter = RateLimiter.create(BYTES_PER_SECOND);
   private final NavigableMap<Long, OpenExport> exportsByHeight = new TreeMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("sync-server").daemon().factory());
+
+  private record QueuedRequest(long id, SyncMessage.Request body) {}
 
   private static final class OpenExport {
     final CheckpointExport export;
@@ -72,25 +74,25 @@ final class SyncServer implements AutoCloseable {
     thread.scheduleWithFixedDelay(this::closeUnusedExports, 10, 10, TimeUnit.SECONDS);
   }
 
-  /** Never blocks. Drops the request if the peer has another in the queue. */
+  /** Never blocks. The request replaces the peer's queued one, if any. */
   void submitRequest(String peerId, long requestId, SyncMessage.Request request) {
-    if (queuedPeerIds.add(peerId)) {
+    if (requestsByPeer.put(peerId, new QueuedRequest(requestId, request)) == null) {
       try {
-        thread.execute(() -> serveRequest(peerId, requestId, request));
+        thread.execute(() -> serveRequest(peerId));
       } catch (RejectedExecutionException e) {
         checkState(thread.isShutdown(), "the sync thread rejected a task: %s", e);
       }
     }
   }
 
-  private void serveRequest(String peerId, long requestId, SyncMessage.Request request) {
-    queuedPeerIds.remove(peerId);
+  private void serveRequest(String peerId) {
+    QueuedRequest request = requireNonNull(requestsByPeer.remove(peerId));
     if (thread.isShutdown()) {
       return;
     }
     try {
-      byte[] frame = new SyncMessage(requestId, createResponse(request)).encode();
-      int rowCount = request instanceof SyncMessage.RowsRequest rows ? rows.rows().size() : 0;
+      byte[] frame = new SyncMessage(request.id, createResponse(request.body)).encode();
+      int rowCount = request.body instanceof SyncMessage.RowsRequest rows ? rows.rows().size() : 0;
       rateLimiter.acquire(REQUEST_COST_BYTES + ROW_COST_BYTES * rowCount + frame.length);
       send.accept(peerId, writer -> writer.writeFixed(frame));
     } catch (RuntimeException e) {
