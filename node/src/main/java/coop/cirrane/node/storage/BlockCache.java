@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BlockCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockCache.class);
-  private static final int MAX_RECENT_BYTES = 12 << 20;
+  private static final int MAX_RECENT_BYTES = 8 << 20;
   private static final int MAX_LOADED_BYTES = 8 << 20;
   private static final int MAX_DAMAGED_HEIGHT_COUNT = 1_024;
 

@@ -1,9 +1,5 @@
 package coop.cirrane.node.storage;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.ledger.StateChange;
 import coop.cirrane.ledger.StateReader;
@@ -13,7 +9,6 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferedDatabase {
   /** Past this size a writer flushes by itself, so that a stalled disk cannot exhaust memory. */
-  private static final long MAX_BUFFER_BYTES = 32 << 20;
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
 
   private final RocksDatabase database;
   private final Flushable log;
   private final Object flushLock = new Object();
 
   /** The buffers of each table: those that receive writes, then those of a running flush. */
-  private volatile List<List<WriteBuffer>> generations = List.of(createGeneration());
+  private volatile List<List<WriteBuffer>> generations =
+      List.of(List.of(WriteBuffer.createEmpty(0), WriteBuffer.createEmpty(0)));
 
   private volatile @Nullable StorageException failure;
 
@@ -41,18 +37,18 @@ final class BufferedDatabase {
     this.log = log;
   }
 
-  private static List<WriteBuffer> createGeneration() {
-    return List.of(new WriteBuffer(), new WriteBuffer());
-  }
-
   /** Applies both lists. A flush holds all of them or none. */
   void write(List<? extends StateChange> stateChanges, List<? extends StateChange> indexChanges) {
     checkUsable();
     boolean isFull;
     synchronized (this) {
-      List<WriteBuffer> buffers = generations.getFirst();
-      stateChanges.forEach(buffers.get(Table.STATE.ordinal())::apply);
-      indexChanges.forEach(buffers.get(Table.INDEX.ordinal())::apply);
+      List<WriteBuffer> previous = generations.getFirst();
+      List<WriteBuffer> buffers =
+          List.of(
+              previous.get(Table.STATE.ordinal()).apply(stateChanges),
+              previous.get(Table.INDEX.ordinal()).apply(indexChanges));
+      generations =
+          generations.size() == 1 ? List.of(buffers) : List.of(buffers, generations.getLast());
       isFull = countBytes(buffers) > MAX_BUFFER_BYTES;
     }
     if (isFull) {
@@ -64,7 +60,7 @@ final class BufferedDatabase {
   void flushIfLarge() {
     boolean isLarge;
     synchronized (this) {
-      isLarge = countBytes(generations.getFirst()) > MAX_BUFFER_BYTES / 8;
+      isLarge = countBytes(generations.getFirst()) > MAX_BUFFER_BYTES / 4;
     }
     if (isLarge) {
       flush(false);
@@ -72,7 +68,7 @@ final class BufferedDatabase {
   }
 
   private static long countBytes(List<WriteBuffer> buffers) {
-    return buffers.getFirst().getByteCount() + buffers.getLast().getByteCount();
+    return (long) buffers.getFirst().getByteCount() + buffers.getLast().getByteCount();
   }
 
   /** Moves the buffered rows into RocksDB. Returns whether there were any. */
@@ -86,7 +82,12 @@ final class BufferedDatabase {
         if (countBytes(flushed) == 0 && !isSynced) {
           return false;
         }
-        generations = List.of(createGeneration(), flushed);
+        generations =
+            List.of(
+                flushed.stream()
+                    .map(buffer -> WriteBuffer.createEmpty(buffer.getByteCount() * 9 / 8))
+                    .toList(),
+                flushed);
       }
       syncLog();
       try {
@@ -95,7 +96,9 @@ final class BufferedDatabase {
         failure = e;
         throw e;
       }
-      generations = List.of(generations.getFirst());
+      synchronized (this) {
+        generations = List.of(generations.getFirst());
+      }
       return countBytes(flushed) > 0;
     }
   }
@@ -140,89 +143,23 @@ final class BufferedDatabase {
     return new StateReader() {
       @Override
       public byte @Nullable [] getState(byte[] key) {
-        byte[] buffered = findBuffered(generations, table, key);
-        return buffered == null
-            ? stored.getState(key)
-            : WriteBuffer.isTombstone(buffered) ? null : buffered;
+        return captureView().getState(key);
       }
 
       @Override
       public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
         if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
-          MergingScan scan = new MergingScan(generations, table, fromKey, toKey, visitor);
-          stored.scanState(fromKey, toKey, scan::visitStoredRow);
-          scan.visitBufferedRows(toKey);
+          captureView().scanState(fromKey, toKey, visitor);
         }
       }
+
+      private StateReader captureView() {
+        StateReader view = stored;
+        for (List<WriteBuffer> buffers : generations.reversed()) {
+          view = buffers.get(table.ordinal()).layOver(view);
+        }
+        return view;
+      }
     };
-  }
-
-  private static byte @Nullable [] findBuffered(
-      List<List<WriteBuffer>> generations, Table table, byte[] key) {
-    for (List<WriteBuffer> buffers : generations) {
-      byte[] value = buffers.get(table.ordinal()).find(key);
-      if (value != null) {
-        return value;
-      }
-    }
-    return null;
-  }
-
-  /** Interleaves the buffered rows of a range with the stored rows that they do not replace. */
-  private static final class MergingScan {
-    private final List<List<WriteBuffer>> generations;
-    private final Table table;
-    private final BiPredicate<byte[], byte[]> visitor;
-    private final PeekingIterator<byte[]> bufferedKeys;
-    private byte @Nullable [] lastKey;
-    private boolean isRunning = true;
-
-    MergingScan(
-        List<List<WriteBuffer>> generations,
-        Table table,
-        byte[] fromKey,
-        byte[] toKey,
-        BiPredicate<byte[], byte[]> visitor) {
-      this.generations = generations;
-      this.table = table;
-      this.visitor = visitor;
-      bufferedKeys =
-          Iterators.peekingIterator(
-              Iterators.<byte[]>mergeSorted(
-                  generations.stream()
-                      .map(
-                          buffers ->
-                              buffers
-                                  .get(table.ordinal())
-                                  .rows
-                                  .subMap(fromKey, toKey)
-                                  .keySet()
-                                  .iterator())
-                      .toList(),
-                  Arrays::compareUnsigned));
-    }
-
-    boolean visitStoredRow(byte[] key, byte[] value) {
-      visitBufferedRows(key);
-      visitRow(key, value);
-      return isRunning;
-    }
-
-    void visitBufferedRows(byte[] endKey) {
-      while (isRunning
-          && bufferedKeys.hasNext()
-          && Arrays.compareUnsigned(bufferedKeys.peek(), endKey) < 0) {
-        visitRow(requireNonNull(bufferedKeys.next()), WriteBuffer.TOMBSTONE);
-      }
-    }
-
-    private void visitRow(byte[] key, byte[] storedValue) {
-      if (isRunning && !Arrays.equals(key, lastKey)) {
-        lastKey = key;
-        byte[] value =
-            Objects.requireNonNullElse(findBuffered(generations, table, key), storedValue);
-        isRunning = WriteBuffer.isTombstone(value) || visitor.test(key, value);
-      }
-    }
   }
 }

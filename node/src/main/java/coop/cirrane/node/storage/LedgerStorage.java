@@ -39,8 +39,10 @@ public final class LedgerStorage implements Closeable {
 
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
-  /** Bounds the blocks that a start executes after a power loss. */
-  private static final int FLUSHES_PER_INDEX_SYNC = 8;
+  /**
+   * Bounds the blocks that a start executes after a crash, at a load too low to fill the memtables.
+   */
+  private static final int FLUSHES_PER_INDEX_SYNC = 480;
 
   private final RocksDatabase rocksDatabase;
   private final SegmentLog log;

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -28,8 +27,11 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -52,7 +54,6 @@ final class RocksDatabase implements AutoCloseable {
 
   private static final long BLOCK_CACHE_BYTES = 16 << 20;
   private static final long MEMTABLE_BYTES = 8 << 20;
-  private static final long MAX_WAL_BYTES = 32 << 20;
 
   private final Path directory;
   private final RocksDB database;
@@ -97,13 +98,22 @@ final class RocksDatabase implements AutoCloseable {
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
             .setTargetFileSizeBase(32 << 20)
-            .setMaxBytesForLevelBase(64 << 20);
+            .setMaxBytesForLevelBase(128 << 20)
+            .setLevel0FileNumCompactionTrigger(8);
+    // Index keys are random and never overwritten, so tiers rewrite them less often than levels do.
+    ColumnFamilyOptions indexOptions =
+        register(new ColumnFamilyOptions(tableOptions))
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(10)
+            .setCompactionOptionsUniversal(
+                register(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(3));
     DBOptions options =
         register(new DBOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAllowFAllocate(false)
-            .setMaxTotalWalSize(MAX_WAL_BYTES)
+            .setAtomicFlush(true)
+            .setAllowConcurrentMemtableWrite(false)
             .setMaxOpenFiles(256)
             .setMaxFileOpeningThreads(1)
             .setMaxBackgroundJobs(2)
@@ -122,7 +132,7 @@ final class RocksDatabase implements AutoCloseable {
               List.of(
                   new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tableOptions),
                   new ColumnFamilyDescriptor(
-                      "index".getBytes(StandardCharsets.UTF_8), tableOptions)),
+                      "index".getBytes(StandardCharsets.UTF_8), indexOptions)),
               handles);
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
@@ -154,29 +164,43 @@ final class RocksDatabase implements AutoCloseable {
         });
   }
 
-  /** Writes one buffer per table, atomically. */
+  /**
+   * Writes one buffer per table, atomically. The segment log is the write-ahead log, so the rows
+   * are durable only after the memtables fill up, or if {@code isSynced}.
+   */
   void write(List<WriteBuffer> buffers, boolean isSynced) {
     run(
         () -> {
           try (WriteBatch batch = new WriteBatch();
-              WriteOptions options = new WriteOptions().setSync(isSynced)) {
+              WriteOptions options = new WriteOptions().setDisableWAL(true)) {
             for (int tableIndex = 0; tableIndex < buffers.size(); tableIndex++) {
-              ColumnFamilyHandle handle = handles.get(tableIndex);
-              for (StateChange.DeleteRange range : buffers.get(tableIndex).deletedRanges) {
-                batch.deleteRange(handle, range.fromKey(), range.toKey());
-              }
-              for (Map.Entry<byte[], byte[]> row : buffers.get(tableIndex).rows.entrySet()) {
-                if (WriteBuffer.isTombstone(row.getValue())) {
-                  batch.delete(handle, row.getKey());
-                } else {
-                  batch.put(handle, row.getKey(), row.getValue());
-                }
-              }
+              addRows(buffers.get(tableIndex), handles.get(tableIndex), batch);
             }
             database.write(options, batch);
           }
+          if (isSynced) {
+            try (FlushOptions options =
+                new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+              database.flush(options, handles);
+            }
+          }
           return true;
         });
+  }
+
+  private static void addRows(WriteBuffer buffer, ColumnFamilyHandle handle, WriteBatch batch)
+      throws RocksDBException {
+    for (StateChange.DeleteRange range : buffer.getDeletedRanges()) {
+      batch.deleteRange(handle, range.fromKey(), range.toKey());
+    }
+    for (int index = 0; index < buffer.getRowCount(); index++) {
+      byte[] value = buffer.getValue(index);
+      if (value == null) {
+        batch.delete(handle, buffer.getKey(index));
+      } else {
+        batch.put(handle, buffer.getKey(index), value);
+      }
+    }
   }
 
   /** Checks the checksum of every block of every table file. */

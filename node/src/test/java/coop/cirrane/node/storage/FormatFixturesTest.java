@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.ProposalType;
@@ -33,7 +34,9 @@ class FormatFixturesTest {
           Files.createDirectories(path.getParent());
           Files.writeString(path, file.getValue());
         }
-        assertEquals(Files.readString(path), file.getValue(), file.getKey());
+        assertTrue(
+            Files.readString(path).equals(file.getValue()),
+            file.getKey() + " differs from the generated vector");
       }
     }
   }
