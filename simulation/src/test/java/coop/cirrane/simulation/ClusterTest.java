@@ -5,22 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.BarrierResult;
 import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BarrierReply;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.Certificates;
-import coop.cirrane.consensus.Message.RecoveryReply;
-import coop.cirrane.consensus.Message.Status;
-import coop.cirrane.consensus.Message.Vote;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -120,19 +114,7 @@ abstract class ClusterTest {
    * Returns whether {@code message} is a vote of {@code kind}, or holds a certificate of that kind.
    */
   static boolean carries(Message message, VoteKind kind) {
-    return message instanceof Vote vote
-        ? vote.statement().kind() == kind
-        : getCertificates(message).stream().anyMatch(certificate -> certificate.kind() == kind);
-  }
-
-  private static List<Certificate> getCertificates(Message message) {
-    return switch (message) {
-      case Certificates certificates -> certificates.certificates();
-      case Status status -> status.certificates();
-      case BlockProposal proposal -> proposal.certificates();
-      case RecoveryReply reply -> reply.certificates();
-      case BarrierReply reply -> reply.certificate().stream().toList();
-      default -> List.of();
-    };
+    return Messages.listStatements(message).stream()
+        .anyMatch(statement -> statement.kind() == kind);
   }
 }

@@ -14,6 +14,10 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.InvalidBlockLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Keys;
@@ -125,6 +129,40 @@ class EpochChangeTest extends ClusterTest {
     cluster.getNetwork().heal();
     assertTrue(runBarrier(reader).isComplete());
     assertTrue(reader.getHeadHeight() >= height);
+  }
+
+  @Test
+  void aChoiceForABlockThatNeverBecameFinalIsNotCarriedOver() {
+    Choice[] choice = {Choice.BLANK};
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> choice[0]));
+    client.submitWeightChange(cluster.getNode(1), 11, LIFETIME);
+    advanceSeconds(2);
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    SimulatedNode leader = cluster.getNode(0);
+    Adversary adversary = new Adversary(leader.getProcess());
+    Ledger ledger = leader.getProcess().getLedger();
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    BlockBuilder builder =
+        ledger.startBlock(
+            ledger.getFinalizedState(), leader.getStatus().view(), 0, cluster.getWallTimeMs());
+    builder.addProposal(proposal);
+    InvalidBlockLeader.addForgedBallots(adversary, builder);
+
+    // The policies approve on the state of a block with forged content.
+    choice[0] = Choice.YES;
+    leader
+        .getProcess()
+        .transmit(adversary.getPeerIds(), adversary.signBlock(builder.build().block(), List.of()));
+    leader.crash();
+    cluster.advanceTime(Duration.ofMillis(100));
+    cluster.getHonestNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    runUntilEpoch(1);
+
+    choice[0] = Choice.NO;
+    cluster.getLeader().execute(replica -> replica.submitProposal(proposal));
+    assertOutcome(Outcome.REJECTED, proposal);
+    assertEquals(0, getDecision(proposal).yesWeight());
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.Message.BlockProposal;
 import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.ReplicaConfig;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
@@ -18,9 +19,11 @@ import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.BallotEquivocator;
+import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
@@ -118,6 +121,27 @@ class EvidenceTest extends ClusterTest {
     rotateLeaderUntil(leader -> !leader.isHonest());
     proposeTwoBlocks(cluster.getNode(0), cluster.getNodes(1, 2, 3), cluster.getNodes(4, 5, 6));
     runUntilOffense(OffenseKind.DOUBLE_PROPOSE);
+  }
+
+  @Test
+  void aStallingLeaderDelaysEvidenceByOneWindowOfTimeoutsAtMost() {
+    cluster =
+        createOptions(1, 7).setBehavior(0, new StallingLeader()).setBehavior(1, SCRIPTED).start();
+    cluster.runUntilReady(TIMEOUT);
+    rotateLeaderUntil(leader -> leader.getIndex() == 0);
+    Adversary adversary = new Adversary(cluster.getNode(1).getProcess());
+    long view = cluster.getLeader().getStatus().view();
+    for (int count = 0; count < 2; count++) {
+      adversary
+          .process()
+          .transmit(
+              List.of(cluster.getNode(2).getId()),
+              adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())));
+    }
+    cluster.runUntil(
+        "the offense is in the ledger",
+        Duration.ofMillis((long) Views.WINDOW_LENGTH * ReplicaConfig.DEFAULT.viewTimeoutMs()),
+        () -> !getOffenses().isEmpty());
   }
 
   /** Sends two different valid blocks for the leader's current view, and returns them. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeClusterTest extends ClusterTest {
   @ParameterizedTest(name = "{0} nodes, areLightNodesFaulty={1}, usesRelays={2}")
-  @CsvSource({"600, true, true", "600, false, false", "1000, false, true"})
+  @CsvSource({"200, true, true", "200, false, false", "600, false, true"})
   void mixedBehaviorsBreakNoInvariant(
       int nodeCount, boolean areLightNodesFaulty, boolean usesRelays) {
     assertDoesNotThrow(

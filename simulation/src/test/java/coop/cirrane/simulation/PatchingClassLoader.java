@@ -11,6 +11,7 @@ import java.lang.classfile.CodeTransform;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Loads a private copy of the project's classes, with the code of some methods transformed. */
@@ -28,12 +29,16 @@ final class PatchingClassLoader extends ClassLoader {
     return this;
   }
 
-  /** Calls the private copy of a static method without parameters. */
-  Object invokeStatic(Class<?> owner, String methodName) {
+  /** Calls the private copy of a static method. The arguments must be of JDK classes. */
+  Object invokeStatic(Class<?> owner, String methodName, Object... arguments) {
     try {
-      Method method = loadClass(owner.getName()).getDeclaredMethod(methodName);
+      Method method =
+          loadClass(owner.getName())
+              .getDeclaredMethod(
+                  methodName,
+                  Arrays.stream(arguments).map(Object::getClass).toArray(Class<?>[]::new));
       method.setAccessible(true);
-      return method.invoke(null);
+      return method.invoke(null, arguments);
     } catch (InvocationTargetException e) {
       throw new AssertionError(e.getCause().getMessage(), e.getCause());
     } catch (ReflectiveOperationException e) {

@@ -21,7 +21,9 @@ public enum BehaviorKind {
   DOUBLE_VOTES,
   CONFLICTING_BALLOTS,
   ASSEMBLES_CERTIFICATES,
-  MUTATED_MESSAGES;
+  MUTATED_MESSAGES,
+  SKIPS_VIEWS,
+  STALLS_WINDOWS;
 
   public Behavior createBehavior() {
     return switch (this) {
@@ -43,6 +45,8 @@ public enum BehaviorKind {
       case CONFLICTING_BALLOTS -> new BallotEquivocator();
       case ASSEMBLES_CERTIFICATES -> new CertificateAssembler();
       case MUTATED_MESSAGES -> new MessageMutator();
+      case SKIPS_VIEWS -> new ViewSkippingLeader();
+      case STALLS_WINDOWS -> new StallingLeader();
     };
   }
 }

@@ -277,6 +277,7 @@ public final class NodeProcess implements Host, ReplicaListener {
   @Override
   public void onEvent(String description) {
     cluster.getTrace().log(node, () -> "reports: " + description);
+    cluster.getInvariants().onEvent(node, description);
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class SimulatedDisk implements SigningJournal {
   private List<JournalRecord> journalRecords = new ArrayList<>();
   private final Map<Digest, SignedBlock> blocks = new LinkedHashMap<>();
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
+  private int syncedRecordCount;
   private long writeCount;
 
   /** Returns the disk of a key that has never signed. The constructor yields a wiped disk. */
@@ -33,7 +34,7 @@ public final class SimulatedDisk implements SigningJournal {
   /** Returns an image of this disk, as a volume snapshot would. */
   public SimulatedDisk copy() {
     SimulatedDisk image = new SimulatedDisk();
-    image.journalRecords.addAll(journalRecords);
+    image.replace(journalRecords);
     image.blocks.putAll(blocks);
     image.store = store.copy();
     return image;
@@ -59,12 +60,18 @@ public final class SimulatedDisk implements SigningJournal {
     checkState(!journalRecords.isEmpty(), "append to a missing journal");
     writeCount++;
     journalRecords.addAll(records);
+    syncJournal();
   }
 
   @Override
   public void replace(List<JournalRecord> records) {
     writeCount++;
     journalRecords = new ArrayList<>(records);
+    syncedRecordCount = records.size();
+  }
+
+  private void syncJournal() {
+    syncedRecordCount = journalRecords.size();
   }
 
   List<SignedBlock> loadBlocks() {
@@ -90,7 +97,8 @@ public final class SimulatedDisk implements SigningJournal {
   }
 
   /** Keeps a random prefix of the unsynced commits, as a write-ahead log does. */
-  void dropUnsyncedCommits(RandomGenerator random) {
+  void dropUnsyncedWrites(RandomGenerator random) {
+    journalRecords.subList(syncedRecordCount, journalRecords.size()).clear();
     store =
         store.copyAfterPowerLoss(
             random.nextBoolean() ? 0 : random.nextInt(store.getUnsyncedWriteCount() + 1));

@@ -136,7 +136,7 @@ public final class SimulatedNode {
   public void losePower() {
     crash();
     log("loses power");
-    disk.dropUnsyncedCommits(cluster.getRandom());
+    disk.dropUnsyncedWrites(cluster.getRandom());
   }
 
   public void wipeDisk() {

@@ -37,7 +37,9 @@ import picocli.CommandLine.Parameters;
     name = "latency",
     description = "Estimates latencies with one core per node and three regions.")
 final class LatencyCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final long FAILOVER_MS = 500;
 
   @Parameters(
       paramLabel = "WEIGHTS_CSV",
@@ -129,10 +131,7 @@ final class LatencyCommand implements Callable<Integer> {
         Locale.ROOT,
         "blocks_per_second %.1f%n",
         cluster.getActiveNodes().getFirst().getHeadHeight() * 1e3 / durationMs);
-    for (int waitMs = 0;
-        waitMs < TIMEOUT.toMillis()
-            && pendingRequests.values().stream().anyMatch(request -> request.node().isRunning());
-        waitMs += 100) {
+    for (int waitMs = 0; waitMs < TIMEOUT.toMillis() && !pendingRequests.isEmpty(); waitMs += 100) {
       cluster.advanceTime(Duration.ofMillis(100));
     }
     System.out.printf(
@@ -204,6 +203,16 @@ final class LatencyCommand implements Callable<Integer> {
               Duration.ofSeconds(60));
       pendingRequests.put(proposal.id(), new Request(entryNode, type, events.getTimeUs()));
       entryNode.execute(replica -> replica.submitProposal(proposal));
+      events.schedule(
+          FAILOVER_MS,
+          () -> {
+            if (!entryNode.isRunning()) {
+              cluster
+                  .getActiveNodes()
+                  .getLast()
+                  .execute(replica -> replica.submitProposal(proposal));
+            }
+          });
     }
   }
 

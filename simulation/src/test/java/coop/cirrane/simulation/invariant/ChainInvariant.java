@@ -24,14 +24,18 @@ final class ChainInvariant {
     headers.putIfAbsent(block.hash(), block.header());
   }
 
+  BlockHeader getHeader(Digest blockHash) {
+    return requireNonNull(
+        headers.get(blockHash), () -> "no node stored or sent block " + blockHash);
+  }
+
   long getHeight() {
     return finalHashes.lastKey();
   }
 
   /** Adds a block and its ancestors to the chain. */
   void addFinalBlock(Digest blockHash) {
-    BlockHeader header =
-        requireNonNull(headers.get(blockHash), () -> "no node stored or sent block " + blockHash);
+    BlockHeader header = getHeader(blockHash);
     Digest hash = header.isTail() ? header.boundaryHash() : blockHash;
     for (long height = header.height(); ; height--) {
       Digest existing = finalHashes.putIfAbsent(height, hash);
@@ -45,7 +49,7 @@ final class ChainInvariant {
             height);
         return;
       }
-      hash = headers.get(hash).parentHash();
+      hash = getHeader(hash).parentHash();
     }
   }
 }

@@ -16,13 +16,13 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,14 +30,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Checks every signature, commit and read barrier of the honest nodes when it happens. */
 public final class Invariants {
   /** Two finalizations on which a replica halted. */
   public record Fork(SimulatedNode node, Epoch epoch, Certificate first, Certificate second) {}
 
-  private record VoteKey(long epoch, Digest blockHash) {}
+  private static final Pattern IGNORED_NODE = Pattern.compile("ignoring (\\S+) for the rest");
 
   private final SignatureScheme scheme;
   private final ChainInvariant chain;
@@ -50,7 +51,7 @@ public final class Invariants {
   private final List<Fork> forks = new ArrayList<>();
   private final Set<String> faultyIds = new HashSet<>();
   private final Set<Head> verifiedHeads = new HashSet<>();
-  private final Map<VoteKey, BitSet> finalizeSigners = new HashMap<>();
+  private final PossibleCertificates certificates = new PossibleCertificates(faultyIds::contains);
 
   /** For each rolled-back node that has not rejoined, the nonces that it has signed since. */
   private final Map<String, Set<Digest>> rollbackNonces = new HashMap<>();
@@ -146,35 +147,26 @@ public final class Invariants {
       signing.addSheet(
           nodeId, sheet.epochId().epoch(), sheet.opening().computeHash(), sheet.choices());
     } else if (request instanceof SignVote vote) {
-      signing.addVote(nodeId, vote.epochId().epoch(), vote.statement());
-      if (vote.statement().kind() == VoteKind.FINALIZE) {
-        addFinalizeVote(nodeId, new VoteKey(vote.epochId().epoch(), vote.statement().blockHash()));
-      }
+      addVote(nodeId, epochs.get((int) vote.epochId().epoch()).snapshot(), vote.statement());
     }
   }
 
-  /** Treats a block as final as soon as the faulty nodes could complete its finalization. */
-  private void addFinalizeVote(String nodeId, VoteKey key) {
-    Snapshot snapshot = epochs.get((int) key.epoch()).snapshot();
-    BitSet signers =
-        finalizeSigners.computeIfAbsent(
-            key,
-            _ -> {
-              BitSet faultyIndexes = new BitSet();
-              faultyIds.stream()
-                  .mapToInt(snapshot::indexOf)
-                  .filter(index -> index >= 0)
-                  .forEach(faultyIndexes::set);
-              return faultyIndexes;
-            });
-    signers.set(snapshot.indexOf(nodeId));
-    if (exceedsTwoThirds(snapshot, signers.stream())) {
-      chain.addFinalBlock(key.blockHash());
+  private void addVote(String nodeId, Snapshot snapshot, Statement statement) {
+    signing.addVote(nodeId, snapshot.epoch(), statement);
+    certificates.addVote(snapshot, nodeId, statement);
+    if (statement.kind() == VoteKind.NOTARIZE) {
+      Violation.check(
+          certificates.justifiesNotarizing(
+              snapshot, nodeId, chain.getHeader(statement.blockHash())),
+          Kind.UNJUSTIFIED_VOTE,
+          "%s signed %s without a notarized parent or a nullified gap",
+          nodeId,
+          statement);
+    } else if (statement.kind() == VoteKind.FINALIZE
+        && certificates.contains(snapshot, statement)) {
+      // A faulty collector can show this finalization to a client and to nobody else.
+      chain.addFinalBlock(statement.blockHash());
     }
-  }
-
-  private static boolean exceedsTwoThirds(Snapshot snapshot, IntStream nodeIndexes) {
-    return 3 * nodeIndexes.mapToLong(snapshot::getWeight).sum() > 2 * snapshot.totalWeight();
   }
 
   public void onCommitted(SimulatedNode node, ExecutedBlock executed, Optional<Head> head) {
@@ -191,7 +183,8 @@ public final class Invariants {
                 Violation.check(
                     newHead.header().computeChainHash().equals(block.hash())
                         && newHead.verify(scheme, epoch)
-                        && exceedsTwoThirds(epoch.snapshot(), newHead.signers().stream()),
+                        && PossibleCertificates.exceedsTwoThirds(
+                            epoch.snapshot(), newHead.signers().stream()),
                     Kind.INVALID_HEAD,
                     "%s committed %s with signers %s",
                     node,
@@ -247,6 +240,14 @@ public final class Invariants {
           node,
           node.getHeadHeight(),
           requiredHeight);
+    }
+  }
+
+  public void onEvent(SimulatedNode node, String description) {
+    Matcher matcher = IGNORED_NODE.matcher(description);
+    if (isEnabled && node.isHonest() && matcher.find()) {
+      Violation.check(
+          isFaulty(matcher.group(1)), Kind.FALSE_ACCUSATION, "%s is %s", node, description);
     }
   }
 

@@ -10,6 +10,7 @@ public final class Violation extends AssertionError {
     INVALID_HEAD,
     WRONG_OUTCOME,
     CONFLICTING_SIGNATURES,
+    UNJUSTIFIED_VOTE,
     FALSE_ACCUSATION,
     STALE_READ,
     LIVENESS

@@ -2,6 +2,8 @@ package coop.cirrane.simulation.scenario;
 
 import coop.cirrane.consensus.Message.Certificates;
 import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.Network;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedDisk;
@@ -23,6 +25,8 @@ final class FaultInjector {
     PARTITION,
     ONE_WAY_PARTITION,
     LOST_MESSAGE_KINDS,
+    SPLIT_VIEWS,
+    FAULT_AT_BOUNDARY,
     HEAL,
     PAUSE,
     CRASH,
@@ -38,6 +42,8 @@ final class FaultInjector {
   private final List<SimulatedNode> unreliableDiskNodes;
   private final Map<SimulatedNode, SimulatedDisk> images = new HashMap<>();
   private final List<Fault> faults = new ArrayList<>();
+  private boolean isBoundaryFaultArmed;
+  private boolean isRepaired;
 
   /** Only {@code unreliableDiskNodes} lose synced data; they count toward the faulty third. */
   FaultInjector(
@@ -48,6 +54,21 @@ final class FaultInjector {
     // Each run uses its own subset of faults, so that rare combinations dominate some runs.
     faults.add(Fault.HEAL);
     Arrays.stream(Fault.values()).filter(_ -> random.nextBoolean()).forEach(faults::add);
+    cluster.addCommitListener(
+        (_, block, _) -> {
+          if (isBoundaryFaultArmed && block.state().hasQueuedWork()) {
+            isBoundaryFaultArmed = false;
+            cluster
+                .getEvents()
+                .schedule(
+                    random.nextInt(150),
+                    () -> {
+                      if (!isRepaired) {
+                        injectFault();
+                      }
+                    });
+          }
+        });
   }
 
   void injectFault() {
@@ -65,6 +86,8 @@ final class FaultInjector {
       case PARTITION -> cluster.getNetwork().partition(drawSide());
       case ONE_WAY_PARTITION -> cluster.getNetwork().partitionOneWay(drawSide());
       case LOST_MESSAGE_KINDS -> dropMessageKinds();
+      case SPLIT_VIEWS -> splitViews();
+      case FAULT_AT_BOUNDARY -> isBoundaryFaultArmed = true;
       case HEAL -> cluster.getNetwork().heal();
       case PAUSE -> interrupt(node, SimulatedNode::pause);
       case CRASH -> interrupt(node, SimulatedNode::crash);
@@ -82,6 +105,7 @@ final class FaultInjector {
   /** Ends all faults except the Byzantine behaviors and a clock skew of up to 200 ms. */
   void repairAll() {
     cluster.getTrace().log("scenario", () -> "ends all faults");
+    isRepaired = true;
     cluster.getNetwork().heal();
     for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
       node.setClockOffsetMs(random.nextLong(-100, 100));
@@ -127,6 +151,28 @@ final class FaultInjector {
               return !side.contains(receiver)
                   || new SplittableRandom(salt + kindName.hashCode()).nextInt(3) != 0;
             });
+  }
+
+  /** For each statement, hides its votes and certificates from other random nodes, or from all. */
+  private void splitViews() {
+    long salt = random.nextLong();
+    cluster.getTrace().log("network", () -> "splits the knowledge of each view");
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                Messages.listStatements(message).stream()
+                    .allMatch(
+                        statement -> {
+                          SplittableRandom draws =
+                              new SplittableRandom(
+                                  salt + statement.view() * 4 + statement.kind().ordinal());
+                          int hiddenQuarters =
+                              draws.nextInt(statement.kind() == VoteKind.FINALIZE ? 6 : 3);
+                          return new SplittableRandom(draws.nextLong() + receiver.getIndex())
+                                  .nextInt(4)
+                              >= hiddenQuarters;
+                        }));
   }
 
   private SimulatedNode drawNode() {

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
  * partition, restarts and a change of epoch.
  */
 public final class LargeScenario {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterOptions options;
 
@@ -51,7 +51,7 @@ public final class LargeScenario {
     SimulatedNode heaviest =
         Collections.max(
             honestNodes,
-            Comparator.comparing(
+            Comparator.comparingInt(
                 node -> cluster.getGenesis().snapshot().getWeight(node.getIndex())));
     client.submitWeightChange(heaviest, Limits.MAX_WEIGHT, Duration.ofSeconds(3));
     submitRequests(cluster, client);

@@ -24,7 +24,8 @@ import java.util.SplittableRandom;
  * liveness and quiescence checks.
  */
 public final class RandomScenario {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+  private static final List<Integer> NODE_COUNTS = List.of(4, 4, 4, 5, 5, 6, 7, 10);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration IDLE_TIME = Duration.ofSeconds(6);
 
   private final SplittableRandom random;
@@ -37,7 +38,11 @@ public final class RandomScenario {
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
   public RandomScenario(long seed) {
-    this(seed, 4 + Math.floorMod(seed, 7), List.of(BehaviorKind.values()), true);
+    this(
+        seed,
+        NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())),
+        List.of(BehaviorKind.values()),
+        true);
   }
 
   /** Draws a cluster in which just under a third of the weight has the behavior {@code kind}. */

@@ -52,8 +52,8 @@ final class RandomWorkload {
       (random.nextBoolean() ? List.of(node) : cluster.getNodes())
           .forEach(target -> target.execute(Replica::reevaluateBallots));
     } else if (draw == 21) {
-      node.execute(
-          random.nextBoolean() ? Replica::yieldLeadership : replica -> replica.probeNodes(_ -> {}));
+      node.execute(replica -> replica.probeNodes(_ -> {}));
+      cluster.getNodes().forEach(target -> target.execute(Replica::yieldLeadership));
     } else if (draw < 25 && changesSnapshots) {
       changeSnapshot(node);
     } else {
@@ -67,6 +67,12 @@ final class RandomWorkload {
     int index = node.getIndex();
     if (faultyIndexes.contains(index) && random.nextInt(4) == 0) {
       client.submit(ProposalType.NODE_BAN, node.getId(), "\"faulty\"", drawLifetime());
+      return;
+    }
+    if (cluster.getNodes().size() < minWeights.size() + 2 && random.nextInt(12) == 0) {
+      SimulatedNode addedNode = cluster.addNode();
+      addedNode.start();
+      client.submitNode(addedNode, minWeights.get(index), drawLifetime());
       return;
     }
     int weight = random.nextInt(1, Math.min(Limits.MAX_WEIGHT, 2 * maxWeights.get(index)) + 1);
