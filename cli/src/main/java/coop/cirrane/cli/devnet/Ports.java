@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Finds loopback ports for a devnet, which uses two per node. */
-final class Ports {
+public final class Ports {
   static final int PER_NODE_COUNT = 2;
   static final int MAX_PORT = 65_535;
 
@@ -19,7 +19,7 @@ final class Ports {
   private Ports() {}
 
   /** Returns the start of a free range. It is random, so that concurrent devnets rarely collide. */
-  static int findBasePort(int nodeCount) throws IOException {
+  public static int findBasePort(int nodeCount) throws IOException {
     int portCount = PER_NODE_COUNT * nodeCount;
     return new SplittableRandom()
         .ints(MAX_ATTEMPT_COUNT, MIN_DEFAULT_PORT, DEFAULT_PORT_LIMIT - portCount)

@@ -38,7 +38,7 @@ public final class StartupChecks {
     String storedId = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
     checkArgument(
         storedId.equals(ledgerId),
-        "%s names ledger %s, but the genesis file has ledger ID %s",
+        "%s names ledger %s, but the genesis file has ledger ID %s; the data directory belongs to another ledger, or that file is corrupt",
         file,
         storedId,
         ledgerId);

@@ -1,0 +1,95 @@
+package coop.cirrane.faults.checker;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.faults.history.Answer;
+import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.History;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Checks a history against every {@link Promise}. It contacts no node. */
+public final class HistoryChecker {
+  private HistoryChecker() {}
+
+  /** The violations, and how much of each kind was there to check. */
+  public record Report(
+      Map<Promise, Long> violationCounts,
+      List<String> violations,
+      Map<String, Long> counts,
+      long maxCommitGapMs) {}
+
+  public static Report checkHistory(History history) {
+    Violations violations = new Violations();
+    Map<Digest, Head> heads = new HashMap<>();
+    history.listEvents(Event.SeenHead.class).forEach(seen -> heads.put(seen.id(), seen.head()));
+    boolean isComplete = !history.listEvents(Event.End.class).isEmpty();
+    violations.check(
+        isComplete,
+        Promise.RECOVERY,
+        "the history has no final ledger, so the other promises are unchecked");
+    Map<String, Long> counts = countEvents(history);
+    if (isComplete) {
+      FinalLedger ledger = new FinalLedger(history, violations);
+      counts.put("epochs", (long) ledger.epochs.size());
+      new ChainCheck(history, ledger, violations).checkAll(heads.values());
+      new FreshnessCheck(ledger, heads).checkReplies(history, violations);
+      new WeightCheck(history, ledger, violations).checkAll(heads);
+      EvidenceCheck.checkOffenses(history, ledger, violations);
+      checkRecovery(history, violations);
+    }
+    return new Report(
+        violations.getCounts(), violations.getExamples(), counts, computeMaxCommitGapMs(history));
+  }
+
+  private static void checkRecovery(History history, Violations violations) {
+    Set<Digest> decidedIds = new HashSet<>();
+    history.forEachAnswer(
+        Answer.Decided.class, (_, decided) -> decidedIds.add(decided.proposalId()));
+    violations.check(!decidedIds.isEmpty(), Promise.RECOVERY, "the history holds no receipt");
+    history.forEachAnswer(
+        Answer.DeadlinePassed.class, (_, refusal) -> decidedIds.add(refusal.proposalId()));
+    for (Event.Submission submission : history.listEvents(Event.Submission.class)) {
+      violations.check(
+          decidedIds.contains(submission.proposalId()),
+          Promise.RECOVERY,
+          "no receipt for %s",
+          submission);
+    }
+    for (Event.FinalRead read : history.listEvents(Event.FinalRead.class)) {
+      violations.check(
+          read.isComplete(),
+          Promise.RECOVERY,
+          "%s did not serve the ledger at the end",
+          read.nodeId());
+    }
+  }
+
+  private static Map<String, Long> countEvents(History history) {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Event event : history.events()) {
+      Object counted = event instanceof Event.Reply reply ? reply.answer() : event;
+      counts.merge(counted.getClass().getSimpleName(), 1L, Long::sum);
+    }
+    return counts;
+  }
+
+  /** Returns the longest interval between the first receipts of two proposals. */
+  private static long computeMaxCommitGapMs(History history) {
+    Map<Digest, Long> receiptTimesNs = new HashMap<>();
+    history.forEachAnswer(
+        Answer.Decided.class,
+        (reply, decided) -> receiptTimesNs.merge(decided.proposalId(), reply.endNs(), Math::min));
+    long[] timesNs = receiptTimesNs.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    return IntStream.range(1, timesNs.length)
+            .mapToLong(index -> timesNs[index] - timesNs[index - 1])
+            .max()
+            .orElse(0)
+        / 1_000_000;
+  }
+}

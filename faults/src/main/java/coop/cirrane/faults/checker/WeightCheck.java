@@ -1,0 +1,208 @@
+package coop.cirrane.faults.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.faults.history.Answer;
+import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.History;
+import coop.cirrane.node.policy.VotePattern;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Replays the weights from the genesis and the passed decisions, and recounts every outcome. It
+ * requires that honest nodes follow the devnet policy.
+ */
+record WeightCheck(History history, FinalLedger ledger, Violations violations) {
+  void checkAll(Map<Digest, Head> heads) {
+    checkEpochs();
+    ledger.items.forEach(this::checkThreshold);
+    Set<String> faultyIds =
+        history.listEvents(Event.DoubleSign.class).stream()
+            .map(Event.DoubleSign::nodeId)
+            .collect(Collectors.toSet());
+    Map<Digest, Long> submitTimesNs = new HashMap<>();
+    history
+        .listEvents(Event.Submission.class)
+        .forEach(
+            submission ->
+                submitTimesNs.merge(submission.proposalId(), submission.startNs(), Math::min));
+    List<Event.Outage> outages = history.listEvents(Event.Outage.class);
+    Map<NodeInfo, VotePattern.Voter> voters = new HashMap<>();
+    history.forEachAnswer(
+        Answer.Decided.class,
+        (reply, decided) -> {
+          if (!ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())) {
+            return; // ChainCheck reports it.
+          }
+          checkBallots(decided, faultyIds, voters);
+          long submitTimeNs = submitTimesNs.getOrDefault(decided.proposalId(), Long.MIN_VALUE);
+          for (Event.Outage outage : outages) {
+            if (outage.startNs() < submitTimeNs && reply.endNs() < outage.endNs()) {
+              checkAbsence(outage, decided, requireNonNull(heads.get(decided.headId())));
+            }
+          }
+        });
+  }
+
+  private void checkEpochs() {
+    long epochNumber = 0;
+    Map<String, Integer> weights = getWeights(ledger.genesis.snapshot());
+    for (Event.FinalEntry item : ledger.items) {
+      Entry entry = item.entry();
+      violations.check(
+          entry.epoch() == epochNumber,
+          Promise.WEIGHTS_BY_DECISION,
+          "entry %s names epoch %s, expected %s",
+          entry.index(),
+          entry.epoch(),
+          epochNumber);
+      if (entry.content() instanceof Entry.Decision decision
+          && decision.outcome() == Outcome.PASSED
+          && item.proposal() != null) {
+        applyDecision(item.proposal(), weights);
+      } else if (entry.content() instanceof Entry.EpochChange(Digest nextHash)) {
+        epochNumber++;
+        violations.check(
+            ledger
+                .findEpoch(epochNumber)
+                .map(Epoch::snapshot)
+                .filter(next -> next.hash().equals(nextHash) && getWeights(next).equals(weights))
+                .isPresent(),
+            Promise.WEIGHTS_BY_DECISION,
+            "the weights of epoch %s are not those that the decisions give",
+            epochNumber);
+      }
+    }
+    violations.check(
+        ledger.epochs.size() == epochNumber + 1
+            && getWeights(ledger.epochs.getLast().snapshot()).equals(weights),
+        Promise.WEIGHTS_BY_DECISION,
+        "the last epoch's weights are not those that the decisions give");
+  }
+
+  private static Map<String, Integer> getWeights(Snapshot snapshot) {
+    return new HashMap<>(
+        snapshot.nodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::weight)));
+  }
+
+  private static void applyDecision(Proposal proposal, Map<String, Integer> weights) {
+    switch (proposal.type()) {
+      case ProposalType.WEIGHT_CHANGE ->
+          weights.put(proposal.key(), Json.parse(proposal.value(), Integer.class));
+      case ProposalType.NODE_BAN -> weights.remove(proposal.key());
+      case ProposalType.MEMBERSHIP_CHANGE -> {
+        JsonNode value = Json.parse(proposal.value(), JsonNode.class);
+        switch (value.path("action").asText()) {
+          case "add_node" -> weights.put(proposal.key(), value.at("/node/weight").intValue());
+          case "remove_node" -> weights.remove(proposal.key());
+          default -> {}
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void checkThreshold(Event.FinalEntry item) {
+    Optional<Epoch> epoch = ledger.findEpoch(item.entry().epoch());
+    Proposal proposal = item.proposal();
+    if (!(item.entry().content() instanceof Entry.Decision decision)
+        || proposal == null
+        || epoch.isEmpty()) {
+      return;
+    }
+    long totalWeight = epoch.get().snapshot().totalWeight();
+    long scaledThreshold =
+        totalWeight * ledger.genesis.findType(proposal.type()).orElseThrow().thresholdPercent();
+    boolean isJustified =
+        switch (decision.outcome()) {
+          case PASSED, SUPERSEDED -> 100 * decision.yesWeight() >= scaledThreshold;
+          case REJECTED ->
+              100 * (totalWeight - decision.noWeight() - decision.abstainWeight())
+                  < scaledThreshold;
+          case EXPIRED -> item.entry().timestampMs() > proposal.deadlineMs();
+          case WITHDRAWN -> false; // The recorder withdraws nothing.
+        };
+    violations.check(
+        isJustified,
+        Promise.THRESHOLDS_MET,
+        "the outcome is not justified at total weight %s: %s",
+        totalWeight,
+        item);
+  }
+
+  private void checkBallots(
+      Answer.Decided decided, Set<String> faultyIds, Map<NodeInfo, VotePattern.Voter> voters) {
+    Event.FinalEntry item = ledger.getItem(decided.ledgerIndex());
+    Snapshot snapshot = ledger.findEpoch(item.entry().epoch()).map(Epoch::snapshot).orElse(null);
+    if (!(item.entry().content() instanceof Entry.Decision decision)
+        || item.proposal() == null
+        || snapshot == null) {
+      return;
+    }
+    VotePattern pattern = VotePattern.fromKey(item.proposal().key());
+    long yesWeight = 0;
+    long noWeight = 0;
+    for (int index = 0;
+        index < Math.min(snapshot.nodeCount(), decided.choices().length());
+        index++) {
+      NodeInfo node = snapshot.getNode(index);
+      char choice = decided.choices().charAt(index);
+      yesWeight += choice == 'y' ? node.weight() : 0;
+      noWeight += choice == 'n' ? node.weight() : 0;
+      boolean isYes =
+          pattern.isYes(
+              decided.proposalId().word0(),
+              voters.computeIfAbsent(
+                  node, _ -> VotePattern.Voter.create(node.nodeId(), node.memberId())));
+      violations.check(
+          choice == '-' || choice == (isYes ? 'y' : 'n') || faultyIds.contains(node.nodeId()),
+          Promise.THRESHOLDS_MET,
+          "%s counts a ballot that %s did not cast",
+          decided,
+          node.nodeId());
+    }
+    violations.check(
+        decided.choices().length() == snapshot.nodeCount()
+            && yesWeight == decision.yesWeight()
+            && noWeight == decision.noWeight(),
+        Promise.THRESHOLDS_MET,
+        "under the weights of epoch %s, the ballots of %s do not give %s",
+        snapshot.epoch(),
+        decided,
+        decision);
+  }
+
+  /** A node that was down from the submission to the receipt can have added no weight. */
+  private void checkAbsence(Event.Outage outage, Answer.Decided decided, Head head) {
+    int voterIndex =
+        getNodeIndex(ledger.getItem(decided.ledgerIndex()).entry().epoch(), outage.nodeId());
+    int signerIndex = getNodeIndex(head.header().epoch(), outage.nodeId());
+    violations.check(
+        (voterIndex < 0 || decided.choices().startsWith("-", voterIndex))
+            && (signerIndex < 0 || !head.signers().contains(signerIndex)),
+        Promise.THRESHOLDS_MET,
+        "%s counts the weight of a node during %s",
+        decided,
+        outage);
+  }
+
+  private int getNodeIndex(long epochNumber, String nodeId) {
+    return ledger.findEpoch(epochNumber).map(epoch -> epoch.snapshot().indexOf(nodeId)).orElse(-1);
+  }
+}

@@ -1,0 +1,74 @@
+package coop.cirrane.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.Proposal;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history. Times are nanoseconds since the start, on the recorder's monotonic clock.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  int FORMAT_VERSION = 1;
+
+  /** The first line. */
+  record Start(int formatVersion, long wallTimeMs, Genesis genesis) implements Event {}
+
+  /** A head that some reply held. It is recorded once, and replies refer to it by {@code id}. */
+  record SeenHead(Digest id, Head head) implements Event {}
+
+  /** A proposal that was handed to a client, which retries it until it has an outcome. */
+  record Submission(long startNs, Digest proposalId, String type, String key) implements Event {}
+
+  /** A request with its answer. {@code nodeId} is empty if the client chose the nodes. */
+  record Reply(long startNs, long endNs, String nodeId, Answer answer) implements Event {}
+
+  /** Both halves of an offense were sent. */
+  record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {}
+
+  /** An injected fault or its repair, for a person who reads the history. */
+  record Note(long timeNs, String text) implements Event {}
+
+  /** An interval throughout which a node was stopped or paused. */
+  record Outage(long startNs, long endNs, String nodeId) implements Event {}
+
+  /** Whether a node served a head and the requested entries after the faults had ended. */
+  record FinalRead(String nodeId, boolean isComplete) implements Event {}
+
+  /** An entry of the ledger as it was read last, after all other requests. */
+  record FinalEntry(Entry entry, @Nullable Proposal proposal, @Nullable Evidence evidence)
+      implements Event {
+    public static FinalEntry create(ProvenEntry item) {
+      return new FinalEntry(
+          item.entry(),
+          item.proposal() == null ? null : item.proposal().proposal(),
+          item.evidence());
+    }
+
+    /** Hashes entries together with the proposals and the evidence that were served with them. */
+    public static Digest hashAll(List<FinalEntry> items) {
+      ByteWriter writer = new ByteWriter();
+      for (FinalEntry item : items) {
+        writer
+            .write(item.entry)
+            .writeOptional(Optional.ofNullable(item.proposal))
+            .writeOptional(Optional.ofNullable(item.evidence));
+      }
+      return writer.toDigest();
+    }
+  }
+
+  /** The last line. */
+  record End(List<EpochTransition> transitions) implements Event {}
+}

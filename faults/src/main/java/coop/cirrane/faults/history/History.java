@@ -1,0 +1,59 @@
+package coop.cirrane.faults.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coop.cirrane.core.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** The events of one run. */
+public record History(List<Event> events) {
+  private static final ObjectMapper MAPPER = Json.MAPPER.copy();
+
+  static {
+    MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());
+    MAPPER.registerSubtypes(Answer.class.getPermittedSubclasses());
+  }
+
+  /** Reads a file of JSON lines. */
+  public static History read(Path file) throws IOException {
+    try (Stream<String> lines = Files.lines(file)) {
+      History history = new History(lines.parallel().map(line -> parseEvent(line)).toList());
+      checkArgument(
+          !history.events.isEmpty()
+              && history.events.getFirst() instanceof Event.Start start
+              && start.formatVersion() == Event.FORMAT_VERSION,
+          "%s is not a history of format_version %s",
+          file,
+          Event.FORMAT_VERSION);
+      return history;
+    }
+  }
+
+  private static Event parseEvent(String line) {
+    try {
+      return MAPPER.readValue(line, Event.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public <T extends Event> List<T> listEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Passes each reply whose answer is of {@code type} to {@code action}. */
+  public <T extends Answer> void forEachAnswer(Class<T> type, BiConsumer<Event.Reply, T> action) {
+    for (Event event : events) {
+      if (event instanceof Event.Reply reply && type.isInstance(reply.answer())) {
+        action.accept(reply, type.cast(reply.answer()));
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package coop.cirrane.faults.recorder;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.cli.devnet.DevnetNode;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from all nodes, whatever their state. Half of the reads are periodic, and half start at the
+ * moment of a receipt and ask about that decision, which is when a stale answer is most likely.
+ */
+final class ReadLoad {
+  /** Keeps requests waiting at a paused node, without a thread for each one that was due. */
+  private static final int MAX_READS_PER_NODE = 8;
+
+  private static final int PAGE_SIZE = 16;
+
+  private final NodeReader reader;
+  private final List<DevnetNode> nodes;
+  private final Map<String, Semaphore> permitsByNodeId = new ConcurrentHashMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final RateLimiter periodicLimiter;
+  private final RateLimiter receiptLimiter;
+  private final AtomicReference<@Nullable VerifiedReceipt> latestReceipt = new AtomicReference<>();
+  private boolean isStopped;
+
+  /** {@code nodes} may grow. */
+  ReadLoad(NodeReader reader, List<DevnetNode> nodes, double readsPerSecond) {
+    this.reader = reader;
+    this.nodes = nodes;
+    periodicLimiter = RateLimiter.create(readsPerSecond / 2);
+    receiptLimiter = RateLimiter.create(readsPerSecond / 2);
+    threads.execute(
+        () -> {
+          do {
+            periodicLimiter.acquire();
+          } while (startRead(latestReceipt.get()));
+        });
+  }
+
+  void onReceipt(VerifiedReceipt receipt) {
+    latestReceipt.updateAndGet(
+        latest ->
+            latest == null || receipt.entry().index() > latest.entry().index() ? receipt : latest);
+    if (receiptLimiter.tryAcquire()) {
+      startRead(receipt);
+    }
+  }
+
+  /** Returns false once the load has stopped. */
+  @CanIgnoreReturnValue
+  private synchronized boolean startRead(@Nullable VerifiedReceipt receipt) {
+    DevnetNode node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    Semaphore permits =
+        permitsByNodeId.computeIfAbsent(node.nodeId(), _ -> new Semaphore(MAX_READS_PER_NODE));
+    if (!isStopped && permits.tryAcquire()) {
+      threads.execute(
+          () -> {
+            readAbout(receipt, node);
+            permits.release();
+          });
+    }
+    return !isStopped;
+  }
+
+  private void readAbout(@Nullable VerifiedReceipt receipt, DevnetNode node) {
+    if (receipt == null) {
+      reader.readHead(node);
+      return;
+    }
+    RandomGenerator random = ThreadLocalRandom.current();
+    Proposal proposal = receipt.proposal().proposal();
+    long size = receipt.head().header().ledgerSize();
+    switch (random.nextInt(10)) {
+      case 0 -> reader.readReceipt(node, receipt.proposalId());
+      case 1 -> reader.readValue(node, proposal.type(), proposal.key());
+      case 2 -> reader.readEpoch(node);
+      case 3 -> reader.readInclusion(node, random.nextLong(size), size);
+      case 4 -> reader.readPage(node, size - 1, PAGE_SIZE, _ -> {});
+      case 5 -> reader.readPage(node, random.nextLong(size), PAGE_SIZE, _ -> {});
+      default -> reader.readHead(node);
+    }
+  }
+
+  /** Waits for the reads in progress. */
+  void stop() {
+    synchronized (this) {
+      isStopped = true;
+    }
+    threads.close();
+  }
+}

@@ -1,0 +1,282 @@
+package coop.cirrane.faults.recorder;
+
+import coop.cirrane.cli.devnet.Devnet;
+import coop.cirrane.cli.devnet.DevnetNode;
+import coop.cirrane.cli.devnet.DevnetTypes;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.faults.history.Answer;
+import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.HistoryWriter;
+import coop.cirrane.node.policy.VotePattern;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/** Puts a network under load, and records every request and reply in one history. */
+public final class Recorder implements AutoCloseable {
+  private static final int KEY_COUNT = 200;
+  private static final int FINAL_READER_COUNT = 32;
+
+  /** A contested proposal can hinge on the ballot of a silent node, and must then expire. */
+  private static final Duration CONTESTED_DEADLINE = Duration.ofSeconds(10);
+
+  private final Devnet devnet;
+  private final HistoryWriter history;
+  private final ClientContext context;
+  private final CirraneClient client;
+  private final List<DevnetNode> nodes;
+  private final NodeReader reader;
+  private final Submitter submitter;
+  private final ReadLoad reads;
+  private final SplittableRandom random;
+  private final List<Thread> generators = new ArrayList<>();
+  private final List<DoubleSigner> doubleSigners = new ArrayList<>();
+
+  /** Starts the reads. {@code readNodes} are the honest nodes. */
+  public Recorder(
+      Devnet devnet, List<DevnetNode> readNodes, Path historyFile, double readsPerSecond, long seed)
+      throws IOException {
+    this.devnet = devnet;
+    Genesis genesis = devnet.readGenesis();
+    random = new SplittableRandom(seed);
+    history = new HistoryWriter(historyFile, genesis);
+    nodes = new CopyOnWriteArrayList<>(readNodes);
+    context = new ClientContext(new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 2, 4);
+    client = new CirraneClient(context, readNodes.stream().map(DevnetNode::apiUrl).toList());
+    reader = new NodeReader(history, context.getVerifier());
+    submitter = new Submitter(devnet, readNodes, context, history, random);
+    reads = new ReadLoad(reader, nodes, readsPerSecond);
+    submitter.addListener((_, receipt) -> reads.onReceipt(receipt));
+  }
+
+  public HistoryWriter getHistory() {
+    return history;
+  }
+
+  public Submitter getSubmitter() {
+    return submitter;
+  }
+
+  /** Returns a client whose requests are not recorded. */
+  public CirraneClient getClient() {
+    return client;
+  }
+
+  public Epoch getLatestEpoch() {
+    return context.getVerifier().getLatestEpoch();
+  }
+
+  public void addNode(DevnetNode node) {
+    nodes.add(node);
+  }
+
+  /**
+   * Starts open-loop Poisson arrivals of all three thresholds. Some draw dissent or are rejected.
+   */
+  public void startProposals(double proposalsPerSecond) {
+    RandomGenerator source = random.split();
+    startGenerator(
+        () -> {
+          for (long dueNs = System.nanoTime();
+              ;
+              dueNs += (long) (source.nextExponential() * 1e9 / proposalsPerSecond)) {
+            Thread.sleep(Duration.ofNanos(Math.max(0, dueNs - System.nanoTime())));
+            int typeDraw = source.nextInt(10);
+            int patternDraw = source.nextInt(20);
+            ProposalType type =
+                DevnetTypes.WORKLOAD_TYPES.get(typeDraw < 7 ? 0 : typeDraw < 9 ? 1 : 2);
+            VotePattern pattern =
+                patternDraw == 0
+                    ? VotePattern.REJECT
+                    : patternDraw < 3 ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS;
+            submitter.submitProposal(
+                submitter.signProposal(
+                    type.name(),
+                    pattern.getKeyPrefix() + Submitter.drawSkewed(KEY_COUNT, source),
+                    Long.toString(source.nextLong()),
+                    pattern == VotePattern.INDEPENDENT ? CONTESTED_DEADLINE : Submitter.DEADLINE,
+                    source));
+          }
+        });
+  }
+
+  /** Sets a random node's weight to within 10% of its genesis weight, about once per interval. */
+  public void startWeightChanges(Duration meanInterval) {
+    RandomGenerator source = random.split();
+
+    startGenerator(
+        () -> {
+          while (true) {
+            Thread.sleep((long) (meanInterval.toMillis() * source.nextDouble(0.5, 1.5)));
+            submitWeightChange(source);
+          }
+        });
+  }
+
+  private void submitWeightChange(RandomGenerator source) {
+    Snapshot snapshot = context.getVerifier().genesis().snapshot();
+    NodeInfo node = snapshot.getNode(source.nextInt(snapshot.nodeCount()));
+    int weight =
+        Math.clamp(Math.round(node.weight() * source.nextDouble(0.9, 1.1)), 1, Limits.MAX_WEIGHT);
+    submitter.submitProposal(
+        submitter.signProposal(
+            ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(weight), source));
+  }
+
+  /**
+   * Starts a new epoch, which opens all undecided proposals again. A node that lost its journal
+   * casts no ballot on earlier batches, so their proposals may otherwise stay open until their
+   * deadlines.
+   */
+  public void reopenProposals() {
+    submitWeightChange(random);
+  }
+
+  /** Connects to the network with the keys of {@code nodeId}, whose own process must not run. */
+  public DoubleSigner connectDoubleSigner(String nodeId) throws IOException {
+    DoubleSigner signer =
+        new DoubleSigner(
+            devnet.getGenesisFile().resolveSibling("nodes").resolve(nodeId),
+            nodeId,
+            this::getLatestEpoch,
+            client,
+            history,
+            random.split());
+    doubleSigners.add(signer);
+    return signer;
+  }
+
+  /** Makes {@code signer} commit a random offense about once per interval. */
+  public void startOffenses(DoubleSigner signer, Duration meanInterval) {
+    RandomGenerator source = random.split();
+    startGenerator(
+        () -> {
+          while (true) {
+            Thread.sleep((long) (meanInterval.toMillis() * source.nextDouble(0.5, 1.5)));
+            signer.startOffense(
+                OffenseKind.values()[source.nextInt(OffenseKind.values().length)],
+                source.nextBoolean(),
+                true);
+          }
+        });
+  }
+
+  private interface Generator {
+    void runUntilInterrupted() throws InterruptedException;
+  }
+
+  private void startGenerator(Generator generator) {
+    generators.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    generator.runUntilInterrupted();
+                  } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                  }
+                }));
+  }
+
+  /**
+   * Stops the load, waits for the outstanding receipts and evidence, reads from every node, and
+   * then appends the final ledger.
+   *
+   * @param timeout bounds each of these steps
+   * @param isFullScan whether each node must serve the whole ledger, or only its head
+   */
+  public void finish(Duration timeout, boolean isFullScan) throws InterruptedException {
+    for (Thread generator : generators) {
+      generator.interrupt();
+      generator.join();
+    }
+    history.appendNote("load stopped; waiting for " + submitter.getPendingCount() + " receipts");
+    Polling.pollUntil(timeout, () -> submitter.getPendingCount() == 0);
+    for (DoubleSigner signer : doubleSigners) {
+      signer.finish();
+    }
+    submitter.close();
+    reads.stop();
+    Set<DevnetNode> remaining = ConcurrentHashMap.newKeySet();
+    remaining.addAll(nodes);
+    Polling.pollUntil(
+        timeout,
+        () -> {
+          try (ExecutorService threads = Executors.newFixedThreadPool(FINAL_READER_COUNT)) {
+            List.copyOf(remaining)
+                .forEach(
+                    node ->
+                        threads.execute(
+                            () -> {
+                              if (reader.readHead(node) instanceof Answer.LatestHead
+                                  && (!isFullScan || scanLedger(node).isPresent())) {
+                                remaining.remove(node);
+                              }
+                            }));
+          }
+          return remaining.isEmpty();
+        });
+    nodes.forEach(
+        node -> history.append(new Event.FinalRead(node.nodeId(), !remaining.contains(node))));
+    nodes.stream()
+        .filter(node -> !remaining.contains(node))
+        .flatMap(node -> scanLedger(node).stream())
+        .findFirst()
+        .ifPresent(
+            items -> {
+              items.forEach(history::append);
+              long epoch =
+                  items.stream()
+                      .filter(item -> item.entry().content() instanceof Entry.EpochChange)
+                      .count();
+              history.append(new Event.End(client.getTransitions(epoch, timeout).join()));
+            });
+  }
+
+  /** Reads all entries from {@code node}, and returns empty if it refuses a page. */
+  public Optional<List<Event.FinalEntry>> scanLedger(DevnetNode node) {
+    List<Event.FinalEntry> items = new ArrayList<>();
+    while (reader.readPage(node, items.size(), ApiLimits.MAX_PAGE_SIZE, items::addAll)
+        instanceof Answer.Page page) {
+      if (page.isLedgerEnd()) {
+        return Optional.of(items);
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    generators.forEach(Thread::interrupt);
+    doubleSigners.forEach(DoubleSigner::close);
+    reads.stop();
+    submitter.close();
+    client.close();
+    reader.close();
+    context.close();
+    history.close();
+  }
+}

@@ -1,0 +1,151 @@
+package coop.cirrane.faults.recorder;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.cli.devnet.Devnet;
+import coop.cirrane.cli.devnet.DevnetNode;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.faults.history.Answer;
+import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.HistoryWriter;
+import coop.cirrane.node.config.MemberKey;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/** Submits proposals through the product's client, and records their receipts. Thread-safe. */
+public final class Submitter implements AutoCloseable {
+  /** Longer than any run, so that each proposal must be decided by its ballots. */
+  static final Duration DEADLINE = Duration.ofHours(6);
+
+  private static final int FAILOVER_NODE_COUNT = 8;
+
+  private final HistoryWriter history;
+  private final Digest ledgerId;
+  private final List<MemberKey> keys = new ArrayList<>();
+  private final Map<String, CirraneClient> clientsByMemberId = new HashMap<>();
+  private final List<BiConsumer<Long, VerifiedReceipt>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong pendingCount = new AtomicLong();
+
+  /** Each member prefers its own nodes, and fails over to a few others. */
+  Submitter(
+      Devnet devnet,
+      List<DevnetNode> nodes,
+      ClientContext context,
+      HistoryWriter history,
+      RandomGenerator random)
+      throws IOException {
+    this.history = history;
+    Genesis genesis = context.getVerifier().genesis();
+    ledgerId = genesis.ledgerId();
+    for (MemberInfo member : genesis.snapshot().members()) {
+      keys.add(MemberKey.read(devnet.getMemberKeyFile(member.memberId())));
+      List<DevnetNode> preferred = new ArrayList<>(nodes);
+      Collections.shuffle(preferred, random);
+      preferred.sort(Comparator.comparing(node -> !node.memberId().equals(member.memberId())));
+      clientsByMemberId.put(
+          member.memberId(),
+          new CirraneClient(
+              context,
+              preferred.stream().limit(FAILOVER_NODE_COUNT).map(DevnetNode::apiUrl).toList()));
+    }
+  }
+
+  /** The listener gets each receipt with the time of its submission, and must not block. */
+  public void addListener(BiConsumer<Long, VerifiedReceipt> listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns a proposal whose deadline lies beyond the run. */
+  public SignedProposal signProposal(
+      String type, String key, String value, RandomGenerator random) {
+    return signProposal(type, key, value, DEADLINE, random);
+  }
+
+  /** Returns a proposal of a random member. A few members are far busier than the rest. */
+  SignedProposal signProposal(
+      String type, String key, String value, Duration deadline, RandomGenerator random) {
+    MemberKey member = keys.get(drawSkewed(keys.size(), random));
+    return SignedProposal.sign(
+        ledgerId,
+        new Proposal(
+            member.memberId(),
+            member.toMemberInfo().key(),
+            type,
+            key,
+            value,
+            System.currentTimeMillis() + deadline.toMillis(),
+            Proposal.ANY_VERSION,
+            random.nextLong(Limits.MAX_JSON_INTEGER)),
+        member.toPrivateKey());
+  }
+
+  /** Returns an index below {@code bound}, with a probability near 1 / (index + 1). */
+  static int drawSkewed(int bound, RandomGenerator random) {
+    return (int) Math.pow(bound + 1, random.nextDouble()) - 1;
+  }
+
+  @CanIgnoreReturnValue
+  public CompletableFuture<VerifiedReceipt> submitProposal(SignedProposal signed) {
+    Proposal proposal = signed.proposal();
+    long startNs = history.getTimeNs();
+    history.append(new Event.Submission(startNs, signed.id(), proposal.type(), proposal.key()));
+    pendingCount.incrementAndGet();
+    return requireNonNull(clientsByMemberId.get(proposal.memberId()))
+        .propose(signed, DEADLINE)
+        .whenComplete(
+            (receipt, failure) -> {
+              long endNs = history.getTimeNs();
+              history.append(
+                  new Event.Reply(
+                      startNs,
+                      endNs,
+                      "",
+                      failure == null
+                          ? NodeReader.describeReceipt(receipt, history)
+                          : describeFailure(signed, failure)));
+              pendingCount.decrementAndGet();
+              if (failure == null) {
+                listeners.forEach(listener -> listener.accept(startNs, receipt));
+              }
+            });
+  }
+
+  private static Answer describeFailure(SignedProposal signed, Throwable failure) {
+    return failure instanceof ApiException refusal
+            && refusal.getError().code() == ErrorCode.DEADLINE_PASSED
+            && System.currentTimeMillis() > signed.proposal().deadlineMs()
+        ? new Answer.DeadlinePassed(signed.id())
+        : new Answer.Unavailable("propose " + signed.id(), failure.toString());
+  }
+
+  public long getPendingCount() {
+    return pendingCount.get();
+  }
+
+  @Override
+  public void close() {
+    clientsByMemberId.values().forEach(CirraneClient::close);
+  }
+}

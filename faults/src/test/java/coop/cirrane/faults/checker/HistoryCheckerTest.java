@@ -1,0 +1,307 @@
+package coop.cirrane.faults.checker;
+
+import static coop.cirrane.faults.checker.HistoryFixture.TYPE;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.faults.history.Answer;
+import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.History;
+import coop.cirrane.faults.history.HistoryWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test adds one fault to a valid history, and expects exactly the promises that it breaks. */
+class HistoryCheckerTest {
+  private static final Digest OTHER_HASH = new Digest(1, 2, 3, 4);
+
+  private final HistoryFixture fixture = new HistoryFixture();
+  private final Answer.Decided lastReceipt;
+
+  /** The ledger: key=1, a weight change, the boundary, an offense, key=2. */
+  HistoryCheckerTest() {
+    fixture.passProposal(TYPE, "key", "1");
+    fixture.decideProposal(
+        fixture.createProposal(ProposalType.WEIGHT_CHANGE, "node-0", "30"),
+        Outcome.PASSED,
+        "yyyy",
+        100);
+    fixture.changeEpoch("node-0", 30);
+    fixture.events.add(new Event.DoubleSign(0, "node-3", 1, OffenseKind.DOUBLE_NOTARIZE));
+    fixture.appendOffense(3, 3);
+    lastReceipt = fixture.passProposal(TYPE, "key", "2");
+  }
+
+  private void assertBroken(Promise... expected) {
+    HistoryChecker.Report report = HistoryChecker.checkHistory(fixture.toHistory());
+    assertEquals(
+        Set.of(expected), report.violationCounts().keySet(), report.violations().toString());
+  }
+
+  /** Each was true before the last receipt. */
+  private List<Answer> listOutdatedAnswers() {
+    return List.of(
+        new Answer.LatestHead(4, fixture.computeRoot(4), null),
+        new Answer.Undecided(lastReceipt.proposalId()),
+        new Answer.CurrentValue(TYPE, "key", 0, "1"),
+        new Answer.CurrentValue(TYPE, "key", -1, ""),
+        new Answer.CurrentEpoch(0, fixture.epochs.getFirst().snapshot().hash()),
+        new Answer.Page(3, 1, Event.FinalEntry.hashAll(fixture.items.subList(3, 4)), true),
+        new Answer.SizeNotReached(5));
+  }
+
+  @Test
+  void acceptsCurrentAnswersAlsoFromAFile(@TempDir Path directory) throws IOException {
+    List.of(
+            new Answer.LatestHead(5, fixture.computeRoot(5), lastReceipt.headId()),
+            new Answer.CurrentValue(TYPE, "key", 4, "2"),
+            new Answer.CurrentEpoch(1, fixture.epochs.getLast().snapshot().hash()),
+            new Answer.Page(0, 5, Event.FinalEntry.hashAll(fixture.items), true),
+            new Answer.Inclusion(1, 5, fixture.createTree().proveInclusion(1)),
+            new Answer.SizeNotReached(6),
+            new Answer.Undecided(OTHER_HASH),
+            new Answer.DeadlinePassed(OTHER_HASH),
+            new Answer.Accusation(fixture.items.get(3).entry()),
+            new Answer.Unavailable("/v1/head", "503"))
+        .forEach(fixture::addReply);
+    fixture.events.add(new Event.FinalRead("node-0", true));
+    assertBroken();
+
+    History history = fixture.toHistory();
+    Path file = directory.resolve("history.jsonl");
+    try (HistoryWriter writer = new HistoryWriter(file, fixture.epochs.getFirst().genesis())) {
+      history.events().stream().skip(1).forEach(writer::append);
+    }
+    assertEquals(
+        HistoryChecker.checkHistory(history), HistoryChecker.checkHistory(History.read(file)));
+  }
+
+  @Test
+  void acceptsOutdatedAnswersToRequestsThatStartedEarlier() {
+    listOutdatedAnswers()
+        .forEach(
+            answer ->
+                fixture.events.add(new Event.Reply(0, fixture.advanceTime(), "node-1", answer)));
+    assertBroken();
+  }
+
+  @Test
+  void catchesEachKindOfStaleAnswer() {
+    for (Answer answer : listOutdatedAnswers()) {
+      fixture.addReply(answer);
+      assertBroken(Promise.NO_STALE_READS);
+      fixture.events.removeLast();
+    }
+  }
+
+  @Test
+  void catchesAHeadOlderThanAnotherReadersHead() {
+    fixture.events.add(
+        new Event.Reply(0, 1, "node-1", new Answer.LatestHead(2, fixture.computeRoot(2), null)));
+    fixture.events.add(
+        new Event.Reply(2, 3, "node-2", new Answer.LatestHead(1, fixture.computeRoot(1), null)));
+    assertBroken(Promise.NO_STALE_READS);
+  }
+
+  @Test
+  void catchesEachKindOfAnswerFromAnotherChain() {
+    for (Answer answer :
+        List.of(
+            new Answer.LatestHead(5, OTHER_HASH, null),
+            new Answer.CurrentValue(TYPE, "key", 4, "3"),
+            new Answer.CurrentEpoch(1, OTHER_HASH),
+            new Answer.Page(0, 2, OTHER_HASH, false),
+            new Answer.Inclusion(1, 5, fixture.createTree().proveInclusion(2)),
+            new Answer.DeadlinePassed(lastReceipt.proposalId()),
+            new Answer.Decided(OTHER_HASH, 2, OTHER_HASH, "yyy-", lastReceipt.headId()))) {
+      fixture.addReply(answer);
+      assertBroken(Promise.ONE_CHAIN);
+      fixture.events.removeLast();
+    }
+  }
+
+  @Test
+  void catchesALostCommit() {
+    fixture.items.removeLast();
+    assertBroken(Promise.ONE_CHAIN);
+  }
+
+  @Test
+  void catchesABrokenHashLink() {
+    Entry entry =
+        new Entry(
+            5,
+            OTHER_HASH,
+            1,
+            0,
+            new Entry.Decision(
+                fixture.createProposal(TYPE, "a", "1").computeId(),
+                Outcome.PASSED,
+                "",
+                Digest.ZERO,
+                0,
+                Digest.ZERO,
+                105,
+                0,
+                0,
+                0));
+    fixture.items.add(new Event.FinalEntry(entry, fixture.createProposal(TYPE, "a", "1"), null));
+    assertBroken(Promise.ONE_CHAIN);
+  }
+
+  @Test
+  void catchesACertificateBelowTheQuorum() {
+    fixture.addHead(fixture.signHead(fixture.createHeader(fixture.computeRoot(5), Digest.ZERO), 2));
+    assertBroken(Promise.CERTIFIED_COMMITS);
+  }
+
+  @Test
+  void catchesAForgedCertificate() {
+    BlockHeader header = fixture.createHeader(fixture.computeRoot(5), Digest.ZERO);
+    fixture.addHead(
+        new Head(
+            header,
+            fixture.signHead(header, 4).signers(),
+            fixture.signHead(header, 2).signature()));
+    assertBroken(Promise.CERTIFIED_COMMITS);
+  }
+
+  @Test
+  void catchesTwoCertificatesForOneHeight() {
+    fixture.addHead(fixture.signHead(fixture.createHeader(OTHER_HASH, Digest.ZERO), 3));
+    assertBroken(Promise.CERTIFIED_COMMITS, Promise.ONE_CHAIN);
+  }
+
+  @Test
+  void catchesTwoReceiptsForOneSlot() {
+    fixture.addReply(new Answer.Decided(OTHER_HASH, 4, OTHER_HASH, "yyy-", lastReceipt.headId()));
+    assertBroken(Promise.CERTIFIED_COMMITS, Promise.ONE_CHAIN);
+  }
+
+  @Test
+  void catchesAnUnverifiableAnswer() {
+    fixture.addReply(new Answer.Invalid("/v1/proposals", "a ballot signature is invalid"));
+    assertBroken(Promise.CERTIFIED_COMMITS);
+  }
+
+  @Test
+  void catchesAnOffenseWithoutAnEntry() {
+    fixture.events.add(new Event.DoubleSign(0, "node-3", 1, OffenseKind.CONFLICTING_BALLOTS));
+    assertBroken(Promise.OFFENSES_PROVEN);
+  }
+
+  @Test
+  void catchesARepeatedOffenseEntry() {
+    fixture.appendOffense(3, 3);
+    assertBroken(Promise.OFFENSES_PROVEN);
+  }
+
+  @Test
+  void catchesForgedEvidence() {
+    fixture.events.add(new Event.DoubleSign(0, "node-2", 1, OffenseKind.DOUBLE_NOTARIZE));
+    fixture.appendOffense(2, 3);
+    assertBroken(Promise.OFFENSES_PROVEN);
+  }
+
+  @Test
+  void catchesAnHonestNodeThatIsAccused() {
+    fixture.appendOffense(1, 1);
+    assertBroken(Promise.NO_FALSE_ACCUSATION);
+  }
+
+  @Test
+  void catchesAPassBelowTheThreshold() {
+    fixture.passProposal(ProposalType.TARIFF_PARAMETER, "at 80 of 105", "1");
+    assertBroken();
+    fixture.decideProposal(
+        fixture.createProposal(ProposalType.TARIFF_PARAMETER, "at 75 of 105", "1"),
+        Outcome.PASSED,
+        "-yyy",
+        75);
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @Test
+  void catchesBallotsCountedUnderOldWeights() {
+    fixture.decideProposal(fixture.createProposal(TYPE, "other", "1"), Outcome.PASSED, "yyy-", 75);
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @Test
+  void catchesABallotThatTheNodeDidNotCast() {
+    fixture.passProposal(TYPE, "reject/key", "1");
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @Test
+  void catchesAnEarlyRejectionOrExpiry() {
+    fixture.decideProposal(fixture.createProposal(TYPE, "a", "1"), Outcome.REJECTED, "y---", 30);
+    fixture.decideProposal(fixture.createProposal(TYPE, "b", "1"), Outcome.EXPIRED, "y---", 30);
+    assertEquals(
+        Map.of(Promise.THRESHOLDS_MET, 2L),
+        HistoryChecker.checkHistory(fixture.toHistory()).violationCounts());
+  }
+
+  @Test
+  void catchesWeightFromAStoppedNode() {
+    fixture.events.add(new Event.Outage(0, fixture.advanceTime(), "node-1"));
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @Test
+  void catchesAProposalThatIsDecidedTwice() {
+    fixture.decideProposal(
+        requireNonNull(fixture.items.getFirst().proposal()), Outcome.PASSED, "yyy-", 80);
+    assertBroken(Promise.DECIDED_ONCE);
+  }
+
+  @Test
+  void catchesAWeightChangeWithoutADecision() {
+    fixture.changeEpoch("node-1", 26);
+    assertBroken(Promise.WEIGHTS_BY_DECISION);
+  }
+
+  @Test
+  void catchesAPassedWeightChangeWithoutEffect() {
+    fixture.decideProposal(
+        fixture.createProposal(ProposalType.WEIGHT_CHANGE, "node-1", "26"),
+        Outcome.PASSED,
+        "yyyy",
+        105);
+    assertBroken(Promise.WEIGHTS_BY_DECISION);
+  }
+
+  @Test
+  void catchesAProposalWithoutAReceipt() {
+    fixture.events.add(new Event.Submission(0, OTHER_HASH, TYPE, "key"));
+    assertBroken(Promise.RECOVERY);
+  }
+
+  @Test
+  void catchesANodeThatNeverRecovers() {
+    fixture.events.add(new Event.FinalRead("node-1", false));
+    assertBroken(Promise.RECOVERY);
+  }
+
+  @Test
+  void refusesAHistoryWithoutItsEnd() {
+    List<Event> events = fixture.toHistory().events();
+    assertEquals(
+        Set.of(Promise.RECOVERY),
+        HistoryChecker.checkHistory(new History(events.subList(0, events.size() - 1)))
+            .violationCounts()
+            .keySet());
+  }
+}
