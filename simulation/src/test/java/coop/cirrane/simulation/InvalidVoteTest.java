@@ -3,6 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.ImmutableMap;
 import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.Message.BlockProposal;
 import coop.cirrane.consensus.Message.Certificates;
@@ -240,7 +241,9 @@ class InvalidVoteTest extends ClusterTest {
             .orElseThrow()
             .hash();
     assertTrue(sheets.size() >= 3);
-    Map.copyOf(sheets)
+    // The transport authenticates senders, so only the signers themselves can replay their sheets.
+    sheets.keySet().forEach(sender -> cluster.getInvariants().addFaultyNode(sender.getId()));
+    ImmutableMap.copyOf(sheets)
         .forEach(
             (sender, vote) ->
                 cluster
