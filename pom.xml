@@ -30,7 +30,7 @@
     <blst.architecture>amd64</blst.architecture>
     <rocksdb.platform>linux64</rocksdb.platform>
     <!-- Array components are deliberate in wire records; the other checks concern style only. -->
-    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:InlineFormatString:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ByteBufferBackingArray:OFF</errorprone.options>
+    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:CanonicalDuration:OFF -Xep:InlineFormatString:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ByteBufferBackingArray:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>

@@ -1,0 +1,44 @@
+# Ballot policy
+
+## Problem
+
+A node votes on up to 3,000 proposals per second, and its sheet must leave with the notarize vote. The same node must
+wait up to 30 days for a person, or seconds for a web service, without delaying consensus or losing track of a ballot.
+
+## Where rules run
+
+Rules run on the replica thread, because they read ledger state that only that thread may touch. A worker pool would
+need a copy of each key's current value and a thread hop before every sheet. `PolicyBenchmark` on the example policy,
+one shared AMD EPYC core:
+
+| Evaluation | Cost | Share of a core at 3,000/s |
+| --- | --- | --- |
+| Four rules on type and key | 0.8 us | 0.25% |
+| Three rules that parse a 190-byte value and the current value | 4.1 us | 1.2% |
+
+That is a tenth of the proposal's own Ed25519 check, so the pool was not built. Variables are computed lazily: parsing
+JSON is most of the second row.
+
+## What awaits the operator
+
+The first plan kept no state, and listed the open proposals on which the rules currently say `manual`. It has a hole:
+a rule can say `manual` when the batch opens and `yes` later, once the key's current value has changed. The replica
+does not ask again, so the proposal would be neither voted on nor listed. The engine therefore remembers each
+deferral until the policy changes. Deferrals of abandoned blocks are dropped every 5 s.
+
+Only operators' votes are stored. A webhook can be asked again. The vote file is rewritten whole: it has 41 bytes per
+open manual vote, and votes arrive at human rates.
+
+## Failures
+
+- A rule that fails defers the ballot. Skipping it would let a proposer bypass a `no` rule with a missing field.
+- An invalid file stops automatic ballots. Keeping the old rules is the common choice, but the member has just shown
+  that those are no longer what it intends.
+- The replica first passed its newest speculative state to the policy. A faulty leader could then have forged evidence
+  in a later, unverified block and drawn yes ballots for an earlier ban. The policy now sees the opening block's state.
+
+## YAML
+
+JSON cannot hold multi-line conditions or comments. YAML has two traps, both tested. Jackson reads `yes` and `no` as
+booleans by default. And in `when: ! (key in offenders)` the `!` is a tag, which would drop the negation without any
+error, so tags are refused.
