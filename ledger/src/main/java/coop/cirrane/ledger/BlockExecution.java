@@ -214,21 +214,23 @@ final class BlockExecution {
 
   private List<StateChange> listStateChanges(BlockHeader header) {
     StateTable table = parent.context.table;
-    List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + header.batchSize() + 8);
+    List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
     if (root.idFloorMs() > parent.root.idFloorMs()) {
       changes.add(
           table.createDeleteRange(
-              StateKeys.forOpenedId(parent.root.idFloorMs(), Digest.ZERO),
-              StateKeys.forOpenedId(root.idFloorMs(), Digest.ZERO)));
+              StateKeys.forOpenedId(OpenedId.createFirst(parent.root.idFloorMs())),
+              StateKeys.forOpenedId(OpenedId.createFirst(root.idFloorMs()))));
     }
     for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {
       if (Overlay.isDeleted(row.getValue())) {
         changes.add(table.createDelete(row.getKey()));
       } else {
         changes.add(table.createPut(row.getKey(), row.getValue()));
-        if (StateKeys.isOpenedList(row.getKey())) {
-          OpenedList.indexRow(row.getValue(), timestampMs, table, changes);
-        }
+      }
+    }
+    for (OpenedId id : overlay.getOpenedIds()) {
+      if (!OpenedList.isNear(id.deadlineMs(), timestampMs)) {
+        changes.add(OpenedList.createIndexRow(table, id));
       }
     }
     removedHeights.forEach(

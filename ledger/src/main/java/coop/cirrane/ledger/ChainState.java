@@ -220,7 +220,7 @@ final class ChainState implements LedgerState {
 
   @Override
   public boolean containsProposal(SignedProposal proposal) {
-    return overlay.hasOpened(proposal);
+    return overlay.hasOpened(OpenedId.of(proposal));
   }
 
   @Override

@@ -209,14 +209,12 @@ public final class CheckpointImport {
   }
 
   private void indexOpenedIds(long timestampMs) {
-    staging.scanState(
-        StateKeys.forOpenedList(timestampMs, 0),
-        StateKeys.forOpenedList(Long.MAX_VALUE, Long.MAX_VALUE),
-        (_, row) -> {
-          OpenedList.indexRow(row, timestampMs, staging, unwrittenChanges);
-          writeChanges();
-          return true;
-        });
+    OpenedList.scanIds(
+        staging,
+        false,
+        timestampMs,
+        id -> stageChange(OpenedList.createIndexRow(staging, id), OpenedId.BYTE_COUNT));
+    writeChanges();
   }
 
   private void fetchAndStage(List<RowRequest> requests, BiPredicate<RowRequest, byte[]> isValid)

@@ -3,7 +3,6 @@ package coop.cirrane.ledger;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /** The current value of a key of one proposal type, and the entry that set it. */
@@ -25,12 +24,9 @@ public record KeyValue(String value, long version, long ledgerIndex) {
   }
 
   /** Returns the version in a row without decoding its value. */
-  static long readVersion(byte[] row) {
-    return ByteBuffer.wrap(row).getLong(0);
-  }
-
-  static long readLedgerIndex(byte[] row) {
-    return ByteBuffer.wrap(row).getLong(Long.BYTES);
+  static KeyVersion readVersion(byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    return new KeyVersion(reader.readLong(), reader.readLong());
   }
 
   byte[] encodeRow() {

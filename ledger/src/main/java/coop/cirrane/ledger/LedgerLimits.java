@@ -1,11 +1,11 @@
 package coop.cirrane.ledger;
 
-import com.google.common.base.Utf8;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import java.nio.charset.StandardCharsets;
 
 /** Limits of the state machine. They decide which blocks are valid, so all nodes must agree. */
 public final class LedgerLimits {
@@ -69,14 +69,19 @@ public final class LedgerLimits {
     return 72 + bitmapByteCount + Math.ceilDiv(record.choices().size(), 4);
   }
 
-  /** Returns an upper bound on the encoded size, without encoding. */
+  /** Returns an upper bound on the encoded size. */
   static int getByteCount(SignedProposal signed) {
     Proposal proposal = signed.proposal();
     return 132
         + proposal.memberId().length()
         + proposal.type().length()
-        + Utf8.encodedLength(proposal.key())
-        + Utf8.encodedLength(proposal.value())
+        + countUtf8Bytes(proposal.key())
+        + countUtf8Bytes(proposal.value())
         + Digest.LENGTH * signed.signature().path().size();
+  }
+
+  /** The JDK's vectorized encoder is faster than a loop that only counts. */
+  private static int countUtf8Bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
   }
 }

@@ -81,7 +81,7 @@ final class NewBatch {
     if (rejection.isPresent()) {
       return rejection.map(Rejection::message);
     }
-    if (!overlay.addOpenedId(signed.id())) {
+    if (!overlay.addOpenedId(OpenedId.of(signed))) {
       return Optional.of("the block already holds proposal " + signed.id());
     }
     proposals.add(signed);
@@ -106,9 +106,7 @@ final class NewBatch {
           StateKeys.forCarriedProposals(height),
           new ByteWriter(byteCount).writeList(proposals.subList(0, carryOverCount)).toBytes());
     }
-    if (proposals.size() > carryOverCount) {
-      OpenedList.writeRow(overlay, height, getAddedProposals());
-    }
+    OpenedList.writeRows(overlay, height, timestampMs);
     return open;
   }
 }

@@ -2,40 +2,61 @@ package coop.cirrane.ledger;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
-import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.proposal.SignedProposal;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * The row that lists the deadline and ID of each proposal that one block opened for the first time.
- * It stays until the last of these deadlines, and a checkpoint's index of opened IDs is built from
- * it.
+ * The rows that list the proposals that one block opened for the first time: one row for those with
+ * a near deadline and one for the others. Each stays until its last deadline, and {@link
+ * OpenedIndex} is built from them.
  */
 final class OpenedList {
-  private static final int ITEM_BYTES = Long.BYTES + Digest.LENGTH;
+  /** A deadline is near if it is at most this long after the opening block. */
+  static final long NEAR_INTERVAL_MS = 120_000;
+
   private static final byte[] NO_VALUE = {};
 
   private OpenedList() {}
 
-  static void writeRow(Overlay overlay, long height, List<SignedProposal> proposals) {
-    ByteWriter row = new ByteWriter(ITEM_BYTES * proposals.size());
-    long lastDeadlineMs = 0;
-    for (SignedProposal signed : proposals) {
-      row.writeLong(signed.proposal().deadlineMs()).write(signed.id());
-      lastDeadlineMs = Math.max(lastDeadlineMs, signed.proposal().deadlineMs());
-    }
-    overlay.insertRow(StateKeys.forOpenedList(lastDeadlineMs, height), row.toBytes());
-  }
-
-  /** Adds to {@code changes} the index rows of the IDs with a deadline from {@code floorMs} on. */
-  static void indexRow(byte[] row, long floorMs, StateTable table, List<StateChange> changes) {
-    ByteReader reader = new ByteReader(row);
-    while (reader.hasRemaining()) {
-      long deadlineMs = reader.readLong();
-      Digest proposalId = Digest.read(reader);
-      if (deadlineMs >= floorMs) {
-        changes.add(table.createPut(StateKeys.forOpenedId(deadlineMs, proposalId), NO_VALUE));
+  static void writeRows(Overlay overlay, long height, long timestampMs) {
+    for (boolean isNear : new boolean[] {true, false}) {
+      ByteWriter row =
+          new ByteWriter(isNear ? OpenedId.BYTE_COUNT * overlay.getOpenedIds().size() : 0);
+      long lastDeadlineMs = 0;
+      for (OpenedId id : overlay.getOpenedIds()) {
+        if (isNear(id.deadlineMs(), timestampMs) == isNear) {
+          row.write(id);
+          lastDeadlineMs = Math.max(lastDeadlineMs, id.deadlineMs());
+        }
+      }
+      if (row.size() > 0) {
+        overlay.insertRow(StateKeys.forOpenedList(isNear, lastDeadlineMs, height), row.toBytes());
       }
     }
+  }
+
+  static boolean isNear(long deadlineMs, long timestampMs) {
+    return deadlineMs - timestampMs <= NEAR_INTERVAL_MS;
+  }
+
+  /** Visits the near or the other IDs whose deadline is not before {@code timestampMs}. */
+  static void scanIds(
+      StateReader table, boolean isNear, long timestampMs, Consumer<OpenedId> visitor) {
+    table.scanState(
+        StateKeys.forOpenedList(isNear, timestampMs, 0),
+        StateKeys.forOpenedList(isNear, Long.MAX_VALUE, Long.MAX_VALUE),
+        (_, row) -> {
+          for (ByteReader reader = new ByteReader(row); reader.hasRemaining(); ) {
+            OpenedId id = OpenedId.read(reader);
+            if (id.deadlineMs() >= timestampMs) {
+              visitor.accept(id);
+            }
+          }
+          return true;
+        });
+  }
+
+  /** Returns the index row of an ID whose deadline is not near. */
+  static StateChange createIndexRow(StateTable table, OpenedId id) {
+    return table.createPut(StateKeys.forOpenedId(id), NO_VALUE);
   }
 }

@@ -143,18 +143,20 @@ final class OutcomeEvaluator {
 
   private Application applyProposal(Proposal proposal) {
     byte[] key = StateKeys.forValue(proposal.type(), proposal.key());
-    byte[] previousRow = overlay.getState(key);
-    long version = previousRow == null ? 0 : KeyValue.readVersion(previousRow);
-    Optional<String> refusal = pendingChanges.applyProposal(proposal, version);
+    Digest keyHash = Digest.hash(key);
+    KeyVersion previous = overlay.getVersion(key, keyHash);
+    Optional<String> refusal = pendingChanges.applyProposal(proposal, previous.version());
     if (refusal.isPresent()) {
       return new Application(refusal.get(), 0, -1);
     }
-    byte[] row = new KeyValue(proposal.value(), version + 1, appender.getNextIndex()).encodeRow();
-    if (previousRow == null) {
+    KeyVersion next = new KeyVersion(previous.version() + 1, appender.getNextIndex());
+    overlay.putVersion(keyHash, next);
+    byte[] row = new KeyValue(proposal.value(), next.version(), next.ledgerIndex()).encodeRow();
+    if (previous.version() == 0) {
       overlay.insertRow(key, row);
-      return new Application("", 1, -1);
+    } else {
+      overlay.updateRow(key, row);
     }
-    overlay.updateRow(key, row);
-    return new Application("", version + 1, KeyValue.readLedgerIndex(previousRow));
+    return new Application("", next.version(), previous.ledgerIndex());
   }
 }

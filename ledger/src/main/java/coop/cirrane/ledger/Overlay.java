@@ -7,12 +7,13 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,7 +37,8 @@ final class Overlay implements StateReader {
   private @Nullable Overlay parent;
   private @Nullable Block block;
   private NavigableMap<byte[], byte[]> rows = createRowMap();
-  private Set<Digest> openedIds = new HashSet<>();
+  private Set<OpenedId> openedIds = new LinkedHashSet<>();
+  private Map<Digest, KeyVersion> versionsByKeyHash = new HashMap<>();
   private int insertedRowCount;
 
   Overlay(StateContext context, long height, Epoch epoch, @Nullable Overlay parent) {
@@ -69,8 +71,34 @@ final class Overlay implements StateReader {
   }
 
   /** Returns false if this block already opens the proposal. */
-  boolean addOpenedId(Digest proposalId) {
-    return openedIds.add(proposalId);
+  boolean addOpenedId(OpenedId id) {
+    return openedIds.add(id);
+  }
+
+  /** Returns the proposals that this block opens for the first time, in order. */
+  Collection<OpenedId> getOpenedIds() {
+    return openedIds;
+  }
+
+  /** Must accompany every write of a value row. */
+  void putVersion(Digest keyHash, KeyVersion version) {
+    versionsByKeyHash.put(keyHash, version);
+  }
+
+  /** Returns the version in the value row {@code key}, whose hash is {@code keyHash}. */
+  KeyVersion getVersion(byte[] key, Digest keyHash) {
+    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
+      KeyVersion version = layer.versionsByKeyHash.get(keyHash);
+      if (version != null) {
+        return version;
+      }
+    }
+    KeyVersion cached = context.versionCache.findVersion(keyHash);
+    if (cached != null) {
+      return cached;
+    }
+    byte[] row = context.table.getState(key);
+    return row == null ? KeyVersion.UNSET : KeyValue.readVersion(row);
   }
 
   void setBlock(Block executedBlock) {
@@ -85,8 +113,11 @@ final class Overlay implements StateReader {
     return insertedRowCount;
   }
 
-  /** Drops everything that the store now holds. */
-  void release() {
+  /** Updates the indexes of the finalized state, and drops everything that the store now holds. */
+  void release(long timestampMs) {
+    context.openedIndex.addBlock(openedIds, timestampMs);
+    versionsByKeyHash.forEach(context.versionCache::putVersion);
+    versionsByKeyHash = Map.of();
     parent = null;
     block = null;
     rows = createRowMap();
@@ -136,15 +167,13 @@ final class Overlay implements StateReader {
   }
 
   /** Requires that the proposal's deadline is not before this state's time. */
-  boolean hasOpened(SignedProposal signed) {
+  boolean hasOpened(OpenedId id) {
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
-      if (layer.openedIds.contains(signed.id())) {
+      if (layer.openedIds.contains(id)) {
         return true;
       }
     }
-    return context.table.getState(
-            StateKeys.forOpenedId(signed.proposal().deadlineMs(), signed.id()))
-        != null;
+    return context.openedIndex.containsId(id);
   }
 
   Optional<Block> findBlock(long blockHeight) {
@@ -153,10 +182,13 @@ final class Overlay implements StateReader {
         return Optional.ofNullable(layer.block);
       }
     }
-    byte[] imported = context.table.getState(StateKeys.forImportedBlock(blockHeight));
-    return imported == null
-        ? context.store.findBlock(blockHeight)
-        : Optional.of(ByteReader.decode(imported, Block::read));
+    return context
+        .store
+        .findBlock(blockHeight)
+        .or(
+            () ->
+                Optional.ofNullable(context.table.getState(StateKeys.forImportedBlock(blockHeight)))
+                    .map(row -> ByteReader.decode(row, Block::read)));
   }
 
   /** Requires that this block or an ancestor belongs to the epoch. */

@@ -14,6 +14,8 @@ final class StateContext {
   final StateTable table;
   final BiConsumer<ExecutedBlock, Optional<Head>> storeBlock;
   final EpochHistory epochs;
+  final OpenedIndex openedIndex;
+  final VersionCache versionCache = new VersionCache();
   final BatchCache batchCache = new BatchCache();
 
   /** The height up to which {@link #table} holds the overlays' rows. */
@@ -35,6 +37,7 @@ final class StateContext {
     this.scheme = scheme;
     this.store = store;
     this.table = table;
+    openedIndex = new OpenedIndex(table);
     epochs = new EpochHistory(genesis, store);
   }
 }

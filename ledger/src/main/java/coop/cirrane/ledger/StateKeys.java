@@ -1,7 +1,6 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.codec.ByteWriter;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.OffenseKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,12 +19,13 @@ final class StateKeys {
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
-  private static final byte OPENED_LIST = 0x13;
+  private static final byte NEAR_OPENED_LIST = 0x13;
   private static final byte VALUE = 0x14;
   private static final byte OFFENSE = 0x15;
   private static final byte OFFENDER = 0x16;
   private static final byte REJOIN = 0x17;
   private static final byte SNAPSHOT = 0x18;
+  private static final byte FAR_OPENED_LIST = 0x19;
 
   static final byte[] COMMITTED_START = {BATCH};
   static final byte[] COMMITTED_END = {0x20};
@@ -41,12 +41,8 @@ final class StateKeys {
   }
 
   /** The deadline comes first, so that one range deletion drops the IDs that cannot recur. */
-  static byte[] forOpenedId(long deadlineMs, Digest proposalId) {
-    return new ByteWriter(41)
-        .writeByte(OPENED_ID)
-        .writeLong(deadlineMs)
-        .write(proposalId)
-        .toBytes();
+  static byte[] forOpenedId(OpenedId id) {
+    return new ByteWriter(1 + OpenedId.BYTE_COUNT).writeByte(OPENED_ID).write(id).toBytes();
   }
 
   static byte[] forImportedBlock(long height) {
@@ -74,17 +70,18 @@ final class StateKeys {
     return ByteBuffer.allocate(13).put(BALLOT_RECORDS).putLong(height).putInt(rowIndex).array();
   }
 
-  static byte[] forOpenedList(long lastDeadlineMs, long height) {
-    return ByteBuffer.allocate(17).put(OPENED_LIST).putLong(lastDeadlineMs).putLong(height).array();
-  }
-
-  static boolean isOpenedList(byte[] key) {
-    return key[0] == OPENED_LIST;
+  static byte[] forOpenedList(boolean isNear, long lastDeadlineMs, long height) {
+    return ByteBuffer.allocate(17)
+        .put(isNear ? NEAR_OPENED_LIST : FAR_OPENED_LIST)
+        .putLong(lastDeadlineMs)
+        .putLong(height)
+        .array();
   }
 
   /** Returns whether the row lists only proposals whose deadline is before {@code timestampMs}. */
   static boolean isObsolete(byte[] key, long timestampMs) {
-    return isOpenedList(key) && ByteBuffer.wrap(key).getLong(1) < timestampMs;
+    return (key[0] == NEAR_OPENED_LIST || key[0] == FAR_OPENED_LIST)
+        && ByteBuffer.wrap(key).getLong(1) < timestampMs;
   }
 
   static byte[] forValue(String type, String key) {

@@ -35,7 +35,7 @@ record StateLog(
   static final StateLog EMPTY = new StateLog(Digest.ZERO, 1, 1, 1, StateKeys.COMMITTED_START, 0);
   static final int MAX_KEY_BYTES = 512;
 
-  private static final int MIN_SWEPT_ROWS = 64;
+  private static final int MIN_SWEPT_ROWS = 128;
   private static final int MAX_SWEPT_ROWS = 8_192;
   private static final int MIN_SWEPT_BYTES = 256 << 10;
   private static final int MAX_DELETED_SEGMENTS = 4;
@@ -68,7 +68,11 @@ record StateLog(
   Extension appendSegment(Overlay overlay, long height, long timestampMs) {
     int changedRowCount = overlay.getRows().size();
     // The sweep must outrun insertions, or a cycle would never end.
-    long credit = rowCredit + 2L * overlay.getInsertedRowCount() + changedRowCount / 2 + 1;
+    long credit =
+        rowCredit
+            + overlay.getInsertedRowCount()
+            + (overlay.getInsertedRowCount() + changedRowCount) / 4
+            + 1;
     ByteWriter segment = new ByteWriter(128 * (changedRowCount + 1)).write(hash);
     long changedByteCount = 0;
     for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {

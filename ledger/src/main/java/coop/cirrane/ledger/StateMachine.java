@@ -32,6 +32,7 @@ public final class StateMachine implements Ledger {
   private static ChainState loadState(StateContext context) {
     ChainState state = ChainState.load(context);
     context.finalizedHeight = state.height();
+    context.openedIndex.loadIds(state.timestampMs());
     context.epochs.cacheEpoch(state.epoch());
     return state;
   }
@@ -171,7 +172,7 @@ public final class StateMachine implements Ledger {
         result.block());
     getContext().storeBlock.accept(result, head);
     getContext().finalizedHeight = state.height();
-    state.overlay.release();
+    state.overlay.release(state.timestampMs());
     for (BatchSummary previous : result.previousBatches()) {
       getContext()
           .batchCache

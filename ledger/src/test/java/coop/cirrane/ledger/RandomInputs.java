@@ -56,7 +56,7 @@ public final class RandomInputs {
   }
 
   private SignedProposal createProposal() {
-    long deadlineMs = timeMs + random.nextInt(random.nextBoolean() ? 3_000 : 40_000);
+    long deadlineMs = timeMs + random.nextInt(random.nextBoolean() ? 3_000 : 200_000);
     String memberId = TestNetwork.getMemberId(random.nextInt(TestNetwork.MEMBER_COUNT));
     if (random.nextInt(50) == 0) {
       return network.createProposal(

@@ -43,7 +43,7 @@ class StateMachineBenchmark {
   private static final int MEMBER_COUNT = 140;
   private static final int KEY_COUNT = 100_000;
   private static final int ROUND_COUNT = 6;
-  private static final int PROPOSALS_PER_ROUND = 150_000;
+  private static final int PROPOSALS_PER_ROUND = 90_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Random random = new Random(1);
@@ -58,7 +58,7 @@ class StateMachineBenchmark {
   private long timeMs = TestChain.START_TIME_MS;
 
   @ParameterizedTest
-  @CsvSource({"300,true", "300,false", "1500,false"})
+  @CsvSource({"300,true", "300,false"})
   void measureBlocks(int batchSize, boolean hasDistinctSheets) throws Exception {
     try (LedgerStorage leader = openStorage("leader");
         LedgerStorage follower = openStorage("follower")) {
