@@ -146,7 +146,13 @@ final class ChainState implements LedgerState {
 
   @Override
   public Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs) {
-    return ProposalRules.checkProposal(this, proposal, Math.max(timestampMs, timestampMs()))
+    long blockTimeMs = Math.max(timestampMs, timestampMs());
+    // A proposal stays open for a while after its deadline, and a retry must still get its outcome.
+    if (proposal.proposal().deadlineMs() < blockTimeMs && findLocation(proposal.id()).isPresent()) {
+      return ProposalRules.reject(
+          Rejection.Code.DUPLICATE, "proposal %s is already open", proposal.id());
+    }
+    return ProposalRules.checkProposal(this, proposal, blockTimeMs)
         .or(() -> ProposalRules.checkCapacity(batches, proposal.proposal().memberId(), 0, 0));
   }
 

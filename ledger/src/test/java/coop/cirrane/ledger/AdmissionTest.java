@@ -116,6 +116,20 @@ class AdmissionTest {
   }
 
   @Test
+  void anOpenProposalIsADuplicateAlsoAfterItsDeadline() {
+    SignedProposal proposal = chain.createProposal(RULE, "key", "1");
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertTrue(builder.addProposal(proposal));
+    chain.commit(builder.build());
+    assertEquals(
+        Optional.of(Rejection.Code.DUPLICATE),
+        chain
+            .getState()
+            .checkProposal(proposal, proposal.proposal().deadlineMs() + 1)
+            .map(Rejection::code));
+  }
+
+  @Test
   void capsOpenBatchesPerMember() {
     Digest firstBatch = chain.openBatch(createForMember(1));
     for (int count = 1; count < LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER; count++) {
