@@ -1,20 +1,29 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfSheet;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
+import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Brings together the halves of an offense that different nodes hold. A holder passes votes that
  * disagree with the chain to the current and upcoming leaders, which send them to all nodes.
  * Unrecorded sheets go to the current leader, which records them or finds the conflict.
+ *
+ * <p>It outlives its epoch by the retention period, with the leaders of later epochs as its hubs.
  */
 final class ClaimExchange {
   private static final long FORWARD_INTERVAL_MS = 10_000;
@@ -24,28 +33,99 @@ final class ClaimExchange {
 
   private static final int MAX_CHECKED_CLAIM_COUNT = Message.MAX_CLAIM_COUNT;
 
-  private final EpochContext context;
+  private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
+
+  /** A vote of a window that this node, which may be lagging, has not nearly reached. */
+  private record EarlyVote(long window, Runnable onWindowReached) {}
+
+  final EpochContext context;
   private final CertificateStore certificates;
   private final EquivocationDetector detector;
   private final SheetPool sheetPool;
   private final List<SignedClaim> claimsToBroadcast = new ArrayList<>();
-  private final BitSet servedSenders = new BitSet();
+  private final Supplier<List<String>> getHubIds;
+  private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
+  private final int[] checkedCountsBySender;
   private int checkedClaimCount;
 
   ClaimExchange(
       EpochContext context,
       CertificateStore certificates,
       EquivocationDetector detector,
-      SheetPool sheetPool) {
+      SheetPool sheetPool,
+      Supplier<List<String>> getHubIds) {
     this.context = context;
     this.certificates = certificates;
     this.detector = detector;
     this.sheetPool = sheetPool;
+    this.getHubIds = getHubIds;
+    checkedCountsBySender = new int[context.getNodeCount()];
+  }
+
+  /** Keeps a vote for evidence, and returns whether it is near enough to count. */
+  boolean holdVote(int senderIndex, Message.Vote vote) {
+    Statement statement = vote.statement();
+    if (statement.kind() == VoteKind.PROPOSE
+        || deferIfEarly(senderIndex, statement, () -> addVote(senderIndex, vote))
+        || (statement.window() < certificates.getCurrentWindow() - 1
+            && !detector.isRetained(statement.window()))) {
+      return false;
+    }
+    addVote(senderIndex, vote);
+    return true;
+  }
+
+  private void addVote(int senderIndex, Message.Vote vote) {
+    detector.addVote(
+        senderIndex,
+        new OfVote(vote.statement(), context.toAttestation(senderIndex, vote.signature())));
+  }
+
+  private boolean deferIfEarly(int senderIndex, Statement statement, Runnable onWindowReached) {
+    if (!isEarly(statement.window())) {
+      return false;
+    }
+    Deque<EarlyVote> votes =
+        earlyVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
+    if (votes.size() == MAX_EARLY_VOTES_PER_SENDER) {
+      votes.removeFirst();
+    }
+    votes.add(new EarlyVote(statement.window(), onWindowReached));
+    return true;
+  }
+
+  private boolean isEarly(long window) {
+    return window > certificates.getCurrentWindow() + 1;
+  }
+
+  private void releaseEarlyVotes() {
+    List<EarlyVote> dueVotes = new ArrayList<>();
+    for (Deque<EarlyVote> votes : earlyVotesBySender.values()) {
+      votes.removeIf(vote -> !isEarly(vote.window()) && dueVotes.add(vote));
+    }
+    earlyVotesBySender.values().removeIf(Deque::isEmpty);
+    dueVotes.forEach(vote -> vote.onWindowReached().run());
+  }
+
+  /** Must be called while the state before {@code boundary} is still the finalized one. */
+  void onClosing(Block boundary) {
+    sheetPool.sweep(context.environment.getFinalizedState());
+    detector.onCommitted(boundary);
+  }
+
+  /** Takes what can be evidence from a message that arrives after the epoch has closed. */
+  void onLateMessage(int senderIndex, Message message) {
+    switch (message) {
+      case Message.Vote vote -> holdVote(senderIndex, vote);
+      case Message.SheetVote sheet -> sheetPool.onSheet(senderIndex, sheet, false);
+      case Message.Claims claims -> onClaims(senderIndex, claims.claims());
+      default -> {}
+    }
   }
 
   void onClaims(int senderIndex, List<SignedClaim> claims) {
     boolean isHub = streamHubs().anyMatch(nodeIndex -> nodeIndex == context.selfIndex);
-    int budget = servedSenders.get(senderIndex) ? 0 : MAX_FORWARDED_VOTE_COUNT;
+
     for (SignedClaim claim : claims) {
       int[] signers = claim.attestation().streamSigners().limit(2).toArray();
       if (signers.length != 1 || !claim.attestation().fitsNodeCount(context.getNodeCount())) {
@@ -59,22 +139,23 @@ final class ClaimExchange {
         if (isValid) {
           sheetPool.onForwardedSheet(sheet.sheet(), single);
         }
-      } else if (claim instanceof OfVote vote && detector.isNew(signers[0], vote.statement())) {
+      } else if (claim instanceof OfVote vote
+          && detector.isNew(signers[0], vote.statement())
+          && !deferIfEarly(
+              senderIndex, vote.statement(), () -> onClaims(senderIndex, List.of(vote)))) {
         boolean isProposal =
             vote.statement().kind() == VoteKind.PROPOSE
                 && vote.attestation() instanceof Attestation.Single;
         boolean isKept =
-            vote.statement().window() <= certificates.getCurrentWindow()
-                && (isHub || isProposal)
-                && budget > 0
+            (isHub || isProposal)
+                && checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
                 && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT;
         if (isKept || detector.hasConflict(signers[0], vote.statement())) {
           isValid = detector.verify(vote).isPresent();
           if (isValid && detector.addVote(signers[0], vote) && isHub && isKept) {
             claimsToBroadcast.add(vote);
           }
-          servedSenders.set(senderIndex);
-          budget--;
+          checkedCountsBySender[senderIndex]++;
           checkedClaimCount++;
         }
       }
@@ -86,8 +167,9 @@ final class ClaimExchange {
   }
 
   void sweep() {
-    servedSenders.clear();
+    Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
+    releaseEarlyVotes();
     detector.prune(certificates.getCurrentWindow());
     List<SignedClaim> votes = takeDueVotes();
     send(streamHubs().filter(nodeIndex -> nodeIndex != context.selfIndex), votes);
@@ -96,9 +178,11 @@ final class ClaimExchange {
     }
     send(context.streamPeers(), claimsToBroadcast.stream().limit(Message.MAX_CLAIM_COUNT).toList());
     claimsToBroadcast.clear();
-    send(
-        IntStream.of(context.schedule.getLeader(certificates.getCurrentWindow())),
-        sheetPool.sweep(context.environment.getFinalizedState()));
+    if (context.isOpen()) {
+      send(streamHubs().limit(1), sheetPool.sweep(context.environment.getFinalizedState()));
+    } else {
+      send(streamHubs(), sheetPool.takeUnforwardedSheets());
+    }
   }
 
   /**
@@ -119,8 +203,9 @@ final class ClaimExchange {
   }
 
   private IntStream streamHubs() {
-    return IntStream.rangeClosed(0, Pacemaker.UPCOMING_WINDOW_COUNT)
-        .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset));
+    return getHubIds.get().stream()
+        .mapToInt(context.epoch.snapshot()::indexOf)
+        .filter(nodeIndex -> nodeIndex >= 0);
   }
 
   private void send(IntStream nodeIndexes, List<SignedClaim> claims) {

@@ -12,7 +12,6 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -56,6 +55,9 @@ final class EpochInstance {
     void halt(Certificate first, Certificate second);
 
     SigningHistory getSigningHistory();
+
+    /** Returns the current and upcoming leaders of the newest epoch. */
+    List<String> getHubIds();
   }
 
   final EpochContext context;
@@ -73,7 +75,7 @@ final class EpochInstance {
   private final Disseminator disseminator;
   private final Mempool mempool;
   private final SheetPool sheetPool;
-  private final ClaimExchange claimExchange;
+  final ClaimExchange claimExchange;
   private final Proposer proposer;
   private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
 
@@ -118,7 +120,7 @@ final class EpochInstance {
     disseminator = new Disseminator(context, pacemaker);
     mempool = new Mempool(context, certificates, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, detector::reportConflict);
-    claimExchange = new ClaimExchange(context, certificates, detector, sheetPool);
+    claimExchange = new ClaimExchange(context, certificates, detector, sheetPool, owner::getHubIds);
     ballotCaster =
         new BallotCaster(context, certificates, tree, owner::getSigningHistory, carriedChoices);
     proposer =
@@ -295,7 +297,7 @@ final class EpochInstance {
 
   private void onVote(int senderIndex, Message.Vote vote) {
     Statement statement = vote.statement();
-    if (!holdVote(senderIndex, vote)) {
+    if (!claimExchange.holdVote(senderIndex, vote)) {
       return;
     }
     collector.onVote(senderIndex, vote);
@@ -308,23 +310,6 @@ final class EpochInstance {
       }
       proposeSoon();
     }
-  }
-
-  /**
-   * Keeps a vote for evidence, also after the epoch is closed, and returns whether it is in range.
-   */
-  boolean holdVote(int senderIndex, Message.Vote vote) {
-    Statement statement = vote.statement();
-    long windowLead = statement.window() - certificates.getCurrentWindow();
-    if (statement.kind() == VoteKind.PROPOSE
-        || windowLead > 1
-        || (windowLead < -1 && !detector.isRetained(statement.window()))) {
-      return false;
-    }
-    detector.addVote(
-        senderIndex,
-        new SignedClaim.OfVote(statement, context.toAttestation(senderIndex, vote.signature())));
-    return true;
   }
 
   private void onSubmission(int senderIndex, BlockBody items) {

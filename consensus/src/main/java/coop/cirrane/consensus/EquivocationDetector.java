@@ -71,6 +71,8 @@ final class EquivocationDetector {
   private final NavigableMap<Long, WindowClaims> windows = new TreeMap<>();
   private final Map<OffenseKind, BitSet> provenOffenders = new EnumMap<>(OffenseKind.class);
 
+  private long boundaryView = Views.MAX_VIEW;
+
   EquivocationDetector(EpochContext context, Consumer<Evidence> onEvidence) {
     this.context = context;
     this.onEvidence = onEvidence;
@@ -145,6 +147,9 @@ final class EquivocationDetector {
   }
 
   void onCommitted(Block block) {
+    if (block.header().closesEpoch()) {
+      boundaryView = block.view();
+    }
     getWindow(Views.getWindow(block.view())).committedHashesByView.put(block.view(), block.hash());
   }
 
@@ -223,7 +228,9 @@ final class EquivocationDetector {
         long view = held.claim.statement().view();
         // An idle cluster commits nothing above the views that it skipped last.
         boolean isSettled =
-            view <= committedView || (view > notarizedView && view < certificates.getCurrentView());
+            !context.isOpen()
+                || view <= committedView
+                || (view > notarizedView && view < certificates.getCurrentView());
         if (isSettled && isDissenting(held.claim.statement(), window)) {
           dissentingVotes.add(held);
         }
@@ -232,16 +239,17 @@ final class EquivocationDetector {
     return dissentingVotes;
   }
 
-  private static boolean isDissenting(Statement statement, WindowClaims window) {
+  private boolean isDissenting(Statement statement, WindowClaims window) {
     if (statement.kind() == VoteKind.NULLIFY) {
       return statement.view() <= window.lastFinalizationView;
     }
     Digest committedHash = window.committedHashesByView.get(statement.view());
-    if (committedHash != null || statement.kind() != VoteKind.NOTARIZE) {
+    if (committedHash != null
+        || (statement.kind() != VoteKind.NOTARIZE && statement.view() <= boundaryView)) {
       return !statement.blockHash().equals(committedHash);
     }
-    // Hundreds of honest nodes vote for a block that is then skipped. That is dissent only if it
-    // has a rival.
+    // Hundreds of honest nodes vote for a tail block, or a block that is then skipped. That is
+    // dissent only if it has a rival.
     return !Set.of(statement.blockHash()).equals(window.proposalsByView.get(statement.view()));
   }
 

@@ -19,9 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** Routes messages, commits blocks, and replaces the consensus instance at each epoch boundary. */
 final class ReplicaCore implements EpochInstance.Owner {
@@ -32,6 +34,7 @@ final class ReplicaCore implements EpochInstance.Owner {
   private static final long MAX_TICK_DELAY_MS = 250;
 
   private static final int RECOVERY_CLAIM_COUNT = 1;
+  private static final int MAX_CLOSED_EPOCH_COUNT = 8;
 
   final ReadBarriers barriers;
   private final Environment environment;
@@ -45,10 +48,11 @@ final class ReplicaCore implements EpochInstance.Owner {
 
   private EpochInstance instance;
 
-  /** Kept for the evidence retention period, for votes that arrive after the boundary. */
-  private @Nullable EpochInstance closedInstance;
+  /** What a closed epoch keeps for the evidence retention period. */
+  private record ClosedEpoch(ClaimExchange claimExchange, long closedMs) {}
 
-  private long closedMs;
+  private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
+
   private boolean isHalted;
   private long tickMs;
   private long sweepMs;
@@ -156,12 +160,14 @@ final class ReplicaCore implements EpochInstance.Owner {
     if (message instanceof Message.CertificateRequest) {
       environment.send(
           peerId, new Message.Certificates(instance.context.getEpochNumber(), List.of()));
-    } else if (message instanceof Message.Vote vote
-        && closedInstance != null
-        && vote.epoch() == closedInstance.context.getEpochNumber()) {
-      int senderIndex = closedInstance.context.epoch.snapshot().indexOf(peerId);
-      if (senderIndex >= 0) {
-        closedInstance.holdVote(senderIndex, vote);
+      return;
+    }
+    ClosedEpoch closed = closedEpochs.get(message.epoch());
+    if (closed != null) {
+      EpochContext context = closed.claimExchange().context;
+      int senderIndex = context.epoch.snapshot().indexOf(peerId);
+      if (senderIndex >= 0 && !context.isIgnored(senderIndex)) {
+        closed.claimExchange().onLateMessage(senderIndex, message);
       }
     }
   }
@@ -214,9 +220,10 @@ final class ReplicaCore implements EpochInstance.Owner {
       outbox.sweep();
       instance.sweep();
       pruner.prune(instance);
-      if (nowMs - closedMs > EquivocationDetector.RETENTION_MS) {
-        closedInstance = null;
-      }
+      closedEpochs
+          .values()
+          .removeIf(closed -> nowMs - closed.closedMs() > EquivocationDetector.RETENTION_MS);
+      closedEpochs.values().forEach(closed -> closed.claimExchange().sweep());
     }
     instance.tick();
   }
@@ -264,6 +271,9 @@ final class ReplicaCore implements EpochInstance.Owner {
 
   @Override
   public void commit(ExecutedBlock block, Optional<Head> head, Optional<SignedBlock> signed) {
+    if (block.block().header().closesEpoch()) {
+      instance.claimExchange.onClosing(block.block());
+    }
     environment.ledger().commit(block, head);
     signed.ifPresent(blockServer::addCommitted);
     outbox.onCommitted(block);
@@ -271,8 +281,12 @@ final class ReplicaCore implements EpochInstance.Owner {
     environment.listener().onCommitted(block, head);
     if (block.block().header().closesEpoch()) {
       instance.context.close();
-      closedInstance = instance;
-      closedMs = environment.getNowMs();
+      closedEpochs.put(
+          instance.context.getEpochNumber(),
+          new ClosedEpoch(instance.claimExchange, environment.getNowMs()));
+      closedEpochs
+          .headMap(instance.context.getEpochNumber() - MAX_CLOSED_EPOCH_COUNT, true)
+          .clear();
       instance =
           createInstance(instance.pacemaker.getTimeoutMs(), instance.ballotCaster.exportChoices());
       startInstance();
@@ -310,6 +324,17 @@ final class ReplicaCore implements EpochInstance.Owner {
   @Override
   public SigningHistory getSigningHistory() {
     return recovery.getHistory();
+  }
+
+  @Override
+  public List<String> getHubIds() {
+    return IntStream.rangeClosed(0, Pacemaker.UPCOMING_WINDOW_COUNT)
+        .map(
+            offset ->
+                instance.context.schedule.getLeader(
+                    instance.certificates.getCurrentWindow() + offset))
+        .mapToObj(instance.context::getNodeId)
+        .toList();
   }
 
   ReplicaStatus getStatus() {

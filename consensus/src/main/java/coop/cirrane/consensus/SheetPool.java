@@ -41,6 +41,7 @@ final class SheetPool {
     final Attestation.Single single;
     final long receivedMs;
     boolean isSingleVerified;
+    boolean isForwarded;
 
     HeldSheet(
         Sheet sheet,
@@ -100,6 +101,7 @@ final class SheetPool {
   void onForwardedSheet(Sheet sheet, Attestation.Single single) {
     HeldSheet held = new HeldSheet(sheet, Optional.empty(), single, context.getNowMs());
     held.isSingleVerified = true;
+    held.isForwarded = !context.isOpen();
     add(held);
   }
 
@@ -176,6 +178,18 @@ final class SheetPool {
         });
     batches.values().removeIf(sheets -> sheets.sheetsBySigner.isEmpty());
     return overdue;
+  }
+
+  /** Returns some of the sheets that the epoch's end left unrecorded, each one once. */
+  List<SignedClaim> takeUnforwardedSheets() {
+    List<HeldSheet> due =
+        batches.values().stream()
+            .flatMap(sheets -> sheets.sheetsBySigner.values().stream())
+            .filter(held -> !held.isForwarded)
+            .limit(Message.MAX_CLAIM_COUNT)
+            .toList();
+    due.forEach(held -> held.isForwarded = true);
+    return due.stream().filter(this::verifySingle).map(this::toClaim).toList();
   }
 
   /**

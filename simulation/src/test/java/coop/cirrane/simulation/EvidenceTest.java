@@ -11,6 +11,9 @@ import coop.cirrane.consensus.Message.BlockProposal;
 import coop.cirrane.consensus.Message.Vote;
 import coop.cirrane.consensus.ReplicaConfig;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -39,6 +42,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EvidenceTest extends ClusterTest {
@@ -208,6 +212,64 @@ class EvidenceTest extends ClusterTest {
     advanceSeconds(10);
     assertEquals(1, getEpoch().number());
     assertEquals(List.of(0L), Lists.transform(getOffenses(), Entry.Offense::offenseEpoch));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(names = {"DOUBLE_NOTARIZE", "CONFLICTING_BALLOTS"})
+  void halvesThatDifferentNodesHoldAtTheEndOfAnEpochStillMeet(OffenseKind kind) {
+    start(
+        createOptions(1, 7)
+            .setBehavior(
+                0,
+                new Behavior() {
+                  @Override
+                  public void receive(NodeProcess process, String peerId, Message message) {
+                    if (message instanceof BlockProposal proposal
+                        && proposal.block().block().header().closesEpoch()
+                        && !proposal.block().block().header().isTail()) {
+                      Adversary adversary = new Adversary(process);
+                      Block block = proposal.block().block();
+                      for (int side = 0; side < 2; side++) {
+                        Choice choice = side == 0 ? Choice.YES : Choice.NO;
+                        process.transmit(
+                            List.of(SimulatedCluster.formatNodeId(1 + side)),
+                            kind == OffenseKind.DOUBLE_NOTARIZE
+                                ? adversary.signVote(
+                                    new Statement(
+                                        VoteKind.NOTARIZE, block.view(), adversary.drawDigest()))
+                                : adversary.signSheet(
+                                    adversary.getEpoch().id(),
+                                    new Sheet(block.hash(), ChoiceVector.create(1, _ -> choice))));
+                      }
+                    }
+                    Behavior.super.receive(process, peerId, message);
+                  }
+
+                  @Override
+                  public void send(NodeProcess process, List<String> peerIds, Message message) {
+                    if (!(message instanceof Vote)) {
+                      process.transmit(peerIds, message);
+                    }
+                  }
+                }));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    client.submitWeightChange(cluster.getNode(1), 11, LIFETIME);
+    runUntilOffense(kind);
+  }
+
+  @Test
+  void aDoubleVoteAheadOfItsReceiverIsProvedWhenTheReceiverCatchesUp() {
+    start(createOptions(1, 4).setBehavior(0, new Behavior() {}));
+    NodeProcess process = cluster.getNode(0).getProcess();
+    Adversary adversary = new Adversary(process);
+    long view = cluster.getNode(1).getStatus().view() + 3 * Views.WINDOW_LENGTH;
+    for (int count = 0; count < 2; count++) {
+      process.transmit(
+          List.of(cluster.getNode(1).getId()),
+          adversary.signVote(new Statement(VoteKind.FINALIZE, view, adversary.drawDigest())));
+    }
+    rotateLeaderUntil(leader -> leader.getStatus().view() >= view);
+    runUntilOffense(OffenseKind.DOUBLE_FINALIZE);
   }
 
   @Test
