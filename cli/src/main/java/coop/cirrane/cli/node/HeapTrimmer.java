@@ -1,0 +1,55 @@
+package coop.cirrane.cli.node;
+
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.node.CirraneNode;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Keeps the heap near its live size. Left alone, the serial collector of JDK 25 grows the old
+ * generation to -Xmx before it collects it. See journal/node-footprint.md.
+ */
+final class HeapTrimmer {
+  private static final long INTERVAL_MS = 500;
+  private static final long MIN_GROWTH_BYTES = 48 << 20;
+
+  private final CirraneNode node;
+
+  /** Of the heap pools, only the old generation supports a usage threshold. */
+  private final MemoryPoolMXBean oldGeneration =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .findFirst()
+          .orElseThrow();
+
+  private long thresholdBytes = computeThreshold();
+
+  HeapTrimmer(CirraneNode node) {
+    this.node = node;
+  }
+
+  /** The random factor keeps nodes, which all allocate at one rate, from pausing together. */
+  private long computeThreshold() {
+    long usedBytes = oldGeneration.getUsage().getUsed();
+    return usedBytes
+        + (long)
+            (Math.max(MIN_GROWTH_BYTES, usedBytes)
+                * ThreadLocalRandom.current().nextDouble(0.6, 1.4));
+  }
+
+  void scheduleCheck() {
+    node.getReplicaThread().schedule(INTERVAL_MS, () -> node.runOnReplica(this::trimHeap));
+  }
+
+  /** A leader's pause would delay every node, so it waits for the end of its window. */
+  private void trimHeap(Replica replica) {
+    if (oldGeneration.getUsage().getUsed() > thresholdBytes
+        && !replica.getStatus().leaderId().equals(node.getConfig().nodeId())) {
+      System.gc();
+      thresholdBytes = computeThreshold();
+    }
+    scheduleCheck();
+  }
+}
