@@ -34,10 +34,12 @@ final class PendingProposal {
   int retryCount;
   long retryTimeNs;
   int hedgeCount;
-  long hedgeTimeNs;
+  long sendTimeNs;
+  long hedgeDelayNs;
 
   PendingProposal(Digest id, long nowNs) {
     this.id = id;
     retryTimeNs = nowNs;
+    sendTimeNs = nowNs;
   }
 }

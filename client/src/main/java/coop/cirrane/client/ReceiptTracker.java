@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each proposal to a node and moves it to others until a receipt verifies. A proposal moves
- * at once when there is evidence against its node, and otherwise after a delay and within a budget.
- * It is only ever sent to a node that answers. The state is confined to one event loop.
+ * at once when there is evidence against its node, and otherwise after a delay, always within a
+ * budget. It is only ever sent to a node that answers. The state is confined to one event loop.
  */
 final class ReceiptTracker implements StreamConnection.Listener {
   static final int MAX_PENDING_COUNT = 1 << 18;
@@ -38,12 +38,10 @@ final class ReceiptTracker implements StreamConnection.Listener {
   private static final int RETRIES_PER_NODE = 3;
   private static final long INITIAL_HEDGE_DELAY_NS = 1_500_000_000L;
   private static final long MAX_HEDGE_DELAY_NS = 60_000_000_000L;
-  private static final int MAX_HEALTHY_HOLDER_COUNT = 2;
+  private static final int MAX_HEDGED_HOLDER_COUNT = 2;
 
-  /** A hedge without evidence costs one token. Each proposal and each tick earns this much. */
-  private static final double HEDGE_TOKEN_INCOME = 0.1;
-
-  private static final double MAX_HEDGE_TOKENS = 100;
+  /** Frames that are at least this far apart cost a busy node fewer wake-ups. */
+  private static final long FLUSH_INTERVAL_NS = 4_000_000L;
 
   /** A node is behind if it lacks an entry that was verified one to two intervals ago. */
   private static final long LAG_INTERVAL_NS = 500_000_000L;
@@ -56,7 +54,8 @@ final class ReceiptTracker implements StreamConnection.Listener {
   private final Set<StreamConnection> usedConnections = new LinkedHashSet<>();
   private final Map<StreamConnection, Integer> unverifiedByteCounts = new HashMap<>();
   private final List<CompletableFuture<Boolean>> connectResults = new ArrayList<>();
-  private double hedgeTokens = 10;
+  private final ResendBudget budget = new ResendBudget(System.nanoTime());
+  private long lastFlushNs = System.nanoTime();
   private boolean isTickScheduled;
   private boolean isClosed;
   private long lastTickNs;
@@ -130,7 +129,7 @@ final class ReceiptTracker implements StreamConnection.Listener {
       pending.proposal = proposal;
       pending.holders.clear(); // They hold a subscription, but not the proposal.
     }
-    earnHedgeTokens(HEDGE_TOKEN_INCOME);
+    budget.recordProposal();
     route(pending, nowNs);
     scheduleTick(nowNs);
   }
@@ -155,7 +154,7 @@ final class ReceiptTracker implements StreamConnection.Listener {
       expectedLedgerSize = sampledLedgerSize;
       sampledLedgerSize = context.getVerifiedLedgerSize();
     }
-    earnHedgeTokens(HEDGE_TOKEN_INCOME);
+    budget.advanceTime(nowNs);
     for (PendingProposal pending : List.copyOf(pendingById.values())) {
       expireCallers(pending, nowNs);
       if (pending.callers.isEmpty()) {
@@ -198,33 +197,47 @@ final class ReceiptTracker implements StreamConnection.Listener {
     if (nowNs - pending.retryTimeNs < 0) {
       return;
     }
-    int healthyHolderCount = 0;
-    for (StreamConnection holder : pending.holders) {
-      healthyHolderCount += holder.isSuspect() ? 0 : 1;
-    }
-    boolean isHedge = healthyHolderCount > 0;
-    if (isHedge && (nowNs - pending.hedgeTimeNs < 0 || hedgeTokens < 1)) {
+    ResendBudget.Cause cause = findResendCause(pending, nowNs);
+    boolean isHedge = cause == ResendBudget.Cause.HEDGE;
+    if ((isHedge
+            && nowNs - pending.sendTimeNs
+                < Math.max(pending.hedgeDelayNs, budget.getUsualLatencyBoundNs()))
+        || (cause != null && !budget.hasToken(cause))) {
       return;
     }
     StreamConnection connection = selectConnection(pending, nowNs);
     if (connection == null) {
       return;
     }
+    if (cause != null) {
+      budget.spendToken(cause);
+    }
     if (isHedge) {
-      hedgeTokens--;
       pending.hedgeCount++;
       pending.firstNodeIndex = connections.indexOf(connection);
-      if (healthyHolderCount >= MAX_HEALTHY_HOLDER_COUNT) {
+      if (pending.holders.size() >= MAX_HEDGED_HOLDER_COUNT) {
         unsubscribe(pending.holders.removeFirst(), pending.id);
       }
     }
-    pending.hedgeTimeNs =
-        nowNs
-            + Backoff.computeDelayNs(
-                INITIAL_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS, pending.hedgeCount);
+    pending.sendTimeNs = nowNs;
+    pending.hedgeDelayNs =
+        Backoff.computeDelayNs(INITIAL_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS, pending.hedgeCount);
     pending.holders.add(connection);
     connection.enqueue(pending);
     scheduleFlush(connection);
+  }
+
+  /** Returns null if sending the proposal adds no load, because no working node has seen it. */
+  private static ResendBudget.@Nullable Cause findResendCause(PendingProposal pending, long nowNs) {
+    ResendBudget.Cause cause =
+        pending.retryCount > 0 && pending.holders.isEmpty() ? ResendBudget.Cause.RETRY : null;
+    for (StreamConnection holder : pending.holders) {
+      if (!holder.isSuspect()) {
+        return ResendBudget.Cause.HEDGE;
+      }
+      cause = holder.isDown(nowNs) ? cause : ResendBudget.Cause.FAILOVER;
+    }
+    return cause;
   }
 
   /**
@@ -267,24 +280,24 @@ final class ReceiptTracker implements StreamConnection.Listener {
   /** Flushes after the tasks that are already queued, so that their proposals share a frame. */
   private void scheduleFlush(StreamConnection connection) {
     if (connectionsToFlush.add(connection) && connectionsToFlush.size() == 1) {
-      eventLoop.execute(
-          () -> {
-            List<StreamConnection> flushed = List.copyOf(connectionsToFlush);
-            connectionsToFlush.clear();
-            flushed.forEach(each -> each.flush(context.getKnownEpoch()));
-          });
+      eventLoop.schedule(
+          this::flushConnections,
+          lastFlushNs + FLUSH_INTERVAL_NS - System.nanoTime(),
+          TimeUnit.NANOSECONDS);
     }
   }
 
-  private void earnHedgeTokens(double amount) {
-    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + amount);
+  private void flushConnections() {
+    lastFlushNs = System.nanoTime();
+    List<StreamConnection> flushed = List.copyOf(connectionsToFlush);
+    connectionsToFlush.clear();
+    flushed.forEach(connection -> connection.flush(context.getKnownEpoch()));
   }
 
   @Override
   public void onFrame(StreamConnection connection, StreamFrame frame) {
     switch (frame) {
-      case StreamFrame.Pong pong ->
-          connection.setBehind(!pong.isReady() || pong.localLedgerSize() < expectedLedgerSize);
+      case StreamFrame.Pong pong -> connection.applyPong(pong, expectedLedgerSize);
       case StreamFrame.Refused refused ->
           refused.proposalIds().forEach(id -> applyRefusal(connection, id, refused.error()));
       case StreamFrame.Receipts receipts -> startVerification(connection, receipts.bundleBytes());
@@ -374,9 +387,9 @@ final class ReceiptTracker implements StreamConnection.Listener {
     if (pending == null) {
       return;
     }
-    if (pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0) {
-      earnHedgeTokens(1); // The hedge was useful.
-    }
+    budget.recordReceipt(
+        System.nanoTime() - pending.sendTimeNs,
+        pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
     pending.holders.remove(connection);
     remove(pending);
     pending.callers.forEach(caller -> caller.result().complete(receipt));

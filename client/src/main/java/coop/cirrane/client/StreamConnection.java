@@ -36,6 +36,7 @@ final class StreamConnection {
   private static final long INITIAL_RECONNECT_DELAY_NS = 100_000_000L;
   private static final long MAX_RECONNECT_DELAY_NS = 2_000_000_000L;
   private static final long REJECTION_DELAY_NS = 10_000_000_000L;
+  private static final long DOWN_INTERVAL_NS = 2_000_000_000L;
   private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
 
   /**
@@ -65,6 +66,8 @@ final class StreamConnection {
   private boolean isSilent;
   private boolean isBehind;
   private long silentSinceNs;
+  private long reportedLedgerSize;
+  private long progressTimeNs = System.nanoTime();
   private int failureCount;
   private long reconnectTimeNs = System.nanoTime();
 
@@ -89,8 +92,20 @@ final class StreamConnection {
     return isSilent || isBehind || failureCount > 0;
   }
 
-  void setBehind(boolean isBehind) {
-    this.isBehind = isBehind;
+  /**
+   * Returns whether the node has been silent, or behind without progress, for too long to be slow.
+   */
+  boolean isDown(long nowNs) {
+    return (isSilent && nowNs - silentSinceNs > DOWN_INTERVAL_NS)
+        || (isBehind && nowNs - progressTimeNs > DOWN_INTERVAL_NS);
+  }
+
+  void applyPong(StreamFrame.Pong pong, long expectedLedgerSize) {
+    isBehind = !pong.isReady() || pong.localLedgerSize() < expectedLedgerSize;
+    if (!isBehind || pong.localLedgerSize() > reportedLedgerSize) {
+      progressTimeNs = System.nanoTime();
+    }
+    reportedLedgerSize = pong.localLedgerSize();
   }
 
   /** Starts to connect, unless a connection exists or the reconnect delay has not passed. */

@@ -6,9 +6,10 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * A bounded queue in which flows take turns, so that a flow that floods delays only its own items.
+ * A queue in which flows take turns, so that a flow that floods delays only its own items.
  * Thread-safe.
  */
 final class FairQueue<K, T> {
@@ -22,6 +23,10 @@ final class FairQueue<K, T> {
   synchronized void add(K flow, T item) {
     itemsByFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>()).add(item);
     notifyAll();
+  }
+
+  synchronized Optional<T> findOldest(K flow) {
+    return Optional.ofNullable(itemsByFlow.get(flow)).map(Deque::getFirst);
   }
 
   /** Blocks until there is an item, and returns whole turns until they hold {@code targetCount}. */

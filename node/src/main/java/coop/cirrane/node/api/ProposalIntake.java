@@ -28,10 +28,11 @@ final class ProposalIntake implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 1_024;
   private static final int TURN_SIZE = 32;
-  private static final int PROPOSALS_PER_REPLICA_TASK = 128;
+  private static final int PROPOSALS_PER_REPLICA_TASK = 256;
+  private static final long MAX_QUEUE_DELAY_NS = 1_000_000_000L;
 
   /** How long the replica's overload refusal stands for a member's further proposals. */
-  private static final long OVERLOAD_INTERVAL_NS = 100_000_000L;
+  private static final long OVERLOAD_INTERVAL_NS = 250_000_000L;
 
   /** Receives the result on any thread, the replica thread included. Empty means received. */
   @FunctionalInterface
@@ -43,7 +44,11 @@ final class ProposalIntake implements AutoCloseable {
   private record Flow(InetAddress clientAddress, String memberId) {}
 
   private record Submission(
-      Flow flow, SignedProposal proposal, ResultListener listener, boolean isAfterBarrier) {
+      Flow flow,
+      SignedProposal proposal,
+      ResultListener listener,
+      long arrivalTimeNs,
+      boolean isAfterBarrier) {
     int computeCost() {
       return PROPOSAL_OVERHEAD_BYTES + proposal.proposal().value().length();
     }
@@ -91,11 +96,16 @@ final class ProposalIntake implements AutoCloseable {
             .isPresent();
     Submission submission =
         new Submission(
-            new Flow(clientAddress, isMember ? proposal.memberId() : ""), signed, listener, false);
-    Overload overload = overloadsByMember.get(submission.flow().memberId());
-    if (overload != null && System.nanoTime() - overload.endTimeNs() < 0) {
-      report(submission, Optional.of(overload.error()));
-    } else if (queuedBytes.tryAcquire(submission.flow(), submission.computeCost())) {
+            new Flow(clientAddress, isMember ? proposal.memberId() : ""),
+            signed,
+            listener,
+            System.nanoTime(),
+            false);
+    Optional<ApiError> refusal = findOverload(submission.flow());
+    if (refusal.isPresent()) {
+      report(submission, refusal);
+    } else if (!isDelayed(submission)
+        && queuedBytes.tryAcquire(submission.flow(), submission.computeCost())) {
       queue.add(submission.flow(), submission);
     } else {
       report(
@@ -107,6 +117,19 @@ final class ProposalIntake implements AutoCloseable {
                       + proposal.memberId()
                       + " wait for a signature check")));
     }
+  }
+
+  private Optional<ApiError> findOverload(Flow flow) {
+    return Optional.ofNullable(overloadsByMember.get(flow.memberId()))
+        .filter(overload -> System.nanoTime() - overload.endTimeNs() < 0)
+        .map(Overload::error);
+  }
+
+  private boolean isDelayed(Submission submission) {
+    return queue
+        .findOldest(submission.flow())
+        .filter(oldest -> submission.arrivalTimeNs() - oldest.arrivalTimeNs() > MAX_QUEUE_DELAY_NS)
+        .isPresent();
   }
 
   private void processQueue() {
@@ -123,6 +146,11 @@ final class ProposalIntake implements AutoCloseable {
   private void processTurns(List<List<Submission>> turns) throws InterruptedException {
     List<Submission> undecided = new ArrayList<>();
     for (List<Submission> turn : turns) {
+      Optional<ApiError> overload = findOverload(turn.getFirst().flow());
+      if (overload.isPresent()) {
+        turn.forEach(submission -> finish(submission, overload));
+        continue;
+      }
       boolean areAllValid =
           turn.size() > 1
               && SignedProposal.verifyAll(
@@ -212,7 +240,12 @@ final class ProposalIntake implements AutoCloseable {
                     each ->
                         queue.add(
                             each.flow(),
-                            new Submission(each.flow(), each.proposal(), each.listener(), true)));
+                            new Submission(
+                                each.flow(),
+                                each.proposal(),
+                                each.listener(),
+                                System.nanoTime(),
+                                true)));
               } else {
                 finishAll(submissions, failure);
               }

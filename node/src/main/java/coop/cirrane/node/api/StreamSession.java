@@ -195,15 +195,13 @@ final class StreamSession extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void applyResult(Digest proposalId, Optional<ApiError> error) {
-    if (error.isPresent()) {
-      channel
-          .eventLoop()
-          .execute(
-              () -> {
-                if (unsubscribe(proposalId)) {
-                  refuse(proposalId, error.get());
-                }
-              });
+    if (error.isEmpty()) {
+      return;
+    }
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> applyResult(proposalId, error));
+    } else if (unsubscribe(proposalId)) {
+      refuse(proposalId, error.get());
     }
   }
 

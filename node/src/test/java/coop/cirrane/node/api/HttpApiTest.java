@@ -300,7 +300,7 @@ class HttpApiTest {
       TestSupport.waitUntil(
           "the other member's proposal is received", () -> results.contains(Optional.empty()));
     }
-    assertTrue(results.indexOf(Optional.empty()) < 200);
+    assertTrue(results.indexOf(Optional.empty()) < 300);
     assertEquals(
         200,
         cluster.get(0, "/v1/proposals/" + honest.id() + "/receipt?wait_ms=60000").statusCode());

@@ -1,0 +1,92 @@
+package coop.cirrane.client;
+
+/**
+ * Bounds the load that a client adds by sending proposals again. A slow cluster looks like a faulty
+ * node, and sending everything twice would slow it further; see journal/client-failover.md.
+ */
+final class ResendBudget {
+  /** Why a proposal is sent again. */
+  enum Cause {
+    /** Its node has just fallen silent or behind. */
+    FAILOVER,
+    /** Its node looks healthy, but the receipt is overdue. */
+    HEDGE,
+    /** A node refused it for now. */
+    RETRY
+  }
+
+  private static final double NS_PER_SECOND = 1e9;
+  private static final double RATE_WINDOW_SECONDS = 2;
+  private static final double MIN_FAILOVER_CAPACITY = 16;
+  private static final double HEDGE_CAPACITY = 64;
+  private static final double RETRY_CAPACITY = 256;
+  private static final long FAILOVER_RECOVERY_NS = 10_000_000_000L;
+  private static final long MAX_LATENCY_SAMPLE_NS = 10_000_000_000L;
+
+  private double failoverTokens = MIN_FAILOVER_CAPACITY;
+  private double hedgeTokens = 8;
+  private double retryTokens = 8;
+
+  /** About the number of proposals in the last {@link #RATE_WINDOW_SECONDS}. */
+  private double recentProposalCount;
+
+  private long smoothedLatencyNs;
+  private long timeNs;
+  private long lastFailoverNs;
+
+  ResendBudget(long nowNs) {
+    timeNs = nowNs;
+    lastFailoverNs = nowNs - FAILOVER_RECOVERY_NS;
+  }
+
+  /** Adds a small income, so that a client without traffic still makes progress. */
+  void advanceTime(long nowNs) {
+    double seconds = (nowNs - timeNs) / NS_PER_SECOND;
+    timeNs = nowNs;
+    recentProposalCount *= Math.exp(-seconds / RATE_WINDOW_SECONDS);
+    addTokens(seconds, seconds / 2, 4 * seconds);
+  }
+
+  /** One failover may move all recent proposals. Repeated failovers may move a tenth. */
+  void recordProposal() {
+    recentProposalCount++;
+    addTokens(timeNs - lastFailoverNs >= FAILOVER_RECOVERY_NS ? 1 : 0.1, 0.05, 0);
+  }
+
+  /** Retries follow the rate at which the cluster decides, and a useful hedge is free. */
+  void recordReceipt(long latencyNs, boolean isFromHedge) {
+    smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS) - smoothedLatencyNs) / 16;
+    addTokens(0, isFromHedge ? 1 : 0, 2);
+  }
+
+  /** Returns how long a receipt may take at present before it counts as overdue. */
+  long getUsualLatencyBoundNs() {
+    return 3 * smoothedLatencyNs;
+  }
+
+  boolean hasToken(Cause cause) {
+    return switch (cause) {
+      case FAILOVER -> failoverTokens >= 1;
+      case HEDGE -> hedgeTokens >= 1;
+      case RETRY -> retryTokens >= 1;
+    };
+  }
+
+  void spendToken(Cause cause) {
+    switch (cause) {
+      case FAILOVER -> {
+        failoverTokens--;
+        lastFailoverNs = timeNs;
+      }
+      case HEDGE -> hedgeTokens--;
+      case RETRY -> retryTokens--;
+    }
+  }
+
+  private void addTokens(double failoverIncome, double hedgeIncome, double retryIncome) {
+    failoverTokens =
+        Math.min(MIN_FAILOVER_CAPACITY + recentProposalCount, failoverTokens + failoverIncome);
+    hedgeTokens = Math.min(HEDGE_CAPACITY, hedgeTokens + hedgeIncome);
+    retryTokens = Math.min(RETRY_CAPACITY, retryTokens + retryIncome);
+  }
+}
