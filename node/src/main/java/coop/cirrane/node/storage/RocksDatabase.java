@@ -203,6 +203,12 @@ final class RocksDatabase implements AutoCloseable {
     }
   }
 
+  long getFileByteCount(Table table) {
+    return run(
+        () ->
+            database.getLongProperty(handles.get(table.ordinal()), "rocksdb.live-sst-files-size"));
+  }
+
   /** Checks the checksum of every block of every table file. */
   void verifyChecksums() {
     run(

@@ -41,8 +41,8 @@ public final class StorageMaintenance implements AutoCloseable {
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
 
-  /** One segment per interval is 1 MB/s, or 90 GB a day. */
-  private static final Duration SEGMENT_SCRUB_INTERVAL = Duration.ofMinutes(1);
+  /** One segment per interval is 19 GB a day. */
+  private static final Duration SEGMENT_SCRUB_INTERVAL = Duration.ofMinutes(5);
 
   private static final Duration INDEX_SCRUB_INTERVAL = Duration.ofDays(1);
 
@@ -92,9 +92,14 @@ public final class StorageMaintenance implements AutoCloseable {
 
   /** Starts the periodic work. */
   public void start(MeterRegistry registry) {
+    // The newest file is the one that a crash may have damaged.
+    long tipHeight = storage.getStore().getManifest().tip().height();
+    thread.schedule(
+        () -> runTask(() -> scrubber.scrubSegment(tipHeight)),
+        REPAIR_INTERVAL.toMillis(),
+        TimeUnit.MILLISECONDS);
     scheduleTask(REPAIR_INTERVAL, scrubber::repairReportedBlocks);
-    scheduleTask(
-        SEGMENT_SCRUB_INTERVAL, () -> nextScrubHeight = scrubber.scrubSegment(nextScrubHeight));
+    scheduleTask(SEGMENT_SCRUB_INTERVAL, this::maintainNextSegment);
     scheduleTask(INDEX_SCRUB_INTERVAL, storage.getRocksDatabase()::verifyChecksums);
     retention.ifPresent(
         period ->
@@ -119,22 +124,30 @@ public final class StorageMaintenance implements AutoCloseable {
         .register(registry);
   }
 
+  private void maintainNextSegment() throws IOException {
+    long height = nextScrubHeight;
+    nextScrubHeight = scrubber.scrubSegment(height);
+    new SegmentCompactor(storage).compactSegment(height);
+  }
+
   /** The first run is at a random time, so that nodes that start together do not scrub together. */
   private void scheduleTask(Duration interval, IoTask task) {
     long intervalMs = interval.toMillis();
     thread.scheduleWithFixedDelay(
-        () -> {
-          try {
-            task.run();
-          } catch (IOException | RuntimeException e) {
-            if (!thread.isShutdown()) {
-              LOGGER.error("Storage maintenance failed, and will be retried", e);
-            }
-          }
-        },
+        () -> runTask(task),
         intervalMs + new Random().nextLong(intervalMs),
         intervalMs,
         TimeUnit.MILLISECONDS);
+  }
+
+  private void runTask(IoTask task) {
+    try {
+      task.run();
+    } catch (IOException | RuntimeException e) {
+      if (!thread.isShutdown()) {
+        LOGGER.error("Storage maintenance failed, and will be retried", e);
+      }
+    }
   }
 
   /** Handles a message of {@link #CHANNEL} without blocking. */

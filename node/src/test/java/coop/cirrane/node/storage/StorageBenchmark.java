@@ -56,6 +56,7 @@ final class StorageBenchmark {
                 SyntheticLedger.Votes.valueOf(arguments[4].toUpperCase(Locale.ROOT)),
                 arguments[0].endsWith("paced"));
         case "size" -> measureSize(storage, directory);
+        case "compact" -> compactSegments(storage);
         case "receipts" -> measureReceipts(storage);
         case "bundles" -> measureBundles(storage, Integer.parseInt(arguments[2]));
         case "epochs" -> measureEpochs(storage, directory);
@@ -92,6 +93,15 @@ final class StorageBenchmark {
     printLatencies("commit", chain.commitLatenciesNs);
   }
 
+  private static void compactSegments(LedgerStorage storage) throws IOException {
+    storage.getStore().sealSegments();
+    new SyntheticLedger(storage.getLedger(), SyntheticLedger.Votes.UNANIMOUS)
+        .extendTo(storage.getArchive().getLedgerSize() + 1, 6, () -> {});
+    for (long firstHeight : storage.getLog().listFirstHeights()) {
+      new SegmentCompactor(storage).compactSegment(firstHeight);
+    }
+  }
+
   private static void measureSize(LedgerStorage storage, Path directory) throws IOException {
     long proposalByteCount = 0;
     for (long height = 1; height <= storage.getLedger().getFinalizedState().height(); height++) {
@@ -102,11 +112,12 @@ final class StorageBenchmark {
     }
     double count = (double) storage.getArchive().getLedgerSize();
     System.out.printf(
-        "per decision: %.3f blocks, signed proposal %.0f B, rest of the segments %.0f B, index and state %.0f B%n",
+        "per decision: %.3f blocks, signed proposal %.0f B, rest of the segments %.0f B, index %.0f B; state %d MB in all%n",
         storage.getLedger().getFinalizedState().height() / count,
         proposalByteCount / count,
         (TestFiles.countBytes(directory.resolve("segments")) - proposalByteCount) / count,
-        TestFiles.countBytes(directory.resolve("index")) / count);
+        storage.getRocksDatabase().getFileByteCount(RocksDatabase.Table.INDEX) / count,
+        storage.getRocksDatabase().getFileByteCount(RocksDatabase.Table.STATE) >> 20);
   }
 
   /** The IDs come from a file, so that the caller can evict the page cache between two runs. */

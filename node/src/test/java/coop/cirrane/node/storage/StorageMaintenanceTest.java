@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -203,6 +204,24 @@ class StorageMaintenanceTest {
     maintenance.getScrubber().repairReportedBlocks();
     assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
     assertRepaired();
+  }
+
+  @Test
+  void compactionKeepsEveryBlockProvable() throws IOException {
+    startNode();
+    long byteCount = TestFiles.countBytes(data.resolve("segments"));
+    for (long firstHeight : storage.getLog().listFirstHeights()) {
+      new SegmentCompactor(storage).compactSegment(firstHeight);
+    }
+    assertTrue(TestFiles.countBytes(data.resolve("segments")) < byteCount);
+    assertRepaired();
+    for (long height = 1; height <= sample.getHeight(); height++) {
+      ChainSegment segment = storage.getLedger().readChain(height, 0).orElseThrow();
+      assertTrue(
+          segment.verify(
+              sample.scheme(),
+              storage.getLedger().findEpoch(segment.head().header().epoch()).orElseThrow()));
+    }
   }
 
   private void pruneAll() throws IOException {
