@@ -96,7 +96,11 @@ final class SegmentLog implements Closeable {
                     Math.max(lowestHeight, startHeight == null ? 0 : startHeight), endHeight))
             .entrySet()) {
       long firstHeight = entry.getKey();
-      if (firstHeight > Math.min(nextHeight, maxHeight)) {
+      if (firstHeight > maxHeight) {
+        deleteFiles(firstHeight, firstHeight + 1);
+        continue;
+      }
+      if (firstHeight > nextHeight) {
         files.remove(firstHeight);
         moveAside(entry.getValue());
         continue;

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.ledger.StateChange;
 import coop.cirrane.ledger.StateSnapshot;
@@ -137,7 +138,36 @@ class LedgerRecoveryTest {
   }
 
   @Test
-  void stopsWithAClearMessageWhenTheDiskIsFull() throws IOException {
+  void stopsWhenTheStateNeedsADamagedBlockAndRefetchesItAfterARestart() throws IOException {
+    Digest batch =
+        sample
+            .chain()
+            .openBatch(sample.chain().createProposal(ProposalType.DISPATCH_RULE, "open", "1"));
+    long openingHeight = sample.getHeight();
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.copyTo(storage.getLedger(), openingHeight - 1);
+      storage.getStore().sealSegments();
+      sample.copyTo(storage.getLedger(), openingHeight);
+    }
+    TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 100);
+    sample.chain().approveBatch(batch);
+    String message =
+        assertThrows(
+                StorageException.class,
+                () -> {
+                  try (LedgerStorage storage = sample.openStorage(directory)) {
+                    sample.copyTo(storage.getLedger(), sample.getHeight());
+                  }
+                })
+            .getMessage();
+    assertTrue(message.contains("block " + openingHeight), message);
+    try (LedgerStorage storage = sample.openFilledStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void stopsWithAClearMessageWhenAWriteFails() throws IOException {
     try (LedgerStorage storage = sample.openStorage(directory)) {
       sample.copyTo(storage.getLedger(), 2);
       storage.getStore().sealSegments();
