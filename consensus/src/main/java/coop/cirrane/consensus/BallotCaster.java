@@ -65,6 +65,8 @@ final class BallotCaster {
   private final Map<Digest, OwnSheet> sheets = new LinkedHashMap<>();
   private final Map<Digest, OwnSheet> unrecordedSheets = new LinkedHashMap<>();
 
+  private boolean hasResendBacklog;
+
   BallotCaster(
       EpochContext context,
       CertificateStore certificates,
@@ -204,6 +206,7 @@ final class BallotCaster {
         send(own, targets);
       }
     }
+    hasResendBacklog = sheetCount > MAX_SHEETS_PER_STEP;
   }
 
   private void send(OwnSheet own, LeaderTargets targets) {
@@ -230,6 +233,9 @@ final class BallotCaster {
       own.isOpeningFinal = true;
     }
     removeRecordedSheets();
+    if (hasResendBacklog) { // Each block frees the leader's share for this node.
+      resendSheets(LeaderTargets.create(certificates, tree));
+    }
   }
 
   private void removeRecordedSheets() {
