@@ -1,0 +1,116 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Network;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that last, or that leave a backlog. */
+class SustainedFaultTest extends ClusterTest {
+  private void submitFor(Duration duration, String type, int intervalMs) {
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += intervalMs) {
+      client.submit(type, LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(intervalMs));
+    }
+  }
+
+  @ParameterizedTest(name = "crashes={0}")
+  @ValueSource(booleans = {false, true})
+  void aReturningNodeVotesOnHundredsOfOpenBatchesUnderLoad(boolean crashes) {
+    start(createOptions(1, 4));
+    SimulatedNode node = cluster.getNode(0);
+    if (crashes) {
+      node.losePower();
+    } else {
+      node.pause();
+    }
+    submitFor(Duration.ofSeconds(30), SimulatedCluster.SUPERMAJORITY_TYPE, 40);
+    assertTrue(cluster.getInvariants().countOpenProposals() > 700);
+    node.start();
+    submitFor(Duration.ofSeconds(5), ProposalType.DISPATCH_RULE, 40);
+    client.waitUntilSettled(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void hundredsOfOpenBatchesSurviveAnEpochChangeAndAPowerLoss() {
+    Choice[] choice = {Choice.BLANK};
+    start(
+        createOptions(1, 4)
+            .setVotePattern(
+                (_, proposal) ->
+                    proposal.proposal().type().equals(ProposalType.WEIGHT_CHANGE)
+                        ? Choice.YES
+                        : choice[0]));
+    submitFor(Duration.ofSeconds(12), ProposalType.DISPATCH_RULE, 40);
+    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5);
+    choice[0] = Choice.YES;
+    cluster.getNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    client.waitUntilSettled(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest(name = "loss {0}, delays of up to {1} ms")
+  @CsvSource({"0.3, 1", "0, 1500", "0.1, 500"})
+  void aNetworkThatStaysPoorStillCommits(double lossProbability, int maxDelayMs) {
+    start(createOptions(1, 7));
+    cluster.getNode(0).crash();
+    cluster.getNetwork().setConditions(new Network.Conditions(lossProbability, 0, 1, maxDelayMs));
+    submitFor(Duration.ofSeconds(20), ProposalType.DISPATCH_RULE, 500);
+    client.waitUntilSettled(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aNodeThatCannotReachTheLeaderStillGetsItsProposalDecided() {
+    start(createOptions(1, 7));
+    SimulatedNode node = getFollowers().getFirst();
+    SimulatedNode leader = cluster.getLeader();
+    cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> !(sender.equals(node) && receiver.equals(leader)));
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    node.execute(replica -> replica.submitProposal(proposal));
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(5)));
+  }
+
+  @ParameterizedTest(name = "offset {0} s")
+  @ValueSource(ints = {-86_400, -30, 30, 86_400})
+  void aLeaderWithAWrongClockExpiresNoProposal(int offsetSeconds) {
+    start(createOptions(1, 7).setVotePattern((_, _) -> Choice.BLANK));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(2);
+    SimulatedNode leader = cluster.getLeader();
+    leader.setClockOffsetMs(offsetSeconds * 1_000L);
+    advanceSeconds(20);
+    assertEquals(Optional.empty(), client.findOutcome(proposal));
+    leader.setClockOffsetMs(0);
+    cluster.runUntilQuiescent(Duration.ofSeconds(10), TIMEOUT);
+  }
+
+  @Test
+  void aHeavyNodeWithASlowDiskDoesNotDelayTheOthers() {
+    start(new ClusterOptions(1, List.of(25, 15, 15, 15, 15, 15)));
+    cluster.getNode(0).setMaxStallMs(3_000);
+    for (int index = 0; index < 50; index++) {
+      assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofSeconds(3)));
+    }
+  }
+}
