@@ -3,6 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Message.SheetVote;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
@@ -42,7 +43,12 @@ class SustainedFaultTest extends ClusterTest {
     submitFor(Duration.ofSeconds(30), SimulatedCluster.SUPERMAJORITY_TYPE, 40);
     assertTrue(cluster.getInvariants().countOpenProposals() > 700);
     node.start();
-    submitFor(Duration.ofSeconds(5), ProposalType.DISPATCH_RULE, 40);
+    cluster
+        .getNetwork()
+        .setFilter((sender, _, message) -> !(sender.equals(node) && message instanceof SheetVote));
+    submitFor(Duration.ofSeconds(2), ProposalType.DISPATCH_RULE, 40);
+    cluster.getNetwork().heal();
+    submitFor(Duration.ofSeconds(3), ProposalType.DISPATCH_RULE, 40);
     client.waitUntilSettled(Duration.ofSeconds(1));
   }
 

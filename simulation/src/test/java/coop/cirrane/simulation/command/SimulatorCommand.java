@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.command;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.scenario.LargeScenario;
@@ -62,20 +63,25 @@ public final class SimulatorCommand {
               description = "Makes the lightest nodes faulty instead of the heaviest.")
           boolean areLightNodesFaulty,
       @Option(names = "--direct", description = "Sends blocks without relays.") boolean isDirect,
+      @Option(names = "--mixed", description = "Runs one cluster with all of the behaviors.")
+          boolean isMixed,
       @Option(names = "--trace") boolean isTraced,
       @Parameters(paramLabel = "BEHAVIOR", description = "Default: all.")
           List<BehaviorKind> kinds) {
-    for (BehaviorKind kind : kinds == null ? List.of(BehaviorKind.values()) : kinds) {
+    for (List<BehaviorKind> mix :
+        Lists.partition(
+            kinds == null ? List.of(BehaviorKind.values()) : kinds,
+            isMixed ? Integer.MAX_VALUE : 1)) {
       LargeScenario scenario =
           new LargeScenario(
-              seed + kind.ordinal(), nodeCount, List.of(kind), areLightNodesFaulty, !isDirect);
+              seed + mix.getFirst().ordinal(), nodeCount, mix, areLightNodesFaulty, !isDirect);
       if (isTraced) {
         scenario.getOptions().setTraceSink(System.out::println);
       }
       SimulatedCluster cluster = scenario.run();
       System.out.printf(
           "%s passed: %d faulty nodes, %d blocks, %d simulated seconds%n",
-          kind,
+          mix,
           nodeCount - cluster.getHonestNodes().size(),
           cluster.getInvariants().getBlocks().size(),
           cluster.getEvents().getTimeMs() / 1_000);

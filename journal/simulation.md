@@ -1,0 +1,61 @@
+# The simulator, and what it found
+
+## Problem
+
+The model checker covers the rules, and fault tests on real processes cover a few schedules a minute. Neither
+runs the replica's code through many schedules with Byzantine peers.
+
+## Design choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Byzantine nodes | Separate implementations; a wrapper around a real replica | The wrapper. It stays in step with the cluster at no cost, and each behavior is 10 to 80 lines. |
+| Detecting a fork | Compare the nodes' ledgers; count a block as final once the faulty nodes could complete its finalization | Both. The second needs no adversary that happens to exploit the votes. |
+| Planting faults | Switches in production code; copies of classes; rewriting one method in a private class loader | The class loader, with the JDK's class-file API: 70 lines, and no copy to keep in step. |
+| Client retries | Always; only after a refusal, a drop or a crash | The second. Blind retries would have hidden defect 5 below. |
+
+**The first adversaries were too weak.** The first 200 seeds passed on code that had every defect below. With the
+check for nullified gaps removed, a fork appeared in none of the seeds that ran in 280 s, because it needs a
+hidden finalization and a faulty next leader at once. Checking each notarize vote against the certificates that
+can exist caught it at seed 444. A leader that always skips views, with a network that hides other certificates
+in each view, caught it at seed 2. The other planted faults were caught within 23 seeds.
+
+## Defects
+
+| | Defect | Found by |
+| --- | --- | --- |
+| 1 | A node took its earlier ballots from the newest block, verified or not. After a restart it never resent a sheet that only an abandoned block had recorded. | A scripted power loss |
+| 2 | For the same reason, a faulty leader could forge ballots in a block that fails verification, and honest nodes that had deferred signed those choices as their own. | Reading the code behind 1. A test reproduced it, and the invariant on policy choices was added. 400 random seeds did not find it. |
+| 3 | A choice made on a block that never became final was carried into the next epoch. | Reading; reproduced by a test |
+| 4 | Two proposals that split the votes of an idle cluster were never proven, since only committed views were compared. | Scripted, 3 of 4 seeds |
+| 5 | A banned node kept its accepted proposals pending, so clients did not retry. | 1 of 2,000 seeds |
+| 6 | A leader built on a dropped branch and threw, after a rival block under its own key was finalized. | 1 of 2,000 seeds |
+| 7 | A node that halted on a fork told nobody, so the other branch went on. | Scripted |
+| 8 | A returning node resent its backlog of sheets at 64 batches a second. | Scripted, 750 open batches |
+| 9 | Expiry waited for a third leader drawn by weight. With weights of 10,000, 10,000, 10,000 and a small one, and one heavy node faulty, 316 windows did not suffice. | 1 of 12,000 seeds |
+| 10 | The search for dissenting votes rescanned all agreeing votes twice a second: 28% of the simulator's processor time. | A profile |
+
+Not changed: a leader that proposes an empty block every 350 ms censors for its whole window, 11 s. Ending a
+window some seconds after one node complains would shorten that, but would also let a node of weight 1 cut off
+honest leaders under load. It was not built.
+
+## Replica settings under the cost model
+
+600 nodes of the reference weight table, 3,000 proposals/s for 2.5 s, relays, one seed each. Latency in ms, as
+p50 / p99. The default at the time was a block every 62 ms and a pipeline depth of 4.
+
+| Setting | Unanimous | Blocs | Independent |
+| --- | --- | --- | --- |
+| Default | 253 / 385 | 423 / 802 | 549 / 1,046 |
+| A block every 40 ms | 333 / 578 | | |
+| A block every 100 ms | 286 / 360 | 357 / 505 | 352 / 450 |
+| Pipeline depth 1 | 277 / 350 | 345 / 425 | 377 / 466 |
+| A batch every 125 ms (blocs) or 180 ms (independent) | | 362 / 576 | 372 / 650 |
+| Ballot groups of 40 or more | | 431 / 823 | |
+| Votes all-to-all among the heaviest nodes | 510 / 1,738 | | |
+| Votes to the leader | 2,349 / 5% unanswered | | |
+| Blocks sent directly | 5,206 / 7% unanswered | | |
+| Default, and the leader pauses after 0.8 s | 431 / 1,160 | | |
+
+The expectation was that more blocks per second lower the latency. They raise it once sheets differ. The likely
+cause is the busiest core, which is 87 to 92% occupied in those runs, so that every added block adds queueing.
