@@ -73,3 +73,7 @@ Application heartbeats would cost each idle node 120 sends and 120 reads a secon
 `TCP_USER_TIMEOUT` and keepalive probes do that job in the kernel. They do not notice a paused process
 whose buffer has room, which is harmless: consensus has its own timeouts, and the connection is
 usable at once when the process resumes.
+
+In one run, a firewall dropped all packets between four nodes for 20 s. A node had closed all three
+connections after 7.3 s. It had reconnected 0.8 s after the rule was removed, and the waiting proposal
+had its receipt after 1.0 s.

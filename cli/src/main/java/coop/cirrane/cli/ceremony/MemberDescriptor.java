@@ -30,8 +30,8 @@ record MemberDescriptor(
   MemberDescriptor {
     checkArgument(
         version == Json.FORMAT_VERSION, "version must be %s, got %s", Json.FORMAT_VERSION, version);
+    checkArgument(member != null, "expected a member descriptor, as 'ceremony describe' writes it");
     ConfigFiles.checkPresent("name", name);
-    ConfigFiles.checkPresent("member", member);
     ConfigFiles.checkPresent("nodes", nodes);
     ConfigFiles.checkPresent("signature", signature);
     Limits.checkIdentifier("name", name);

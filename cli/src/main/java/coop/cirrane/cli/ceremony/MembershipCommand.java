@@ -11,7 +11,6 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
-import coop.cirrane.node.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +87,7 @@ public final class MembershipCommand {
       @Parameters(paramLabel = "HOST:PORT", description = "Its new address.") String address,
       @Option(names = "--region", paramLabel = "NAME", description = "Its new region.")
           @Nullable String region) {
-    Addresses.check("address", address);
+    NodeInfo.checkAddress(nodeId, address);
     ObjectNode value = createValue("update_node");
     ObjectNode node = value.putObject("node").put("address", address);
     if (region != null) {

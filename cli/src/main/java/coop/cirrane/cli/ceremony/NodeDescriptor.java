@@ -20,7 +20,7 @@ record NodeDescriptor(int version, NodeInfo node, Ed25519Signature signature) {
   NodeDescriptor {
     checkArgument(
         version == Json.FORMAT_VERSION, "version must be %s, got %s", Json.FORMAT_VERSION, version);
-    ConfigFiles.checkPresent("node", node);
+    checkArgument(node != null, "expected a node descriptor, as 'ceremony node' writes it");
     ConfigFiles.checkPresent("signature", signature);
   }
 

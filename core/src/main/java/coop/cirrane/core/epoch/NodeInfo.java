@@ -43,6 +43,14 @@ public record NodeInfo(
         nodeId,
         Limits.MAX_WEIGHT,
         weight);
+    checkAddress(nodeId, address);
+    checkArgument(
+        proofOfPossession.isCompressed(),
+        "proof of possession of node %s must be compressed",
+        nodeId);
+  }
+
+  public static void checkAddress(String nodeId, String address) {
     checkArgument(
         address.length() <= Limits.MAX_ADDRESS_LENGTH
             && ADDRESS.matcher(address).matches()
@@ -50,10 +58,6 @@ public record NodeInfo(
         "address of node %s must be host:port, got \"%s\"",
         nodeId,
         address);
-    checkArgument(
-        proofOfPossession.isCompressed(),
-        "proof of possession of node %s must be compressed",
-        nodeId);
   }
 
   public static NodeInfo read(ByteReader reader) {

@@ -16,8 +16,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.base.Throwables;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -87,6 +89,8 @@ public final class Json {
     T value;
     try {
       value = MAPPER.readValue(json, type);
+    } catch (ValueInstantiationException e) {
+      throw new JsonFormatException(String.valueOf(Throwables.getRootCause(e).getMessage()), e);
     } catch (IOException e) {
       throw new JsonFormatException(
           String.valueOf(

@@ -37,6 +37,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     var root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
+    // Netty warns on a host without a MAC address, which it needs only to label channels.
+    loggerContext.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     loggerContext
         .getLogger("coop.cirrane")
         .setLevel(Level.toLevel(System.getenv("CIRRANE_LOG_LEVEL"), Level.INFO));

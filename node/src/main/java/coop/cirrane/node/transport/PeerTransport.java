@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,7 +67,7 @@ public final class PeerTransport implements AutoCloseable {
   private final PeerTls tls;
   private final Dialer dialer;
   private final InboundScheduler inboundScheduler;
-  private final @Nullable Handler[] handlers = new Handler[Frame.CONTROL_CHANNEL];
+  private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
@@ -101,10 +102,12 @@ public final class PeerTransport implements AutoCloseable {
     return "bootstrap:" + address;
   }
 
-  /** Sets the handler of {@code channel}, before {@link #listen} and {@link #setSnapshot}. */
+  /** Sets the handler of {@code channel}. Until then its frames are dropped. Thread-safe. */
   public void registerChannel(int channel, Handler handler) {
-    checkArgument(handlers[channel] == null, "channel %s is already registered", channel);
-    handlers[channel] = handler;
+    checkArgument(
+        handlers.putIfAbsent(channel, handler) == null,
+        "channel %s is already registered",
+        channel);
   }
 
   /** Starts to accept connections. It must not be called on the replica thread. */
@@ -217,6 +220,8 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   private void onClosed(Connection connection) {
+    // Keeps bytes that TLS still holds from reviving the connection.
+    connection.close();
     unauthenticatedConnections.remove(connection);
     updateBufferedBytes(connection, 0);
     Peer peer = connection.peer;
@@ -266,7 +271,7 @@ public final class PeerTransport implements AutoCloseable {
       return;
     }
     receivedFrameCount.increment();
-    Handler handler = handlers[payload.channel()];
+    Handler handler = handlers.get(payload.channel());
     if (handler == null) {
       reportInvalidInput(peer.id, "unknown channel " + payload.channel());
       return;
