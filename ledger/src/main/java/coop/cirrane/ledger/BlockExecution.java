@@ -58,12 +58,12 @@ final class BlockExecution {
     height = parent.height() + 1;
     batches = parent.batches;
     RecentLeaders leaders = parent.root.leaders().addBlock(leaderIndex, timestampMs);
+    long expiryTimeMs = leaders.getExpiryTimeMs(parent.epoch().snapshot());
     appender = new EntryLog.Appender(parent.root.entries(), parent.epoch().number(), timestampMs);
-    evaluator =
-        new OutcomeEvaluator(parent, overlay, appender, timestampMs, leaders.getExpiryTimeMs());
+    evaluator = new OutcomeEvaluator(parent, overlay, appender, timestampMs, expiryTimeMs);
 
     completeParentRow();
-    registerExpiredBatches(ballots, leaders.getExpiryTimeMs());
+    registerExpiredBatches(ballots, expiryTimeMs);
     ballots.getUpdates().forEach(this::updateBatch);
     newBatch.replacedBatches.forEach(this::removeBatch);
     removeDecidedBatches(ballots);

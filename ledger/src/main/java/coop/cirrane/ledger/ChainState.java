@@ -295,7 +295,7 @@ final class ChainState implements LedgerState {
 
   @Override
   public boolean advancesExpiry(int leaderIndex, long timestampMs) {
-    return hasDueExpiry(root.leaders().getExpiryTimeMs())
+    return hasDueExpiry(root.leaders().getExpiryTimeMs(epoch.snapshot()))
         || batches.hasDeadlineBetween(root.leaders().getLastTimeMs(leaderIndex), timestampMs);
   }
 

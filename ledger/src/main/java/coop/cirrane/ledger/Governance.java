@@ -2,6 +2,7 @@ package coop.cirrane.ledger;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -53,10 +54,16 @@ final class Governance {
     SnapshotChange createChange(Snapshot pending, SignatureScheme scheme);
   }
 
-  /** Defers loading Jackson until the first governance proposal. */
+  /**
+   * Defers loading Jackson until the first governance proposal. It keeps no table of field names,
+   * whose overflow would make one parse depend on earlier ones.
+   */
   private static final class Parser {
     static final JsonMapper MAPPER =
-        JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+        JsonMapper.builder(
+                JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
   }
 
   static boolean isGovernanceType(String type) {

@@ -3,6 +3,7 @@ package coop.cirrane.ledger;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Snapshot;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,8 +38,19 @@ record RecentLeaders(List<Leader> leaders) implements Encodable {
             .toList());
   }
 
-  /** Returns the time before which every deadline is followed by blocks of three leaders. */
-  long getExpiryTimeMs() {
+  /**
+   * Returns the time before which every deadline is followed by blocks of three leaders, or of two
+   * that hold more than half of the weight. Without the second case, expiry can wait hours for a
+   * light node's turn.
+   */
+  long getExpiryTimeMs(Snapshot snapshot) {
+    if (leaders.size() >= 2
+        && 2L
+                * (snapshot.getWeight(leaders.get(0).index)
+                    + snapshot.getWeight(leaders.get(1).index))
+            > snapshot.totalWeight()) {
+      return leaders.get(1).timestampMs;
+    }
     return leaders.size() < LEADER_COUNT ? 0 : leaders.getLast().timestampMs;
   }
 

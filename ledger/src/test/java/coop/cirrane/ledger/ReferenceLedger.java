@@ -113,13 +113,16 @@ final class ReferenceLedger {
       return Optional.of(Outcome.WITHDRAWN);
     }
     long deadlineMs = Math.max(poll.proposal.deadlineMs(), poll.opening.header().timestampMs());
-    long leaderCount =
+    List<Integer> leaders =
         epochHeaders.stream()
             .filter(header -> header.timestampMs() > deadlineMs)
             .map(BlockHeader::leaderIndex)
             .distinct()
-            .count();
-    return leaderCount >= 3 ? Optional.of(Outcome.EXPIRED) : Optional.empty();
+            .toList();
+    long leaderWeight = leaders.stream().mapToLong(snapshot::getWeight).sum();
+    return leaders.size() >= 3 || 2 * leaderWeight > snapshot.totalWeight()
+        ? Optional.of(Outcome.EXPIRED)
+        : Optional.empty();
   }
 
   private Entry.Decision decide(Poll poll, Outcome outcome, Snapshot snapshot) {

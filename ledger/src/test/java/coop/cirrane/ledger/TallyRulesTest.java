@@ -193,6 +193,20 @@ class TallyRulesTest {
   }
 
   @Test
+  void expiresAfterTwoLeadersWithMoreThanHalfOfWeight() {
+    TestChain weighted = new TestChain(TestNetwork.createModelled(30, 30, 20, 20));
+    weighted.openBatch(weighted.createProposal(RULE, "key", "1"));
+    weighted.advanceTime(60_001);
+    weighted.commitEmptyBlock();
+    TestChain half =
+        new TestChain(weighted.network(), ((InMemoryLedgerStore) weighted.store()).copy());
+    half.setLeader(2);
+    assertEquals(List.of(), half.commitEmptyBlock().entries());
+    weighted.setLeader(1);
+    assertEquals(List.of(Outcome.EXPIRED), listOutcomes(weighted.commitEmptyBlock()));
+  }
+
+  @Test
   void withdrawsOnlyOwnOpenProposalAndAfterBallots() {
     SignedProposal first = chain.createProposal(RULE, "a", "1");
     SignedProposal second = chain.createProposal(RULE, "b", "1");

@@ -9,12 +9,15 @@ import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.CheckpointExport;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.RowRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -35,10 +38,10 @@ final class SyncServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SyncServer.class);
   private static final int BYTES_PER_SECOND = 16 << 20;
 
-  /** What a request, and each row that it names, counts toward the rate besides the response. */
-  private static final int REQUEST_COST_BYTES = 8 << 10;
-
-  private static final int ROW_COST_BYTES = 256;
+  /**
+   * Charges the time that a response takes, so that the thread works a quarter of the time at most.
+   */
+  private static final long WORK_NS_PER_BYTE = Math.ceilDiv(250_000_000, BYTES_PER_SECOND);
 
   private static final int MAX_EXPORT_COUNT = 4;
   private static final Duration EXPORT_REUSE_TIME = Duration.ofSeconds(5);
@@ -91,9 +94,10 @@ final class SyncServer implements AutoCloseable {
       return;
     }
     try {
+      long startTimeNs = System.nanoTime();
       byte[] frame = new SyncMessage(request.id, createResponse(request.body)).encode();
-      int rowCount = request.body instanceof SyncMessage.RowsRequest rows ? rows.rows().size() : 0;
-      rateLimiter.acquire(REQUEST_COST_BYTES + ROW_COST_BYTES * rowCount + frame.length);
+      long workCost = (System.nanoTime() - startTimeNs) / WORK_NS_PER_BYTE;
+      rateLimiter.acquire(Math.clamp(workCost, frame.length, Integer.MAX_VALUE));
       send.accept(peerId, writer -> writer.writeFixed(frame));
     } catch (RuntimeException e) {
       LOG.warn("cannot answer a sync request of peer {}", peerId, e);
@@ -161,10 +165,16 @@ final class SyncServer implements AutoCloseable {
     }
     Function<RowRequest, Optional<byte[]>> findRow =
         open == null ? CheckpointExport.createCurrentReader(store) : open.export.createReader();
+    Set<ByteBuffer> keys = new HashSet<>();
     List<byte[]> values = new ArrayList<>();
     for (int byteCount = 0;
         values.size() < requests.size() && byteCount < SyncMessage.RESPONSE_BYTES; ) {
-      values.add(findRow.apply(requests.get(values.size())).orElse(new byte[0]));
+      // A large row with a wrong hash adds nothing to the response, so it is read only once.
+      values.add(
+          Optional.of(requests.get(values.size()))
+              .filter(request -> keys.add(ByteBuffer.wrap(request.key())))
+              .flatMap(findRow)
+              .orElse(new byte[0]));
       byteCount += values.getLast().length;
     }
     return new SyncMessage.Rows(values);
