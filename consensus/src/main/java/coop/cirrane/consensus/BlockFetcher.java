@@ -51,6 +51,13 @@ final class BlockFetcher {
     announcedProposal = Optional.of(proposal);
   }
 
+  /** Returns whether the current leader has announced a block that this node lacks. */
+  boolean isProposalMissing() {
+    return announcedProposal
+        .filter(proposal -> proposal.view() >= certificates.getCurrentView())
+        .isPresent();
+  }
+
   boolean isRequested(Digest blockHash) {
     return missingBlocks.containsKey(blockHash);
   }

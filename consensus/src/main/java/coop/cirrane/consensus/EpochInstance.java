@@ -598,6 +598,7 @@ final class EpochInstance {
     LedgerState finalized = context.environment.getFinalizedState();
     return certificates.getNotarizedView() > certificates.getFinalizedView()
         || tree.hasBlockAt(certificates.getCurrentView())
+        || fetcher.isProposalMissing()
         || (certificates.getFinalizedView() == certificates.getCommittedView()
             && (outbox.hasWork()
                 || ballotCaster.hasWork()

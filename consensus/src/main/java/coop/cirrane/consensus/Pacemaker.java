@@ -88,7 +88,9 @@ final class Pacemaker {
           Math.ceilDiv(Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())), 8);
     } else {
       failedWindowCount++;
-      if (hasTimedOut) {
+      // The leader's timer starts first, so it usually ends a slow window before the others time
+      // out.
+      if (hasTimedOut || (yieldedWindow == Views.getWindow(view) && getWaitMs() >= timeoutMs / 3)) {
         timeoutMs = Math.min(Math.max(MAX_TIMEOUT_MS, minTimeoutMs), timeoutMs * 3 / 2);
       }
     }
