@@ -32,8 +32,9 @@ in each view, caught it at seed 2. The other planted faults were caught within 2
 | 6 | A leader built on a dropped branch and threw, after a rival block under its own key was finalized. | 1 of 2,000 seeds |
 | 7 | A node that halted on a fork told nobody, so the other branch went on. | Scripted |
 | 8 | A returning node resent its backlog of sheets at 64 batches a second. | Scripted, 750 open batches |
-| 9 | Expiry waited for a third leader drawn by weight. With weights of 10,000, 10,000, 10,000 and a small one, and one heavy node faulty, 316 windows did not suffice. | 1 of 12,000 seeds |
+| 9 | Expiry waited for a third leader drawn by weight. With weights of 10,000, 10,000, 10,000 and a small one, and one heavy node faulty, 316 windows did not suffice. Two leaders with more than half of the weight now suffice too. | 1 of 12,000 seeds |
 | 10 | The search for dissenting votes rescanned all agreeing votes twice a second: 28% of the simulator's processor time. | A profile |
+| 11 | Only a node that timed out raised its timeout. The leader's timer starts first and its nullify ends the window, so each new leader started from the least timeout. Followers now raise theirs too, and an announced block that is missing counts as work. Windows lost before the first decision: 10 before and 4 after for 100 nodes with delays of up to 700 ms, 5 and 2 for 135 withholding relays among 150 nodes. | A run of 600 nodes that passed with 0 blocks. The liveness check had skipped its proposal whenever the honest weight was below 67%; it no longer does. |
 
 Not changed: a leader that proposes an empty block every 350 ms censors for its whole window, 11 s. Ending a
 window some seconds after one node complains would shorten that, but would also let a node of weight 1 cut off

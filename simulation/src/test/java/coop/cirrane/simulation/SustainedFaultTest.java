@@ -9,13 +9,18 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.byzantine.WithholdingRelay;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Network;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +86,26 @@ class SustainedFaultTest extends ClusterTest {
     cluster.getNetwork().setConditions(new Network.Conditions(lossProbability, 0, 1, maxDelayMs));
     submitFor(Duration.ofSeconds(20), ProposalType.DISPATCH_RULE, 500);
     client.waitUntilSettled(Duration.ofMinutes(1));
+  }
+
+  /** Each new leader must have learned the longer timeout from the windows of the others. */
+  @Test
+  void timeoutsOfManyNodesAdaptToASlowNetworkWithinAFewWindows() {
+    start(createOptions(1, 100).setConfig(Configs.create(true)));
+    cluster.getNetwork().setConditions(new Network.Conditions(0, 0, 1, 700));
+    assertProposalPasses();
+    assertTrue(cluster.getLeader().getStatus().nullifiedWindowCount() <= 5);
+  }
+
+  @Test
+  void blocksGetPastHundredsOfWithholdingRelays() {
+    List<Integer> weights = new ArrayList<>(Collections.nCopies(135, 1));
+    weights.addAll(Collections.nCopies(15, 19));
+    ClusterOptions options = new ClusterOptions(1, weights).setConfig(Configs.create(true));
+    IntStream.range(0, 135).forEach(index -> options.setBehavior(index, new WithholdingRelay()));
+    start(options);
+    assertProposalPasses();
+    assertTrue(cluster.getLeader().getStatus().nullifiedWindowCount() <= 3);
   }
 
   @Test

@@ -6,6 +6,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedClient;
@@ -155,17 +156,24 @@ public final class RandomScenario {
             .filter(node -> !cluster.getInvariants().isFaulty(node.nodeId()))
             .mapToLong(NodeInfo::weight)
             .sum();
-    if (100 * honestWeight >= 67 * snapshot.totalWeight()) {
-      Outcome outcome =
-          client.waitForOutcome(
-              client.submit(ProposalType.DISPATCH_RULE, RECOVERY_TIMEOUT.multipliedBy(2)),
-              RECOVERY_TIMEOUT);
-      Violation.check(
-          outcome == Outcome.PASSED,
-          Violation.Kind.LIVENESS,
-          "a proposal that all honest nodes approve is %s",
-          outcome);
+    SignedProposal proposal =
+        client.submit(ProposalType.DISPATCH_RULE, RECOVERY_TIMEOUT.multipliedBy(3));
+    cluster.runUntil(
+        "a new proposal is opened",
+        RECOVERY_TIMEOUT,
+        () -> cluster.getInvariants().isOpened(proposal.id()));
+    // The honest weight can be a commit quorum and still fall short of 67%.
+    boolean canPass = 100 * honestWeight >= 67 * snapshot.totalWeight();
+    if (!canPass) {
+      cluster.runUntilCaughtUp(RECOVERY_TIMEOUT);
+      cluster.getActiveNodes().forEach(node -> client.withdraw(proposal, node));
     }
+    Outcome outcome = client.waitForOutcome(proposal, RECOVERY_TIMEOUT);
+    Violation.check(
+        outcome == Outcome.PASSED || !canPass,
+        Violation.Kind.LIVENESS,
+        "a proposal that all honest nodes approve is %s",
+        outcome);
   }
 
   /**
