@@ -155,14 +155,18 @@ final class EntryReader implements MerkleNodeSource {
     if (cached != null) {
       return cached;
     }
+    Digest hash = loadNode(level, index);
+    store.getMerkleNodes().putAll(List.of(new MerkleNode(level, index, hash)));
+    return hash;
+  }
+
+  private Digest loadNode(int level, long index) {
     // The index also holds the low nodes on the edge of missing history.
     if (level >= BlockIndexer.MIN_STORED_LEVEL
         || !store.getManifest().holdsEntries(index << level, (index + 1) << level)) {
       byte[] stored = store.getIndex().getState(IndexKeys.forMerkleNode(level, index));
       if (stored != null) {
-        Digest hash = Digest.fromBytes(stored);
-        store.getMerkleNodes().putAll(List.of(new MerkleNode(level, index, hash)));
-        return hash;
+        return Digest.fromBytes(stored);
       }
       if (level >= BlockIndexer.MIN_STORED_LEVEL) {
         throw new HistoryUnavailableException(

@@ -37,6 +37,7 @@ public final class LedgerStorage implements Closeable {
   /** A file in the index directory that makes the next start rebuild the index. */
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
+  private static final long BLOCK_CACHE_BYTES = 16 << 20;
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -138,7 +139,8 @@ public final class LedgerStorage implements Closeable {
         deleteIndex(directory);
       }
       try {
-        return new RocksDatabase(Files.createDirectories(directory), onCorruption);
+        return new RocksDatabase(
+            Files.createDirectories(directory), BLOCK_CACHE_BYTES, onCorruption);
       } catch (RocksDBException e) {
         if (isCorrupt || !RocksDatabase.isCorruption(e)) {
           throw new StorageException("cannot open the index in " + directory, e);

@@ -52,7 +52,6 @@ final class RocksDatabase implements AutoCloseable {
     INDEX
   }
 
-  private static final long BLOCK_CACHE_BYTES = 16 << 20;
   private static final long MEMTABLE_BYTES = 8 << 20;
 
   private final Path directory;
@@ -73,11 +72,12 @@ final class RocksDatabase implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
-  RocksDatabase(Path directory, Consumer<RocksDBException> onCorruption) throws RocksDBException {
+  RocksDatabase(Path directory, long blockCacheByteCount, Consumer<RocksDBException> onCorruption)
+      throws RocksDBException {
     RocksDB.loadLibrary();
     this.directory = directory;
     this.onCorruption = onCorruption;
-    Cache blockCache = register(new LRUCache(BLOCK_CACHE_BYTES, 2, false, 0.5));
+    Cache blockCache = register(new LRUCache(blockCacheByteCount, 2, false, 0.5));
     // Partitioned indexes and filters in the block cache bound memory at any ledger size.
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()

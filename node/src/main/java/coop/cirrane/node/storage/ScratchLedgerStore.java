@@ -29,6 +29,9 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -40,6 +43,12 @@ import org.rocksdb.RocksDBException;
 final class ScratchLedgerStore implements LedgerStore, Closeable {
   private static final int MAX_MEMORY_BLOCK_COUNT = 64;
 
+  private static final long FLUSH_INTERVAL_MS = 50;
+  private static final long BLOCK_CACHE_BYTES = 256 << 20;
+
+  private final ScheduledExecutorService flushThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("audit-flush").daemon().factory());
   private final Path directory;
   private final RocksDatabase rocksDatabase;
   private final BufferedDatabase database;
@@ -53,11 +62,14 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
   ScratchLedgerStore() throws IOException {
     directory = Files.createTempDirectory("cirrane-audit");
     try {
-      rocksDatabase = new RocksDatabase(directory, _ -> {});
+      rocksDatabase = new RocksDatabase(directory, BLOCK_CACHE_BYTES, _ -> {});
     } catch (RocksDBException e) {
       throw new StorageException("cannot create the audit's state in " + directory, e);
     }
     database = new BufferedDatabase(rocksDatabase, () -> {});
+    // A failure stays recorded in the database, and the next write reports it.
+    flushThread.scheduleWithFixedDelay(
+        () -> database.flush(false), FLUSH_INTERVAL_MS, FLUSH_INTERVAL_MS, TimeUnit.MILLISECONDS);
     state = database.getReader(Table.STATE);
     spilledBlocks = database.getReader(Table.INDEX);
   }
@@ -139,6 +151,7 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
 
   @Override
   public void close() throws IOException {
+    flushThread.close();
     rocksDatabase.close();
     LedgerStorage.deleteDirectory(directory);
   }
