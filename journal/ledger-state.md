@@ -24,8 +24,9 @@ unchanged decoding step is given as a control.
 | --- | --- | --- | --- | --- |
 | One row and one read per opened ID, one read per key version | 52 | 0.9-1.0 ms | 7.7-9.1 ms | 7.0-7.7 ms |
 | IDs and versions in memory, sweep at half the rate | 112 | 0.7-1.0 ms | 3.8-5.5 ms | 3.6-4.4 ms |
+| The same, with UTF-8 lengths from the JDK's encoder and later changes to storage | 25 | 0.6-0.9 ms | 2.4-3.7 ms | 2.1-2.4 ms |
 
-The three changes were measured together. A profile of a follower before them gave, per proposal, 8 us for the version
+The three changes of the second row were measured together. A profile of a follower before them gave, per proposal, 8 us for the version
 read, 4 us for the ID read and 5 us for the sweep.
 
 Wrong guesses:

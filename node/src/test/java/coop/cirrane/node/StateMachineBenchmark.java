@@ -1,4 +1,4 @@
-package coop.cirrane.node.sync;
+package coop.cirrane.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
