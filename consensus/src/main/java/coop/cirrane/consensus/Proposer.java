@@ -25,6 +25,7 @@ final class Proposer {
    */
   private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.2;
 
+  private static final long POLL_INTERVAL_MS = 5;
   private static final double RECORD_COUNT_DECAY = 0.9;
 
   private final EpochContext context;
@@ -148,8 +149,12 @@ final class Proposer {
         parent.hasQueuedWork()
             || parent.advancesExpiry(context.selfIndex, timestampMs)
             || isEmptyBlockDue(parentView, view);
-    boolean hasItems = isRequired || mempool.hasOtherItems() || sheetPool.hasSheets(parent);
-    if (!hasItems && !mempool.hasProposals()) {
+    long batchDueMs = mempool.hasProposals() ? lastBatchMs + getBatchIntervalMs() : Long.MAX_VALUE;
+    long workDueMs =
+        isRequired || mempool.hasOtherItems()
+            ? Environment.NEVER_MS
+            : Math.min(batchDueMs, sheetPool.getDueMs(parent));
+    if (workDueMs == Long.MAX_VALUE) {
       boolean isSettled = parentView == certificates.getCommittedView();
       if (isSettled && (pacemaker.isWindowEndRequested() || parent.hasDueExpiry(timestampMs))) {
         voter.nullify();
@@ -157,17 +162,21 @@ final class Proposer {
       return;
     }
     long nowMs = context.getNowMs();
-    long batchDueMs = lastBatchMs + getBatchIntervalMs();
-    long dueMs =
-        Math.max(lastBlockMs + blockIntervalMs, hasItems ? Environment.NEVER_MS : batchDueMs);
+    long dueMs = Math.max(lastBlockMs + blockIntervalMs, workDueMs);
     if (nowMs < dueMs) {
-      scheduleWakeUp(dueMs - nowMs);
+      // Past the block interval, a sheet or proposal that arrives can make a block due earlier.
+      scheduleWakeUp(
+          nowMs < lastBlockMs + blockIntervalMs
+              ? lastBlockMs + blockIntervalMs - nowMs
+              : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
       return;
     }
     BlockBuilder builder =
         context.environment.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
     boolean hasContent = mempool.takeOtherItems(builder);
-    hasContent |= sheetPool.takeSheets(builder, parent);
+    // The next leader lacks the sheets that were sent before the handoff began.
+    boolean isLastBlock = view == Views.getLastView(Views.getWindow(view));
+    hasContent |= sheetPool.takeSheets(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
     // Waiting for the next block would delay the batch by more than opening it now advances it.
     if (!builder.isBoundary()
         && nowMs + blockIntervalMs / 2 >= batchDueMs
@@ -205,7 +214,7 @@ final class Proposer {
     if (!isWakeUpScheduled) {
       isWakeUpScheduled = true;
       context.runLater(
-          Math.min(delayMs, blockIntervalMs),
+          delayMs,
           () -> {
             isWakeUpScheduled = false;
             onProgress.run();

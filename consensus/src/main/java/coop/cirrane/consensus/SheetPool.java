@@ -31,6 +31,8 @@ import java.util.function.BiConsumer;
 final class SheetPool {
 
   private static final int MAX_SHEETS_PER_SIGNER = 64;
+  private static final long OPEN_BATCH_HOLD_MS = 150;
+  private static final long DECIDED_BATCH_HOLD_MS = 250;
   private static final long FORWARD_AFTER_MS = 2_000;
   private static final long RETENTION_MS = 5_000;
 
@@ -59,6 +61,11 @@ final class SheetPool {
   private static final class BatchSheets {
     final Map<Integer, HeldSheet> sheetsBySigner = new LinkedHashMap<>();
     final Set<ChoiceVector> seenChoices = new HashSet<>();
+    final long createdMs;
+
+    BatchSheets(long createdMs) {
+      this.createdMs = createdMs;
+    }
   }
 
   private final EpochContext context;
@@ -72,9 +79,36 @@ final class SheetPool {
     sheetCounts = new int[context.getNodeCount()];
   }
 
-  boolean hasSheets(LedgerState tip) {
+  /**
+   * Returns when the next block should record sheets, or {@link Long#MAX_VALUE} if there are none.
+   */
+  long getDueMs(LedgerState tip) {
     return batches.keySet().stream()
-        .anyMatch(openingHash -> tip.findBatch(openingHash).isPresent());
+        .flatMap(openingHash -> tip.findBatch(openingHash).stream())
+        .mapToLong(this::getDueMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Each group costs every node a pairing check, so sheets wait for each other unless they can
+   * decide a proposal now. See journal/ballot-certificates.md.
+   */
+  private long getDueMs(Batch batch) {
+    BatchSheets sheets = requireNonNull(batches.get(batch.openingHash()));
+    long silentWeight = 0;
+    for (int nodeIndex = 0; nodeIndex < context.getNodeCount(); nodeIndex++) {
+      if (!batch.hasSheet(nodeIndex) && !sheets.sheetsBySigner.containsKey(nodeIndex)) {
+        silentWeight += context.getWeight(nodeIndex);
+      }
+    }
+    if (silentWeight == 0
+        || (batch.hasOpenProposals()
+            && 3 * silentWeight < context.epoch.snapshot().totalWeight())) {
+      return sheets.createdMs;
+    }
+    return sheets.createdMs
+        + (batch.hasOpenProposals() ? OPEN_BATCH_HOLD_MS : DECIDED_BATCH_HOLD_MS);
   }
 
   /**
@@ -110,7 +144,8 @@ final class SheetPool {
       return false;
     }
     Map<Integer, HeldSheet> sheetsBySigner =
-        batches.computeIfAbsent(held.sheet.openingHash(), _ -> new BatchSheets()).sheetsBySigner;
+        batches.computeIfAbsent(held.sheet.openingHash(), _ -> new BatchSheets(held.receivedMs))
+            .sheetsBySigner;
     HeldSheet earlier = sheetsBySigner.get(held.signerIndex);
     if (earlier == null) {
       sheetCounts[held.signerIndex]++;
@@ -125,13 +160,13 @@ final class SheetPool {
   }
 
   /**
-   * Moves the sheets for the batches of {@code tip} into a block, and returns whether it took any.
+   * Moves the sheets that are due by {@code dueMs} into a block, and returns whether it took any.
    */
-  boolean takeSheets(BlockBuilder builder, LedgerState tip) {
+  boolean takeSheets(BlockBuilder builder, LedgerState tip, long dueMs) {
     boolean hasAdded = false;
     for (Digest openingHash : List.copyOf(batches.keySet())) {
       Batch batch = tip.findBatch(openingHash).orElse(null);
-      if (batch == null) {
+      if (batch == null || getDueMs(batch) > dueMs) {
         continue;
       }
       Map<ChoiceVector, List<HeldSheet>> groups = new LinkedHashMap<>();

@@ -25,6 +25,9 @@ public interface Batch {
   /** Returns the choices that the chain has recorded for a node; blank where it has none. */
   ChoiceVector getRecordedChoices(int nodeIndex);
 
+  /** Returns whether the chain has recorded a sheet of the node. */
+  boolean hasSheet(int nodeIndex);
+
   /** Returns the records of this batch in chain order. Reads the store. */
   List<BallotRecord> getRecords();
 

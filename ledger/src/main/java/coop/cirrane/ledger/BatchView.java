@@ -49,10 +49,19 @@ final class BatchView implements Batch {
 
   @Override
   public ChoiceVector getRecordedChoices(int nodeIndex) {
+    return getTally().getChoices(nodeIndex);
+  }
+
+  @Override
+  public boolean hasSheet(int nodeIndex) {
+    return getTally().hasSheet(nodeIndex);
+  }
+
+  private Tally getTally() {
     if (tally == null) {
       tally = cache.getTally(summary, overlay);
     }
-    return tally.getChoices(nodeIndex);
+    return tally;
   }
 
   @Override
