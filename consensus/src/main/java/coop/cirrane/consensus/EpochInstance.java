@@ -428,9 +428,6 @@ final class EpochInstance {
     }
     if (previousWindow != targets.currentWindow()) {
       owner.onViewChanged();
-      if (pacemaker.isLeaderAbsent()) {
-        voter.nullify();
-      }
     }
   }
 
@@ -560,12 +557,23 @@ final class EpochInstance {
       }
     }
     if (voter.isEnabled()
-        && isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)
+        && isHeartbeatExpected()
         && nowMs - announcedMs >= Pacemaker.HEARTBEAT_INTERVAL_MS) {
       announcedMs = nowMs;
       context.send(context.streamPeers(), createStatus());
     }
     advance();
+  }
+
+  /**
+   * A heartbeat costs a message to every node, so later leaders send none while the window runs
+   * well.
+   */
+  private boolean isHeartbeatExpected() {
+    if (pacemaker.isViewLate() || voter.hasNullifiedCurrentWindow()) {
+      return isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT);
+    }
+    return context.isLeader(targets.currentWindow()) || context.isLeader(targets.lastWindow());
   }
 
   private void requestMissingCertificates() {

@@ -28,7 +28,11 @@ final class Mempool {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
   private static final int MAX_READY_COUNT = 2_048;
-  private static final int VERIFICATION_CHUNK_SIZE = 128;
+  private static final int VERIFICATION_CHUNK_SIZE = 256;
+
+  /** A result waits for the replica thread, so the worker needs another chunk meanwhile. */
+  private static final int MAX_PENDING_CHUNK_COUNT = 3;
+
   private static final int TURN_SIZE = 32;
   private static final int MAX_OTHER_ITEM_COUNT = 1_024;
 
@@ -47,7 +51,7 @@ final class Mempool {
   private final Set<Evidence> evidence = new LinkedHashSet<>();
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
   private long queuedByteCount;
-  private boolean isVerifying;
+  private int pendingChunkCount;
 
   Mempool(EpochContext context, CertificateStore certificates, BlockTree tree, Runnable onWork) {
     this.context = context;
@@ -180,7 +184,7 @@ final class Mempool {
   }
 
   void verifyNextChunk() {
-    if (isVerifying
+    if (pendingChunkCount == MAX_PENDING_CHUNK_COUNT
         || queuesBySender.isEmpty()
         || readyProposals.size() >= MAX_READY_COUNT
         || !isAboutToPropose()) {
@@ -207,11 +211,11 @@ final class Mempool {
         queuesBySender.put(turn.getKey(), queue);
       }
     }
-    isVerifying = true;
+    pendingChunkCount++;
     context.offload(
         () -> findInvalidSenders(chunk),
         invalidSenders -> {
-          isVerifying = false;
+          pendingChunkCount--;
           invalidSenders.forEach(
               senderIndex -> context.ignoreNode(senderIndex, "invalid signature on a proposal"));
           chunk.keySet().removeAll(invalidSenders);

@@ -2,14 +2,14 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.core.vote.Views;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Decides when this node gives up on a leader: one that is silent, or makes no progress on work.
  */
 final class Pacemaker {
-  /** The leaders of this many windows after the current one send heartbeats too. */
+  /**
+   * The leaders of this many windows after the current one send heartbeats when it is about to end.
+   */
   static final int UPCOMING_WINDOW_COUNT = 2;
 
   static final long HEARTBEAT_INTERVAL_MS = 200;
@@ -22,14 +22,20 @@ final class Pacemaker {
   private final long minTimeoutMs;
   private final long[] lastHeartbeatMs;
 
-  /** By window, since when its leader has been expected to send heartbeats. */
-  private final NavigableMap<Long, Long> heartbeatStartMs = new TreeMap<>();
-
   private long timeoutMs;
   private long view = Views.BASE_VIEW;
+  private long viewStartMs;
+
+  /** Since when this node has been able to hear the current leader. */
   private long windowStartMs;
+
   private long waitStartMs;
   private boolean hasTimedOut;
+  private boolean isRunning;
+
+  /** Whether this node was listening just before the window began. */
+  private boolean isSkippable;
+
   private int failedWindowCount;
   private long windowToEnd = -1;
   private long yieldedWindow = -1;
@@ -97,13 +103,11 @@ final class Pacemaker {
     view = newView;
     hasTimedOut = false;
     waitStartMs = context.getNowMs();
+    viewStartMs = waitStartMs;
     if (isNewWindow) {
-      long window = Views.getWindow(view);
       windowStartMs = waitStartMs;
-      heartbeatStartMs.headMap(window).clear();
-      for (int offset = 0; offset <= UPCOMING_WINDOW_COUNT; offset++) {
-        heartbeatStartMs.putIfAbsent(window + offset, windowStartMs);
-      }
+      isSkippable = isRunning;
+      isRunning = true;
     }
     return isNewWindow;
   }
@@ -111,7 +115,8 @@ final class Pacemaker {
   /** Starts all timers again, after a time in which this node could not observe the others. */
   void restartTimers() {
     waitStartMs = context.getNowMs();
-    heartbeatStartMs.replaceAll((_, _) -> waitStartMs);
+    windowStartMs = waitStartMs;
+    isSkippable = false;
   }
 
   /** Returns whether this node should nullify the current view. */
@@ -125,22 +130,29 @@ final class Pacemaker {
     return hasTimedOut || yieldedWindow == Views.getWindow(view) || isLeaderAbsent();
   }
 
+  /** Returns whether the window may be about to end by nullification. */
+  boolean isViewLate() {
+    return context.getNowMs() - viewStartMs >= HEARTBEAT_INTERVAL_MS;
+  }
+
   /**
-   * Returns whether the leader fell silent before its window began, so that it is skipped at once.
+   * Returns whether the leader was silent as its window approached, so that it is skipped early.
    */
-  boolean isLeaderAbsent() {
-    return failedWindowCount <= MAX_SKIPPED_WINDOW_COUNT
-        && lastHeartbeatMs[context.schedule.getLeader(Views.getWindow(view))] < windowStartMs
-        && getLeaderSilenceMs() >= minTimeoutMs + HEARTBEAT_INTERVAL_MS / 2;
+  private boolean isLeaderAbsent() {
+    return isSkippable
+        && failedWindowCount <= MAX_SKIPPED_WINDOW_COUNT
+        && getLastHeartbeatMs() < windowStartMs - minTimeoutMs - HEARTBEAT_INTERVAL_MS
+        && context.getNowMs() - windowStartMs >= minTimeoutMs / 4;
   }
 
   private long getLeaderSilenceMs() {
+    return context.getNowMs() - Math.max(getLastHeartbeatMs(), windowStartMs);
+  }
+
+  private long getLastHeartbeatMs() {
     long window = Views.getWindow(view);
-    if (context.isLeader(window)) {
-      return 0;
-    }
-    long heardMs = lastHeartbeatMs[context.schedule.getLeader(window)];
-    return context.getNowMs()
-        - Math.max(heardMs, heartbeatStartMs.getOrDefault(window, windowStartMs));
+    return context.isLeader(window)
+        ? context.getNowMs()
+        : lastHeartbeatMs[context.schedule.getLeader(window)];
   }
 }

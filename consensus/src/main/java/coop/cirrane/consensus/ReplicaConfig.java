@@ -2,7 +2,6 @@ package coop.cirrane.consensus;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.core.Limits;
 import java.util.List;
 
 /**
@@ -30,8 +29,7 @@ public record ReplicaConfig(
     VoteRouting voteRouting,
     List<String> bootstrapPeerIds) {
   public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(
-          0, 0, 400, Limits.MAX_NODE_COUNT, 4, 16, VoteRouting.ZONE_COLLECTORS, List.of());
+      new ReplicaConfig(0, 0, 400, 32, 4, 16, VoteRouting.ZONE_COLLECTORS, List.of());
 
   /** The paths from voters to certificates. journal/vote-collection.md compares them. */
   public enum VoteRouting {
