@@ -7,6 +7,8 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
@@ -15,8 +17,8 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,9 @@ final class BallotCaster {
   private static final int MAX_SHEETS_PER_STEP = 32;
 
   private static final class OwnSheet {
-    final List<SignedProposal> proposals;
+    /** Packed, since a stalled threshold keeps many batches open. */
+    final byte[] proposalIds;
+
     final long openingView;
 
     /** All choices passed to the signer so far. */
@@ -45,7 +49,9 @@ final class BallotCaster {
     boolean isOpeningFinal;
 
     OwnSheet(Batch batch, ChoiceVector choices) {
-      this.proposals = batch.proposals();
+      ByteWriter writer = new ByteWriter(choices.size() * Digest.LENGTH);
+      batch.proposals().forEach(proposal -> writer.write(proposal.id()));
+      this.proposalIds = writer.toBytes();
       this.openingView = batch.openingHeader().view();
       this.choices = choices;
     }
@@ -54,6 +60,7 @@ final class BallotCaster {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
+  private final SheetRelay sheetRelay;
   private final Supplier<SigningHistory> getHistory;
 
   /** By proposal ID, the choices that an epoch boundary voided. */
@@ -71,8 +78,10 @@ final class BallotCaster {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
+      SheetRelay sheetRelay,
       Supplier<SigningHistory> getHistory,
       Map<Digest, Choice> carriedChoices) {
+    this.sheetRelay = sheetRelay;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -200,7 +209,7 @@ final class BallotCaster {
       if (context.getNowMs() - own.sentMs >= RESEND_INTERVAL_MS) {
         own.sentWindow = -1;
       }
-      if (own.sentWindow < targets.lastWindow()
+      if (own.sentWindow < targets.currentWindow()
           && isRecordable(entry.getKey(), own, tip)
           && sheetCount++ < MAX_SHEETS_PER_STEP) {
         send(own, targets);
@@ -210,8 +219,13 @@ final class BallotCaster {
   }
 
   private void send(OwnSheet own, LeaderTargets targets) {
+    Message.SheetVote vote = requireNonNull(own.vote);
+    OptionalInt relay = sheetRelay.takeRelay(vote.sheet().openingHash());
     context.send(
-        targets.streamLeadersAfter(own.sentWindow, context.schedule), requireNonNull(own.vote));
+        relay.isPresent()
+            ? relay.stream()
+            : targets.streamLeadersAfter(own.sentWindow, context.schedule),
+        vote);
     own.sentWindow = targets.lastWindow();
     own.sentMs = context.getNowMs();
   }
@@ -277,9 +291,11 @@ final class BallotCaster {
   Map<Digest, Choice> exportChoices() {
     Map<Digest, Choice> choices = new HashMap<>(carriedChoices);
     for (OwnSheet own : sheets.values()) {
+      ByteReader proposalIds = new ByteReader(own.proposalIds);
       for (int position = 0; position < own.choices.size(); position++) {
+        Digest proposalId = Digest.read(proposalIds);
         if (own.isOpeningFinal && own.choices.get(position) != Choice.BLANK) {
-          choices.put(own.proposals.get(position).id(), own.choices.get(position));
+          choices.put(proposalId, own.choices.get(position));
         }
       }
     }

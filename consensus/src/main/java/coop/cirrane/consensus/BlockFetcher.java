@@ -12,10 +12,7 @@ import java.util.Optional;
 
 /** Asks peers for the blocks and certificates that dissemination did not deliver. */
 final class BlockFetcher {
-  /** A block that is only late arrives within this time. */
-  private static final long FIRST_REQUEST_DELAY_MS = 50;
 
-  private static final long RETRY_INTERVAL_MS = 100;
   private static final long MAX_RETRY_INTERVAL_MS = 1_000;
   private static final int MAX_MISSING_COUNT = 16;
 
@@ -35,13 +32,16 @@ final class BlockFetcher {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
+  private final Pacemaker pacemaker;
   private Map<Digest, MissingBlock> missingBlocks = new LinkedHashMap<>();
   private Optional<Statement> announcedProposal = Optional.empty();
   private long certificateRequestMs = Environment.NEVER_MS;
   private int certificateRequestCount;
 
-  BlockFetcher(EpochContext context, CertificateStore certificates, BlockTree tree) {
+  BlockFetcher(
+      EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
     this.context = context;
+    this.pacemaker = pacemaker;
     this.certificates = certificates;
     this.tree = tree;
   }
@@ -97,9 +97,14 @@ final class BlockFetcher {
   private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
     missing.requestMs =
         context.getNowMs()
-            + Math.min(MAX_RETRY_INTERVAL_MS, RETRY_INTERVAL_MS * (1 + missing.attempt / 4));
+            + Math.min(MAX_RETRY_INTERVAL_MS, getRequestDelayMs() * (1 + missing.attempt / 4));
     missing.attempt++;
     context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
+  }
+
+  /** A block that is only late arrives within this time. It grows when the network is congested. */
+  private long getRequestDelayMs() {
+    return pacemaker.getTimeoutMs() / 4;
   }
 
   private int selectHolder(MissingBlock missing) {
@@ -166,7 +171,7 @@ final class BlockFetcher {
           blockHash,
           missingBlocks.getOrDefault(
               blockHash,
-              new MissingBlock(view, holders, context.getNowMs() + FIRST_REQUEST_DELAY_MS)));
+              new MissingBlock(view, holders, context.getNowMs() + getRequestDelayMs())));
     }
   }
 }

@@ -117,7 +117,7 @@ final class ClaimExchange {
   void onLateMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.SheetVote sheet -> sheetPool.onSheet(senderIndex, sheet, false);
+      case Message.SheetVote sheet -> sheetPool.onSheet(senderIndex, sheet);
       case Message.Claims claims -> onClaims(senderIndex, claims.claims());
       default -> {}
     }

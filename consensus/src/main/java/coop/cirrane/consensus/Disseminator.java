@@ -38,14 +38,16 @@ final class Disseminator {
 
   private final EpochContext context;
   private final Pacemaker pacemaker;
+  private final SheetRelay sheetRelay;
   private final int groupSize;
   private final List<Group> groups = new ArrayList<>();
   private final long[] lastMessageMs;
   private final long[] acknowledgedViews;
   private final NavigableMap<Long, Integer> forwardCountsByView = new TreeMap<>();
 
-  Disseminator(EpochContext context, Pacemaker pacemaker) {
+  Disseminator(EpochContext context, Pacemaker pacemaker, SheetRelay sheetRelay) {
     this.context = context;
+    this.sheetRelay = sheetRelay;
     this.pacemaker = pacemaker;
     int nodeCount = context.getNodeCount();
     groupSize = (int) Math.ceil(Math.sqrt(nodeCount));
@@ -105,6 +107,7 @@ final class Disseminator {
         || forwardCountsByView.merge(header.view(), 1, Integer::sum) > 2) {
       return;
     }
+    sheetRelay.onBlockRelayed(proposal.block().block().hash(), targets);
     context.send(
         header.leaderIndex(), new Message.RelayAck(context.getEpochNumber(), header.view()));
     context.send(
@@ -138,6 +141,10 @@ final class Disseminator {
           relaysByGroup
               .values()
               .removeIf(relayIndex -> acknowledgedViews[relayIndex] >= block.block().view());
+          if (2 * relaysByGroup.size() > groups.size()) {
+            return; // This node's own link is the likely cause, and resending would congest it
+            // further.
+          }
           relaysByGroup.forEach(
               (group, relayIndex) -> {
                 lastMessageMs[relayIndex] = Environment.NEVER_MS;

@@ -75,6 +75,7 @@ final class EpochInstance {
   private final Disseminator disseminator;
   private final Mempool mempool;
   private final SheetPool sheetPool;
+  private final SheetRelay sheetRelay;
   final ClaimExchange claimExchange;
   private final Proposer proposer;
   private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
@@ -116,13 +117,15 @@ final class EpochInstance {
               addVerifiedCertificate(certificate);
               advance();
             });
-    fetcher = new BlockFetcher(context, certificates, tree);
-    disseminator = new Disseminator(context, pacemaker);
+    fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
+    sheetRelay = new SheetRelay(context, this::getTargets);
+    disseminator = new Disseminator(context, pacemaker, sheetRelay);
     mempool = new Mempool(context, certificates, tree, this::proposeSoon);
-    sheetPool = new SheetPool(context, detector::reportConflict);
+    sheetPool = new SheetPool(context, certificates, detector::reportConflict);
     claimExchange = new ClaimExchange(context, certificates, detector, sheetPool, owner::getHubIds);
     ballotCaster =
-        new BallotCaster(context, certificates, tree, owner::getSigningHistory, carriedChoices);
+        new BallotCaster(
+            context, certificates, tree, sheetRelay, owner::getSigningHistory, carriedChoices);
     proposer =
         new Proposer(
             context,
@@ -192,7 +195,13 @@ final class EpochInstance {
         }
       }
       case Message.SheetVote sheet -> {
-        sheetPool.onSheet(senderIndex, sheet, isUpcomingLeader(1));
+        if (!sheetRelay.onSheet(senderIndex, sheet)) {
+          sheetPool.onSheet(senderIndex, sheet);
+          proposeSoon();
+        }
+      }
+      case Message.SheetBundle bundle -> {
+        sheetPool.onBundle(bundle);
         proposeSoon();
       }
       case Message.Submission submission -> onSubmission(senderIndex, submission.items());
@@ -265,6 +274,9 @@ final class EpochInstance {
     if (!isKnown && (isExpected || fetcher.isRequested(signed.block().hash()))) {
       pacemaker.onHeartbeat(header.leaderIndex());
       PendingBlock pending = new PendingBlock(signed);
+      if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
+        sheetRelay.onBlockReceived(pending.hash(), senderIndex);
+      }
       tree.add(pending);
       fetcher.onBlockReceived(senderIndex, pending);
     }

@@ -27,7 +27,11 @@ import java.util.function.Predicate;
 final class Mempool {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
-  private static final int MAX_READY_COUNT = 2_048;
+
+  /** A backlog in larger blocks takes so long to relay that nodes time out and fetch them. */
+  private static final int MAX_BLOCK_PROPOSAL_COUNT = 1_024;
+
+  private static final int MAX_READY_COUNT = MAX_BLOCK_PROPOSAL_COUNT;
   private static final int VERIFICATION_CHUNK_SIZE = 256;
 
   /** A result waits for the replica thread, so the worker needs another chunk meanwhile. */
@@ -156,12 +160,14 @@ final class Mempool {
 
   /** Moves proposals into a block, and returns whether it took any. */
   boolean takeProposals(BlockBuilder builder) {
-    boolean hasAdded = false;
-    while (!readyProposals.isEmpty() && !builder.isBatchFull()) {
-      hasAdded |= builder.addProposal(readyProposals.pollFirstEntry().getValue());
+    int count = 0;
+    while (!readyProposals.isEmpty()
+        && !builder.isBatchFull()
+        && count < MAX_BLOCK_PROPOSAL_COUNT) {
+      count += builder.addProposal(readyProposals.pollFirstEntry().getValue()) ? 1 : 0;
     }
     verifyNextChunk();
-    return hasAdded;
+    return count > 0;
   }
 
   void clear() {

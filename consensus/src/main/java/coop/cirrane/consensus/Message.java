@@ -1,5 +1,7 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;
@@ -32,7 +34,7 @@ public sealed interface Message extends Encodable {
   long epoch();
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(16);
+    int tag = reader.readTag(17);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -71,7 +73,12 @@ public sealed interface Message extends Encodable {
               reader.readBoolean(),
               readCertificates(reader),
               readClaims(reader));
-      default -> new Claims(epoch, readClaims(reader));
+      case 15 -> new Claims(epoch, readClaims(reader));
+      default ->
+          new SheetBundle(
+              epoch,
+              Digest.read(reader),
+              reader.readList(SheetBundle.MAX_ITEM_COUNT, SheetBundle.Item::read));
     };
   }
 
@@ -139,6 +146,41 @@ public sealed interface Message extends Encodable {
           .write(sheet)
           .writeFixed(blsSignature.toBytes())
           .writeFixed(ed25519Signature.toBytes());
+    }
+  }
+
+  /** Other nodes' sheets for one batch, which a relay passes on without verifying them. */
+  record SheetBundle(long epoch, Digest openingHash, List<Item> items) implements Message {
+    static final int MAX_ITEM_COUNT = 64;
+
+    /** One node's choices, signed as in {@link SheetVote}. */
+    public record Item(
+        int signerIndex,
+        ChoiceVector choices,
+        BlsSignature blsSignature,
+        Ed25519Signature ed25519Signature)
+        implements Encodable {
+      static Item read(ByteReader reader) {
+        return new Item(
+            reader.readCount(Limits.MAX_NODE_COUNT - 1),
+            ChoiceVector.read(reader),
+            reader.readUncompressedBlsSignature(),
+            reader.readEd25519Signature());
+      }
+
+      @Override
+      public void write(ByteWriter writer) {
+        writer
+            .writeCount(signerIndex)
+            .write(choices)
+            .writeFixed(blsSignature.toBytes())
+            .writeFixed(ed25519Signature.toBytes());
+      }
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(16).writeLong(epoch).write(openingHash).writeList(items);
     }
   }
 

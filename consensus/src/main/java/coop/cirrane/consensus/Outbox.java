@@ -261,12 +261,12 @@ final class Outbox {
   private void resendProposals() {
     EpochInstance instance = getInstance.get();
     LedgerState tip = instance.tree.getTipState();
-    long lastWindow = instance.getTargets().lastWindow();
+    long currentWindow = instance.getTargets().currentWindow();
     sendProposals(
         proposals.values().stream()
             .filter(
                 pending ->
-                    pending.sentWindow < lastWindow && !tip.containsProposal(pending.proposal))
+                    pending.sentWindow < currentWindow && !tip.containsProposal(pending.proposal))
             .toList());
   }
 

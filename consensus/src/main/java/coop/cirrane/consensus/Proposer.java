@@ -23,7 +23,7 @@ final class Proposer {
   /**
    * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
    */
-  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.2;
+  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.3;
 
   private static final long POLL_INTERVAL_MS = 5;
   private static final double RECORD_COUNT_DECAY = 0.9;
@@ -68,7 +68,7 @@ final class Proposer {
     this.onProposed = onProposed;
     this.onProgress = onProgress;
     int configuredMs = context.environment.config().blockIntervalMs();
-    blockIntervalMs = configuredMs > 0 ? configuredMs : 25 + context.getNodeCount() / 16;
+    blockIntervalMs = configuredMs > 0 ? configuredMs : 25 + context.getNodeCount() / 10;
   }
 
   /** Notes a proposal from before the restart. This node does not continue that window. */

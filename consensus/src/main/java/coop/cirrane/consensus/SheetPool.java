@@ -31,6 +31,10 @@ import java.util.function.BiConsumer;
 final class SheetPool {
 
   private static final int MAX_SHEETS_PER_SIGNER = 64;
+
+  /** Lower, so that forged sheets cannot use up a signer's share. */
+  private static final int MAX_RELAYED_SHEETS_PER_SIGNER = 16;
+
   private static final long OPEN_BATCH_HOLD_MS = 150;
   private static final long DECIDED_BATCH_HOLD_MS = 250;
   private static final long FORWARD_AFTER_MS = 2_000;
@@ -43,6 +47,10 @@ final class SheetPool {
     final Attestation.Single single;
     final long receivedMs;
     boolean isSingleVerified;
+
+    /** A relay may have forged it, so an invalid signature says nothing about the signer. */
+    boolean isRelayed;
+
     boolean isForwarded;
 
     HeldSheet(
@@ -69,12 +77,17 @@ final class SheetPool {
   }
 
   private final EpochContext context;
+  private final CertificateStore certificates;
   private final BiConsumer<SignedClaim, SignedClaim> onConflict;
   private final Map<Digest, BatchSheets> batches = new LinkedHashMap<>();
   private final int[] sheetCounts;
 
-  SheetPool(EpochContext context, BiConsumer<SignedClaim, SignedClaim> onConflict) {
+  SheetPool(
+      EpochContext context,
+      CertificateStore certificates,
+      BiConsumer<SignedClaim, SignedClaim> onConflict) {
     this.context = context;
+    this.certificates = certificates;
     this.onConflict = onConflict;
     sheetCounts = new int[context.getNodeCount()];
   }
@@ -111,18 +124,36 @@ final class SheetPool {
         + (batch.hasOpenProposals() ? OPEN_BATCH_HOLD_MS : DECIDED_BATCH_HOLD_MS);
   }
 
-  /**
-   * Adds the sender's own sheet. A leader checks an unshared one now, rather than while it builds a
-   * block.
-   */
-  void onSheet(int senderIndex, Message.SheetVote vote, boolean isLeader) {
+  /** Adds the sender's own sheet. */
+  void onSheet(int senderIndex, Message.SheetVote vote) {
     HeldSheet held =
         new HeldSheet(
             vote.sheet(),
             Optional.of(vote.blsSignature()),
             new Attestation.Single(senderIndex, vote.ed25519Signature()),
             context.getNowMs());
-    if (add(held) && isLeader) {
+    addUnverified(held);
+  }
+
+  void onBundle(Message.SheetBundle bundle) {
+    for (Message.SheetBundle.Item item : bundle.items()) {
+      if (item.signerIndex() < context.getNodeCount()
+          && sheetCounts[item.signerIndex()] < MAX_RELAYED_SHEETS_PER_SIGNER) {
+        HeldSheet held =
+            new HeldSheet(
+                new Sheet(bundle.openingHash(), item.choices()),
+                Optional.of(item.blsSignature()),
+                new Attestation.Single(item.signerIndex(), item.ed25519Signature()),
+                context.getNowMs());
+        held.isRelayed = true;
+        addUnverified(held);
+      }
+    }
+  }
+
+  /** A leader checks an unshared sheet now, rather than while it builds a block. */
+  private void addUnverified(HeldSheet held) {
+    if (add(held) && context.isLeader(certificates.getCurrentWindow())) {
       Set<ChoiceVector> seenChoices =
           requireNonNull(batches.get(held.sheet.openingHash())).seenChoices;
       if (seenChoices.size() < context.getNodeCount() && seenChoices.add(held.sheet.choices())) {
@@ -149,6 +180,10 @@ final class SheetPool {
     HeldSheet earlier = sheetsBySigner.get(held.signerIndex);
     if (earlier == null) {
       sheetCounts[held.signerIndex]++;
+    } else if (isForged(held)) {
+      return false;
+    } else if (isForged(earlier)) {
+      sheetsBySigner.remove(held.signerIndex);
     } else if (earlier.sheet.conflictsWith(held.sheet)) {
       onConflict.accept(toClaim(earlier), toClaim(held));
       return false;
@@ -233,7 +268,7 @@ final class SheetPool {
   private boolean addsBallots(HeldSheet held, Batch batch) {
     ChoiceVector recorded = batch.getRecordedChoices(held.signerIndex);
     ChoiceVector choices = held.sheet.choices();
-    if (recorded.conflictsWith(choices)) {
+    if (recorded.conflictsWith(choices) && !isForged(held)) {
       batch.getRecords().stream()
           .filter(
               record ->
@@ -248,7 +283,9 @@ final class SheetPool {
                       toClaim(held)));
       return false;
     }
-    return recorded.size() == choices.size() && !recorded.fillBlanks(choices).equals(recorded);
+    return recorded.size() == choices.size()
+        && !recorded.conflictsWith(choices)
+        && !recorded.fillBlanks(choices).equals(recorded);
   }
 
   /** If the aggregate is invalid, the Ed25519 signatures cost less to check than a bisection. */
@@ -287,12 +324,16 @@ final class SheetPool {
     return records;
   }
 
+  private boolean isForged(HeldSheet held) {
+    return held.isRelayed && !verifySingle(held);
+  }
+
   private boolean verifySingle(HeldSheet held) {
     if (!held.isSingleVerified && !context.isIgnored(held.signerIndex)) {
       held.isSingleVerified =
           new SignedClaim.OfSheet(held.sheet, held.single)
               .verify(context.environment.scheme(), context.epoch);
-      if (!held.isSingleVerified) {
+      if (!held.isSingleVerified && !held.isRelayed) {
         context.ignoreNode(held.signerIndex, "invalid signature on a sheet");
       }
     }
