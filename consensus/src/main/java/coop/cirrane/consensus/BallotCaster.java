@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * recorded.
  */
 final class BallotCaster {
-  private static final long RESEND_INTERVAL_MS = 700;
+  private static final long RESEND_INTERVAL_MS = 1_500;
 
   /** Bounds the work of one step, and stays below what a leader holds per signer. */
   private static final int MAX_SHEETS_PER_STEP = 32;
@@ -60,7 +60,7 @@ final class BallotCaster {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
-  private final SheetRelay sheetRelay;
+  private final Uplink uplink;
   private final Supplier<SigningHistory> getHistory;
 
   /** By proposal ID, the choices that an epoch boundary voided. */
@@ -78,10 +78,10 @@ final class BallotCaster {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      SheetRelay sheetRelay,
+      Uplink uplink,
       Supplier<SigningHistory> getHistory,
       Map<Digest, Choice> carriedChoices) {
-    this.sheetRelay = sheetRelay;
+    this.uplink = uplink;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -220,7 +220,7 @@ final class BallotCaster {
 
   private void send(OwnSheet own, LeaderTargets targets) {
     Message.SheetVote vote = requireNonNull(own.vote);
-    OptionalInt relay = sheetRelay.takeRelay(vote.sheet().openingHash());
+    OptionalInt relay = uplink.takeRelay(vote.sheet().openingHash());
     context.send(
         relay.isPresent()
             ? relay.stream()

@@ -34,7 +34,9 @@ final class BlockServer {
   }
 
   void addCommitted(SignedBlock signed) {
-    recentBlocks.put(signed.block().hash(), signed);
+    recentBlocks.put(
+        signed.block().hash(),
+        new SignedBlock(signed.block().withoutDecodedBody(), signed.signature()));
     recentByteCount += signed.block().getBodyByteCount();
     while (recentBlocks.size() > MAX_RECENT_COUNT
         || (recentByteCount > MAX_RECENT_BYTES && recentBlocks.size() > 1)) {

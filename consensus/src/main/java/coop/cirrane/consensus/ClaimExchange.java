@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,7 @@ final class ClaimExchange {
   /** Each of these costs a pairing check, so both are per sweep. */
   private static final int MAX_FORWARDED_VOTE_COUNT = 8;
 
+  private static final int MAX_FORWARDED_NULLIFY_COUNT = 2;
   private static final int MAX_CHECKED_CLAIM_COUNT = Message.MAX_CLAIM_COUNT;
 
   private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
@@ -197,7 +199,13 @@ final class ClaimExchange {
                 Comparator.<EquivocationDetector.HeldVote>comparingLong(held -> held.forwardedMs)
                     .thenComparing(held -> held.claim.statement().kind()))
             .limit(MAX_FORWARDED_VOTE_COUNT)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    // Lone timeouts are most common under overload, when their checks would add to it.
+    dueVotes.removeAll(
+        dueVotes.stream()
+            .filter(held -> held.claim.statement().kind() == VoteKind.NULLIFY)
+            .skip(MAX_FORWARDED_NULLIFY_COUNT)
+            .toList());
     dueVotes.forEach(held -> held.forwardedMs = nowMs);
     return dueVotes.stream().flatMap(held -> detector.verify(held.claim).stream()).toList();
   }

@@ -38,16 +38,16 @@ final class Disseminator {
 
   private final EpochContext context;
   private final Pacemaker pacemaker;
-  private final SheetRelay sheetRelay;
+  private final Uplink uplink;
   private final int groupSize;
   private final List<Group> groups = new ArrayList<>();
   private final long[] lastMessageMs;
   private final long[] acknowledgedViews;
   private final NavigableMap<Long, Integer> forwardCountsByView = new TreeMap<>();
 
-  Disseminator(EpochContext context, Pacemaker pacemaker, SheetRelay sheetRelay) {
+  Disseminator(EpochContext context, Pacemaker pacemaker, Uplink uplink) {
     this.context = context;
-    this.sheetRelay = sheetRelay;
+    this.uplink = uplink;
     this.pacemaker = pacemaker;
     int nodeCount = context.getNodeCount();
     groupSize = (int) Math.ceil(Math.sqrt(nodeCount));
@@ -107,7 +107,7 @@ final class Disseminator {
         || forwardCountsByView.merge(header.view(), 1, Integer::sum) > 2) {
       return;
     }
-    sheetRelay.onBlockRelayed(proposal.block().block().hash(), targets);
+    uplink.onBlockRelayed(proposal.block().block().hash(), targets);
     context.send(
         header.leaderIndex(), new Message.RelayAck(context.getEpochNumber(), header.view()));
     context.send(

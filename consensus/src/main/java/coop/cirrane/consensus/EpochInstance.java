@@ -75,7 +75,7 @@ final class EpochInstance {
   private final Disseminator disseminator;
   private final Mempool mempool;
   private final SheetPool sheetPool;
-  private final SheetRelay sheetRelay;
+  private final Uplink uplink;
   final ClaimExchange claimExchange;
   private final Proposer proposer;
   private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
@@ -118,14 +118,14 @@ final class EpochInstance {
               advance();
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
-    sheetRelay = new SheetRelay(context, this::getTargets);
-    disseminator = new Disseminator(context, pacemaker, sheetRelay);
+    uplink = new Uplink(context, this::getTargets);
+    disseminator = new Disseminator(context, pacemaker, uplink);
     mempool = new Mempool(context, certificates, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, certificates, detector::reportConflict);
     claimExchange = new ClaimExchange(context, certificates, detector, sheetPool, owner::getHubIds);
     ballotCaster =
         new BallotCaster(
-            context, certificates, tree, sheetRelay, owner::getSigningHistory, carriedChoices);
+            context, certificates, tree, uplink, owner::getSigningHistory, carriedChoices);
     proposer =
         new Proposer(
             context,
@@ -195,7 +195,7 @@ final class EpochInstance {
         }
       }
       case Message.SheetVote sheet -> {
-        if (!sheetRelay.onSheet(senderIndex, sheet)) {
+        if (!uplink.onSheet(senderIndex, sheet)) {
           sheetPool.onSheet(senderIndex, sheet);
           proposeSoon();
         }
@@ -275,7 +275,7 @@ final class EpochInstance {
       pacemaker.onHeartbeat(header.leaderIndex());
       PendingBlock pending = new PendingBlock(signed);
       if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
-        sheetRelay.onBlockReceived(pending.hash(), senderIndex);
+        uplink.onBlockReceived(pending.block(), senderIndex);
       }
       tree.add(pending);
       fetcher.onBlockReceived(senderIndex, pending);
@@ -340,6 +340,9 @@ final class EpochInstance {
       } else {
         outbox.addRejoin(rejoin);
       }
+    }
+    if (!isUpcomingLeader(targets.lastWindow() - targets.currentWindow())) {
+      uplink.onProposals(senderIndex, items.proposals());
     }
     if (isLeader) {
       mempool.addProposals(senderIndex, items.proposals());
@@ -525,6 +528,16 @@ final class EpochInstance {
         new Message.Submission(context.getEpochNumber(), items));
   }
 
+  /** Sends proposals that no leader has been sent yet. */
+  void submitNewProposals(BlockBody items) {
+    uplink
+        .findProposalRelay(items.proposals().size())
+        .ifPresentOrElse(
+            relayIndex ->
+                context.send(relayIndex, new Message.Submission(context.getEpochNumber(), items)),
+            () -> submitToLeaders(-1, items));
+  }
+
   void submitRejoin(Rejoin rejoin, boolean isForAllNodes) {
     outbox.addRejoin(rejoin);
     if (isForAllNodes) {
@@ -627,7 +640,7 @@ final class EpochInstance {
                     context.environment.host().getWallTimeMs() - EXPIRY_GRACE_MS)));
   }
 
-  private boolean isUpcomingLeader(int windowCount) {
+  private boolean isUpcomingLeader(long windowCount) {
     for (int offset = 0; offset <= windowCount; offset++) {
       if (context.isLeader(certificates.getCurrentWindow() + offset)) {
         return true;

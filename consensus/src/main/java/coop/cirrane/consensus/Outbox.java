@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -36,9 +37,9 @@ final class Outbox {
   /** A member whose oldest proposal has waited this long may add only a few more. */
   private static final long MAX_QUEUE_DELAY_MS = 1_500;
 
-  private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 32;
-  private static final long LINGER_MS = 2;
-  private static final long RESEND_INTERVAL_MS = 1_000;
+  private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 8;
+  private static final long LINGER_MS = 5;
+  private static final long RESEND_INTERVAL_MS = 2_000;
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
   private static final class PendingProposal {
@@ -254,7 +255,7 @@ final class Outbox {
   }
 
   private void sendNewProposals() {
-    sendProposals(unsentProposals);
+    sendProposals(unsentProposals, (_, items) -> getInstance.get().submitNewProposals(items));
     unsentProposals.clear();
   }
 
@@ -267,12 +268,13 @@ final class Outbox {
             .filter(
                 pending ->
                     pending.sentWindow < currentWindow && !tip.containsProposal(pending.proposal))
-            .toList());
+            .toList(),
+        instance::submitToLeaders);
   }
 
-  private void sendProposals(List<PendingProposal> due) {
-    EpochInstance instance = getInstance.get();
-    LeaderTargets targets = instance.getTargets();
+  /** {@code submit} gets the last window that has been sent the proposals, and the proposals. */
+  private void sendProposals(List<PendingProposal> due, BiConsumer<Long, BlockBody> submit) {
+    LeaderTargets targets = getInstance.get().getTargets();
     Map<Long, List<SignedProposal>> proposalsBySentWindow = new TreeMap<>();
     for (PendingProposal pending : due) {
       proposalsBySentWindow
@@ -284,7 +286,7 @@ final class Outbox {
     proposalsBySentWindow.forEach(
         (sentWindow, group) -> {
           for (List<SignedProposal> chunk : Lists.partition(group, MAX_PROPOSALS_PER_MESSAGE)) {
-            instance.submitToLeaders(
+            submit.accept(
                 sentWindow, new BlockBody(0, chunk, List.of(), List.of(), List.of(), List.of()));
           }
         });

@@ -23,7 +23,7 @@ final class Proposer {
   /**
    * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
    */
-  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.3;
+  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.4;
 
   private static final long POLL_INTERVAL_MS = 5;
   private static final double RECORD_COUNT_DECAY = 0.9;
@@ -184,7 +184,9 @@ final class Proposer {
       hasContent = true;
       lastBatchMs = nowMs;
     }
-    if (hasContent || isRequired) {
+    if (!hasContent && !isRequired) {
+      scheduleWakeUp(POLL_INTERVAL_MS); // Due sheets may be with the worker.
+    } else {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
       sign(executed.block(), executed);

@@ -37,7 +37,7 @@ final class SheetPool {
 
   private static final long OPEN_BATCH_HOLD_MS = 150;
   private static final long DECIDED_BATCH_HOLD_MS = 250;
-  private static final long FORWARD_AFTER_MS = 2_000;
+  private static final long FORWARD_AFTER_MS = 3_000;
   private static final long RETENTION_MS = 5_000;
 
   private static final class HeldSheet {
@@ -47,6 +47,7 @@ final class SheetPool {
     final Attestation.Single single;
     final long receivedMs;
     boolean isSingleVerified;
+    boolean isVerifying;
 
     /** A relay may have forged it, so an invalid signature says nothing about the signer. */
     boolean isRelayed;
@@ -80,6 +81,7 @@ final class SheetPool {
   private final CertificateStore certificates;
   private final BiConsumer<SignedClaim, SignedClaim> onConflict;
   private final Map<Digest, BatchSheets> batches = new LinkedHashMap<>();
+  private final List<HeldSheet> unverifiedSheets = new ArrayList<>();
   private final int[] sheetCounts;
 
   SheetPool(
@@ -157,9 +159,30 @@ final class SheetPool {
       Set<ChoiceVector> seenChoices =
           requireNonNull(batches.get(held.sheet.openingHash())).seenChoices;
       if (seenChoices.size() < context.getNodeCount() && seenChoices.add(held.sheet.choices())) {
-        verifySingle(held);
+        held.isVerifying = true;
+        if (unverifiedSheets.isEmpty()) {
+          context.runLater(0, this::verifyOnWorker);
+        }
+        unverifiedSheets.add(held);
       }
     }
+  }
+
+  /** A sheet that fails is checked again, with the consequences, when a block would take it. */
+  private void verifyOnWorker() {
+    List<HeldSheet> chunk = List.copyOf(unverifiedSheets);
+    unverifiedSheets.clear();
+    context.offload(
+        () -> chunk.stream().filter(this::hasValidSingle).toList(),
+        validSheets -> {
+          chunk.forEach(held -> held.isVerifying = false);
+          validSheets.forEach(held -> held.isSingleVerified = true);
+        });
+  }
+
+  private boolean hasValidSingle(HeldSheet held) {
+    return new SignedClaim.OfSheet(held.sheet, held.single)
+        .verify(context.environment.scheme(), context.epoch);
   }
 
   /** Adds a sheet that another node passed on. Requires a verified signature. */
@@ -180,6 +203,8 @@ final class SheetPool {
     HeldSheet earlier = sheetsBySigner.get(held.signerIndex);
     if (earlier == null) {
       sheetCounts[held.signerIndex]++;
+    } else if (earlier.sheet.equals(held.sheet) && earlier.single.equals(held.single)) {
+      return false;
     } else if (isForged(held)) {
       return false;
     } else if (isForged(earlier)) {
@@ -205,7 +230,15 @@ final class SheetPool {
         continue;
       }
       Map<ChoiceVector, List<HeldSheet>> groups = new LinkedHashMap<>();
-      for (HeldSheet held : requireNonNull(batches.remove(openingHash)).sheetsBySigner.values()) {
+      Map<Integer, HeldSheet> sheetsBySigner =
+          requireNonNull(batches.get(openingHash)).sheetsBySigner;
+      List<HeldSheet> taken =
+          sheetsBySigner.values().stream().filter(held -> !held.isVerifying).toList();
+      if (taken.size() == sheetsBySigner.size()) {
+        batches.remove(openingHash);
+      }
+      for (HeldSheet held : taken) {
+        sheetsBySigner.remove(held.signerIndex);
         sheetCounts[held.signerIndex]--;
         if (addsBallots(held, batch)) {
           groups.computeIfAbsent(held.sheet.choices(), _ -> new ArrayList<>()).add(held);
@@ -330,9 +363,7 @@ final class SheetPool {
 
   private boolean verifySingle(HeldSheet held) {
     if (!held.isSingleVerified && !context.isIgnored(held.signerIndex)) {
-      held.isSingleVerified =
-          new SignedClaim.OfSheet(held.sheet, held.single)
-              .verify(context.environment.scheme(), context.epoch);
+      held.isSingleVerified = hasValidSingle(held);
       if (!held.isSingleVerified && !held.isRelayed) {
         context.ignoreNode(held.signerIndex, "invalid signature on a sheet");
       }

@@ -137,6 +137,12 @@ class MessageCodecTest {
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),
         new SheetVote(epoch, values.nextSheet(), signature, values.nextEd25519Signature()),
+        new Message.SheetBundle(
+            epoch,
+            values.nextDigest(),
+            List.of(
+                new Message.SheetBundle.Item(
+                    7, values.nextSheet().choices(), signature, values.nextEd25519Signature()))),
         new Submission(epoch, values.nextBody()),
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
         new BlockRequest(epoch, values.nextDigest()),

@@ -75,6 +75,11 @@ public final class Block implements Encodable {
     return header.view();
   }
 
+  /** Returns an equal block that does not keep the decoded body, which is larger, in memory. */
+  public Block withoutDecodedBody() {
+    return new Block(header, bodyBytes, null);
+  }
+
   public int getBodyByteCount() {
     return bodyBytes.length;
   }

@@ -43,7 +43,12 @@ public final class NodeHost implements Host, AutoCloseable {
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8),
-          Thread.ofPlatform().name("worker-", 0).daemon().factory());
+          // On one core, a signature or a vote that is ready goes before the next verification.
+          Thread.ofPlatform()
+              .name("worker-", 0)
+              .daemon()
+              .priority(Thread.MIN_PRIORITY + 1)
+              .factory());
   private final BatchThread<SigningTask> signerThread;
   private final BatchThread<BlockLogTask> blockLogThread;
   private final BatchThread<Runnable> ledgerSyncThread;

@@ -1,22 +1,38 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
- * Returns sheets to the leader through the relays that delivered their block. A message costs the
- * leader about as much as a signature check, and a relay turns its group's messages into two or
- * three. A sheet that a relay withholds is resent directly.
+ * Sends sheets and single proposals to the leader through the relay that delivers its blocks. A
+ * message costs the leader about as much as a signature check, and a relay turns its group's
+ * messages into a few. What a relay withholds is resent directly. See journal/leader-load.md.
  */
-final class SheetRelay {
+final class Uplink {
   private static final long LINGER_MS = 15;
+  private static final long PROPOSAL_LINGER_MS = 30;
   private static final int MAX_TRACKED_BLOCK_COUNT = 16;
+
+  /** A larger submission amortizes its own message. */
+  private static final int MAX_RELAYED_PROPOSAL_COUNT = 2;
+
+  private static final int MAX_BUFFERED_PROPOSAL_COUNT = 64;
+
+  /** A node uses a relay only while blocks keep coming through it. The relay serves for longer. */
+  private static final long RELAY_FRESHNESS_MS = 150;
+
+  private static final long RELAY_SERVICE_MS = 1_000;
 
   /** A node with this fraction of the total weight sends directly, since decisions wait for it. */
   private static final int DIRECT_WEIGHT_DIVISOR = 200;
@@ -32,15 +48,24 @@ final class SheetRelay {
   private final LinkedHashMap<Digest, Integer> relaysByBlock = new LinkedHashMap<>();
   private final LinkedHashMap<Digest, Bundle> bundlesByBlock = new LinkedHashMap<>();
 
-  SheetRelay(EpochContext context, Supplier<LeaderTargets> getTargets) {
+  private final List<SignedProposal> bufferedProposals = new ArrayList<>();
+  private int lastRelayIndex = -1;
+  private long lastRelayWindow = -1;
+  private long lastReceivedMs = Environment.NEVER_MS;
+  private long lastRelayedMs = Environment.NEVER_MS;
+
+  Uplink(EpochContext context, Supplier<LeaderTargets> getTargets) {
     this.context = context;
     this.getTargets = getTargets;
   }
 
   /** Notes that another node relayed a block to this one. */
-  void onBlockReceived(Digest blockHash, int relayIndex) {
+  void onBlockReceived(Block block, int relayIndex) {
+    lastRelayIndex = relayIndex;
+    lastRelayWindow = Views.getWindow(block.view());
+    lastReceivedMs = context.getNowMs();
     if (context.selfIndex >= 0 && !isDirectSender(context.selfIndex)) {
-      relaysByBlock.put(blockHash, relayIndex);
+      relaysByBlock.put(block.hash(), relayIndex);
       limitSize(relaysByBlock);
     }
   }
@@ -53,6 +78,7 @@ final class SheetRelay {
 
   /** Notes that this node relayed a block to {@code targets}. */
   void onBlockRelayed(Digest blockHash, NodeSet targets) {
+    lastRelayedMs = context.getNowMs();
     Bundle bundle = bundlesByBlock.computeIfAbsent(blockHash, _ -> new Bundle());
     targets.stream()
         .filter(nodeIndex -> nodeIndex != context.selfIndex && !isDirectSender(nodeIndex))
@@ -80,6 +106,50 @@ final class SheetRelay {
     return true;
   }
 
+  /**
+   * Returns the relay for a first submission of {@code proposalCount} proposals, if it should use
+   * one.
+   */
+  OptionalInt findProposalRelay(int proposalCount) {
+    boolean isUseful =
+        proposalCount <= MAX_RELAYED_PROPOSAL_COUNT
+            && context.getNowMs() - lastReceivedMs <= RELAY_FRESHNESS_MS
+            && getTargets.get().lastWindow() == lastRelayWindow;
+    return isUseful ? OptionalInt.of(lastRelayIndex) : OptionalInt.empty();
+  }
+
+  /**
+   * Passes proposals on if this node is a relay. It verifies them, because the leader holds it
+   * responsible for what it sends.
+   */
+  void onProposals(int senderIndex, List<SignedProposal> proposals) {
+    if (proposals.isEmpty()
+        || proposals.size() > MAX_RELAYED_PROPOSAL_COUNT
+        || context.getNowMs() - lastRelayedMs > RELAY_SERVICE_MS
+        || bufferedProposals.size() >= MAX_BUFFERED_PROPOSAL_COUNT) {
+      return;
+    }
+    if (!SignedProposal.verifyAll(
+        context.environment.scheme(), context.epoch.genesis().ledgerId(), proposals)) {
+      context.ignoreNode(senderIndex, "invalid signature on a proposal");
+      return;
+    }
+    if (bufferedProposals.isEmpty()) {
+      context.runLater(
+          PROPOSAL_LINGER_MS,
+          () -> {
+            context.send(
+                getTargets.get().streamLeadersAfter(-1, context.schedule),
+                new Message.Submission(
+                    context.getEpochNumber(),
+                    new BlockBody(
+                        0, bufferedProposals, List.of(), List.of(), List.of(), List.of())));
+            bufferedProposals.clear();
+          });
+    }
+    bufferedProposals.addAll(proposals);
+  }
+
   private void flush(Digest openingHash, Bundle bundle) {
     if (!bundle.items.isEmpty()) {
       context.send(
@@ -95,7 +165,7 @@ final class SheetRelay {
         >= context.epoch.snapshot().totalWeight();
   }
 
-  private static void limitSize(LinkedHashMap<Digest, ?> byBlock) {
+  private static void limitSize(SequencedMap<Digest, ?> byBlock) {
     if (byBlock.size() > MAX_TRACKED_BLOCK_COUNT) {
       byBlock.pollFirstEntry();
     }
