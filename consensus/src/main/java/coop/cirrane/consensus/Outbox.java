@@ -37,6 +37,10 @@ final class Outbox {
   private static final long MAX_QUEUE_DELAY_MS = 1_500;
 
   private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 32;
+
+  /** A rejoining node sends a new record every second, and the ledger refuses a repeated one. */
+  private static final long REJOIN_LIFETIME_MS = 3_000;
+
   private static final long LINGER_MS = 2;
   private static final long RESEND_INTERVAL_MS = 1_000;
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
@@ -66,6 +70,7 @@ final class Outbox {
   private final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
   private final Set<Evidence> evidence = new LinkedHashSet<>();
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
+  private final Map<Integer, Long> rejoinExpiriesMs = new HashMap<>();
   private long proposalByteCount;
 
   Outbox(Environment environment, Supplier<EpochInstance> getInstance) {
@@ -133,6 +138,7 @@ final class Outbox {
   /** Requires a verified record of the current epoch. */
   void addRejoin(Rejoin rejoin) {
     if (!rejoin.equals(rejoinsByNode.put(rejoin.nodeIndex(), rejoin))) {
+      rejoinExpiriesMs.put(rejoin.nodeIndex(), environment.getNowMs() + REJOIN_LIFETIME_MS);
       sendOtherItems(List.of(), List.of(), List.of(rejoin));
     }
   }
@@ -178,6 +184,8 @@ final class Outbox {
       }
     }
     withdrawals.removeIf(withdrawal -> checkWithdrawal(withdrawal).isPresent());
+    rejoinExpiriesMs.values().removeIf(expiryMs -> environment.getNowMs() >= expiryMs);
+    rejoinsByNode.keySet().retainAll(rejoinExpiriesMs.keySet());
     onTargetsChanged();
   }
 
