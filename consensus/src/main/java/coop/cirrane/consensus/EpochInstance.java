@@ -74,7 +74,7 @@ final class EpochInstance {
   private final BlockFetcher fetcher;
   private final Disseminator disseminator;
   private final Mempool mempool;
-  private final SheetPool sheetPool;
+  final SheetPool sheetPool;
   final ClaimExchange claimExchange;
   private final Proposer proposer;
   private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();

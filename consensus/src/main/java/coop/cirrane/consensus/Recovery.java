@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Recovery {
   private static final long STALL_MS = 4_000;
 
   private static final int MAX_NONCE_COUNT = 64;
+  private static final int MAX_EXPOSED_SHEET_COUNT = 1_024;
 
   private final Environment environment;
   private final Supplier<EpochInstance> getInstance;
@@ -63,6 +65,12 @@ final class Recovery {
   private long quorumAnsweredMs;
   private final BitSet answeredNodes = new BitSet();
   private final BitSet readyNodes = new BitSet();
+
+  /**
+   * Own sheets that peers hold and the journal lacks. They may have been pruned, until their batch
+   * shows otherwise.
+   */
+  private final Set<Sheet> exposedSheets = new LinkedHashSet<>();
 
   Recovery(
       Environment environment,
@@ -91,6 +99,7 @@ final class Recovery {
     nonces.clear();
     answeredNodes.clear();
     readyNodes.clear();
+    exposedSheets.clear();
     queryNonce = instance.context.nextRandomLong();
     queryMs = Environment.NEVER_MS;
     rejoinMs = Environment.NEVER_MS;
@@ -154,6 +163,12 @@ final class Recovery {
           return;
         }
         checkStatement(vote.statement());
+      } else if (claim instanceof SignedClaim.OfSheet signed
+          && signed.attestation().hasSigner(context.selfIndex)
+          && exposedSheets.size() < MAX_EXPOSED_SHEET_COUNT
+          && !history.contains(signed.sheet())
+          && signed.verify(environment.scheme(), context.epoch)) {
+        exposedSheets.add(signed.sheet());
       }
     }
     instance.addCertificates(senderIndex, reply.certificates());
@@ -177,6 +192,7 @@ final class Recovery {
     if (sumWeight(answeredNodes) >= context.epoch.getCommitQuorum()) {
       quorumAnsweredMs = Math.min(quorumAnsweredMs, nowMs);
     }
+    checkExposedSheets();
     if (isNeededByCluster() && history.isUsable() && isCaughtUp()) {
       complete(
           0,
@@ -202,6 +218,7 @@ final class Recovery {
         .isBefore(nextWindow)) {
       return;
     }
+    checkExposedSheets();
     if (!history.isUsable()) {
       environment.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
       history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
@@ -259,11 +276,25 @@ final class Recovery {
         });
   }
 
+  private void checkExposedSheets() {
+    for (Sheet sheet : exposedSheets) {
+      getInstance
+          .get()
+          .tree
+          .getTipState()
+          .findBatch(sheet.openingHash())
+          .ifPresent(batch -> checkChoices(batch, sheet.choices()));
+    }
+  }
+
   private void checkBatch(Batch batch) {
-    ChoiceVector recorded = batch.getRecordedChoices(getContext().selfIndex);
-    if (recorded.countBallots() > 0
+    checkChoices(batch, batch.getRecordedChoices(getContext().selfIndex));
+  }
+
+  private void checkChoices(Batch batch, ChoiceVector signedChoices) {
+    if (signedChoices.countBallots() > 0
         && history.covers(batch.openingHeader().epochView(), batch.openingHash())
-        && !history.contains(new Sheet(batch.openingHash(), recorded))) {
+        && !history.contains(new Sheet(batch.openingHash(), signedChoices))) {
       markStale("a sheet for the batch of view " + batch.openingHeader().view());
     }
   }

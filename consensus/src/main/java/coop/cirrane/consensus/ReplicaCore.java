@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.Choice;
@@ -8,6 +9,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -191,7 +193,12 @@ final class ReplicaCore implements EpochInstance.Owner {
             query.nonce(),
             getPhase() == ReplicaStatus.Phase.READY,
             instance.certificates.getHighestCertificates(),
-            instance.detector.findNewestVotes(senderIndex, RECOVERY_CLAIM_COUNT)));
+            ImmutableList.<SignedClaim>builder()
+                .addAll(instance.detector.findNewestVotes(senderIndex, RECOVERY_CLAIM_COUNT))
+                .addAll(
+                    instance.sheetPool.findSheets(
+                        senderIndex, Message.MAX_CLAIM_COUNT - RECOVERY_CLAIM_COUNT))
+                .build()));
   }
 
   private void reply(String peerId, Message message) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The sheets that this node holds and the chain has not recorded. A leader turns them into ballot
@@ -103,6 +104,16 @@ final class SheetPool {
     held.isSingleVerified = true;
     held.isForwarded = !context.isOpen();
     add(held);
+  }
+
+  /** Returns the verified sheets of one node that this node holds. */
+  List<SignedClaim> findSheets(int signerIndex, int maxCount) {
+    return batches.values().stream()
+        .flatMap(sheets -> Stream.ofNullable(sheets.sheetsBySigner.get(signerIndex)))
+        .filter(this::verifySingle)
+        .limit(maxCount)
+        .map(this::toClaim)
+        .toList();
   }
 
   private boolean add(HeldSheet held) {
