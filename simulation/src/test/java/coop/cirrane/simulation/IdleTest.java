@@ -3,10 +3,16 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.Message.Submission;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IdleTest extends ClusterTest {
@@ -32,6 +38,29 @@ class IdleTest extends ClusterTest {
     advanceSeconds(3);
     assertTrue(cluster.getLeader().isRunning());
     assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofMillis(700)));
+  }
+
+  @Test
+  void aRejoinRecordThatArrivesAfterItsCommitDoesNotKeepTheClusterBusy() {
+    start(createOptions(1, 7));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.crash();
+      node.start();
+      cluster.runUntilReady(TIMEOUT);
+    }
+    Rejoin rejoin =
+        cluster.getInvariants().getBlocks().stream()
+            .flatMap(block -> block.getBody().rejoins().stream())
+            .findFirst()
+            .orElseThrow();
+    Message message =
+        new Submission(
+            0, new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin)));
+    cluster
+        .getNode(0)
+        .getProcess()
+        .transmit(Lists.transform(cluster.getNodes(), SimulatedNode::getId), message);
+    cluster.runUntilQuiescent(Duration.ofSeconds(10), TIMEOUT);
   }
 
   @Test

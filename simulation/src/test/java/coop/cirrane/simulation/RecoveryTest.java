@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Message.Claims;
 import coop.cirrane.consensus.Message.SheetVote;
 import coop.cirrane.consensus.Message.Vote;
 import coop.cirrane.consensus.Replica;
@@ -209,6 +210,39 @@ class RecoveryTest extends ClusterTest {
     assertTrue(cluster.getInvariants().isOpened(proposal.id()));
     assertFalse(
         cluster.getInvariants().isFaulty(node.getId()), "the node signed from its old journal");
+  }
+
+  @Test
+  void aSheetThatOnlyAPeerHoldsExposesARollback() {
+    Choice[] choice = {Choice.BLANK};
+    start(
+        createOptions(1, 7)
+            .setVotePattern((nodeIndex, _) -> nodeIndex == 0 ? choice[0] : Choice.BLANK));
+    submitProposal();
+    advanceSeconds(2);
+    rotateLeaderUntil(leader -> leader.getIndex() != 0);
+    SimulatedNode node = cluster.getNode(0);
+    SimulatedNode holder = getFollowers().getLast();
+    SimulatedDisk image = node.getDisk().copy();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              if (message instanceof SheetVote && choice[0] == Choice.YES) {
+                holder.execute(replica -> replica.onMessage(sender.getId(), message));
+              }
+              return !(message instanceof SheetVote || message instanceof Claims);
+            });
+    choice[0] = Choice.YES;
+    node.execute(Replica::reevaluateBallots);
+    cluster.advanceTime(Duration.ofMillis(100));
+
+    choice[0] = Choice.NO;
+    node.rollBackDisk(image);
+    node.start();
+    cluster.runUntilReady(TIMEOUT);
+    advanceSeconds(1);
+    assertFalse(cluster.getInvariants().isFaulty(node.getId()), "the node signed a second choice");
   }
 
   @Test

@@ -121,6 +121,9 @@ public final class Invariants {
 
   public void onRollback(SimulatedNode node) {
     rollbackNonces.put(node.getId(), new HashSet<>());
+    signing.onRollback(
+        node.getId(),
+        sheet -> tally.isRecorded(getEpoch().snapshot().indexOf(node.getId()), sheet));
   }
 
   public void onPolicyChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
@@ -144,8 +147,10 @@ public final class Invariants {
       return;
     }
     if (request instanceof SignSheet sheet) {
-      signing.addSheet(
-          nodeId, sheet.epochId().epoch(), sheet.opening().computeHash(), sheet.choices());
+      if (!signing.addSheet(
+          nodeId, sheet.epochId().epoch(), sheet.opening().computeHash(), sheet.choices())) {
+        addFaultyNode(nodeId);
+      }
     } else if (request instanceof SignVote vote) {
       addVote(nodeId, epochs.get((int) vote.epochId().epoch()).snapshot(), vote.statement());
     }

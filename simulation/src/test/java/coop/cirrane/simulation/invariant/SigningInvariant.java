@@ -2,14 +2,18 @@ package coop.cirrane.simulation.invariant;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * No honest node signs two conflicting statements, across all of its processes and disks. The rules
@@ -22,6 +26,8 @@ final class SigningInvariant {
 
   private final Map<WindowKey, List<Statement>> statements = new HashMap<>();
   private final Map<SheetKey, List<ChoiceVector>> sheets = new HashMap<>();
+
+  private final Set<SheetKey> forgottenSheets = new HashSet<>();
 
   void addVote(String nodeId, long epoch, Statement statement) {
     List<Statement> earlierStatements =
@@ -49,14 +55,34 @@ final class SigningInvariant {
         && finalize.view() >= nullify.view();
   }
 
-  void addSheet(String nodeId, long epoch, Digest openingHash, ChoiceVector choices) {
-    List<ChoiceVector> earlierSheets =
-        sheets.computeIfAbsent(new SheetKey(nodeId, epoch, openingHash), _ -> new ArrayList<>());
+  /**
+   * Notes the sheets of a rolled-back node that the chain lacks, so that it may be unable to learn
+   * of them.
+   */
+  void onRollback(String nodeId, Predicate<Sheet> isRecorded) {
+    sheets.forEach(
+        (key, signedChoices) -> {
+          if (key.nodeId().equals(nodeId)
+              && !isRecorded.test(new Sheet(key.openingHash(), signedChoices.getLast()))) {
+            forgottenSheets.add(key);
+          }
+        });
+  }
+
+  /**
+   * Returns false if the sheet conflicts with one that a rollback may have erased without a trace.
+   */
+  boolean addSheet(String nodeId, long epoch, Digest openingHash, ChoiceVector choices) {
+    SheetKey key = new SheetKey(nodeId, epoch, openingHash);
+    List<ChoiceVector> earlierSheets = sheets.computeIfAbsent(key, _ -> new ArrayList<>());
     for (ChoiceVector earlier : earlierSheets) {
       for (int position = 0; position < choices.size(); position++) {
         Choice first = earlier.get(position);
         Choice second = choices.get(position);
         if (first != second && first != Choice.BLANK && second != Choice.BLANK) {
+          if (forgottenSheets.contains(key)) {
+            return false;
+          }
           throw new Violation(
               Kind.CONFLICTING_SIGNATURES,
               "%s signed sheets %s and %s for batch %s"
@@ -64,6 +90,6 @@ final class SigningInvariant {
         }
       }
     }
-    earlierSheets.add(choices);
+    return earlierSheets.add(choices);
   }
 }
