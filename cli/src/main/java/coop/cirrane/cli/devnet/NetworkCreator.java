@@ -38,6 +38,8 @@ record NetworkCreator(
     int basePort,
     @Nullable Path policyFile,
     NodeOverrides overrides) {
+  private static final int SHARED_CORE_BLOCK_INTERVAL_MS = 70;
+
   private record Placement(WeightTable.Row row, String host, int apiPort, int peerPort) {}
 
   /** Creates the network, or leaves the directory empty if that fails. */
@@ -108,7 +110,7 @@ record NetworkCreator(
                   row.region(),
                   placement.host() + ":" + placement.peerPort())));
       Path dataDirectory = new StateDirectory(devnet.getDirectory()).getDataDirectory(row.nodeId());
-      writeConfig(placement, dataDirectory, policy);
+      writeConfig(placement, dataDirectory, policy, placements.size());
       if (hosts == null) {
         NodeInitializer.createJournal(dataDirectory);
       }
@@ -131,7 +133,8 @@ record NetworkCreator(
         new Devnet.Manifest(Devnet.FORMAT_VERSION, hosts == null, overrides.getJavaOptions()));
   }
 
-  private void writeConfig(Placement placement, Path dataDirectory, PolicyConfig policy)
+  private void writeConfig(
+      Placement placement, Path dataDirectory, PolicyConfig policy, int nodeCount)
       throws IOException {
     String nodeId = placement.row().nodeId();
     String listenHost = hosts == null ? HostTable.LOOPBACK : "0.0.0.0";
@@ -148,6 +151,14 @@ record NetworkCreator(
     ObjectNode fields = Json.MAPPER.valueToTree(NodeConfig.read(file));
     if (hosts != null) {
       fields.withObjectProperty("api").withArrayProperty("allowed_hosts").add(placement.host());
+    } else if (nodeCount > Runtime.getRuntime().availableProcessors()) {
+      // Every block costs every node several pairings. On shared cores, pipelined blocks only
+      // queue,
+      // while a leader that awaits each notarization slows down under load (journal/cpu-cost.md).
+      fields
+          .withObjectProperty("replica")
+          .put("pipeline_depth", 1)
+          .put("block_interval_ms", SHARED_CORE_BLOCK_INTERVAL_MS);
     }
     overrides.applyTo(Json.MAPPER.treeToValue(fields, NodeConfig.class)).write(file);
   }
