@@ -431,7 +431,9 @@ final class EpochInstance {
     long previousWindow = targets.currentWindow();
     if (pacemaker.updateView()) {
       collector.prune();
-      if (!isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)) {
+      if (isUpcomingLeader(0)) {
+        sheetPool.onLeadershipStarted(tree.getTipState());
+      } else if (!isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)) {
         mempool.clear();
       }
     }

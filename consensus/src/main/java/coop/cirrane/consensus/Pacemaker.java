@@ -15,6 +15,7 @@ final class Pacemaker {
   static final long HEARTBEAT_INTERVAL_MS = 200;
 
   private static final long MAX_TIMEOUT_MS = 5_000;
+  private static final int TIMEOUT_DECAY_VIEW_COUNT = 64;
   private static final int MAX_SKIPPED_WINDOW_COUNT = 3;
 
   private final EpochContext context;
@@ -91,7 +92,9 @@ final class Pacemaker {
       // Only a failure raises the timeout, so that a slow leader cannot stretch it.
       failedWindowCount = 0;
       timeoutMs -=
-          Math.ceilDiv(Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())), 8);
+          Math.ceilDiv(
+              Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())),
+              TIMEOUT_DECAY_VIEW_COUNT);
     } else {
       failedWindowCount++;
       // The leader's timer starts first, so it usually ends a slow window before the others time
@@ -141,8 +144,8 @@ final class Pacemaker {
   private boolean isLeaderAbsent() {
     return isSkippable
         && failedWindowCount <= MAX_SKIPPED_WINDOW_COUNT
-        && getLastHeartbeatMs() < windowStartMs - minTimeoutMs - HEARTBEAT_INTERVAL_MS
-        && context.getNowMs() - windowStartMs >= minTimeoutMs / 4;
+        && getLastHeartbeatMs() < windowStartMs - timeoutMs - HEARTBEAT_INTERVAL_MS
+        && context.getNowMs() - windowStartMs >= timeoutMs / 4;
   }
 
   private long getLeaderSilenceMs() {

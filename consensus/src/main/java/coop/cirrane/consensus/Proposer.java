@@ -1,6 +1,7 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.Statement;
@@ -26,7 +27,7 @@ final class Proposer {
   private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.4;
 
   private static final long POLL_INTERVAL_MS = 5;
-  private static final double RECORD_COUNT_DECAY = 0.9;
+  private static final double RECORD_COUNT_DECAY = 0.95;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -45,8 +46,7 @@ final class Proposer {
   private boolean isWakeUpScheduled;
   private long lastBlockMs = Environment.NEVER_MS;
   private long lastBatchMs = Environment.NEVER_MS;
-  private double decayedRecordCount;
-  private double decayedBatchCount = 1;
+  private double recordsPerBatch;
 
   Proposer(
       EpochContext context,
@@ -78,11 +78,14 @@ final class Proposer {
 
   void onCommitted(Block block) {
     if (block.header().batchSize() > 0) {
-      decayedBatchCount = decayedBatchCount * RECORD_COUNT_DECAY + 1;
-      decayedRecordCount *= RECORD_COUNT_DECAY;
+      recordsPerBatch *= RECORD_COUNT_DECAY;
     }
-    decayedRecordCount +=
-        block.getBody().ballots().stream().mapToInt(ballots -> ballots.records().size()).sum();
+    // A batch's records arrive in two blocks or more. The estimate rises at once, before a backlog
+    // forms.
+    for (BatchBallots ballots : block.getBody().ballots()) {
+      recordsPerBatch =
+          Math.max(recordsPerBatch, Math.min(context.getNodeCount(), 2 * ballots.records().size()));
+    }
   }
 
   /** Returns the newest proposal of this node while it awaits notarization. */
@@ -195,8 +198,7 @@ final class Proposer {
 
   private long getBatchIntervalMs() {
     int configuredMs = context.environment.config().batchIntervalMs();
-    double recordsPerBatch =
-        Math.min(context.getNodeCount(), decayedRecordCount / decayedBatchCount);
+
     return configuredMs > 0
         ? configuredMs
         : Math.max(blockIntervalMs, (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));

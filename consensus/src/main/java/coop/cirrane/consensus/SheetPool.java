@@ -157,6 +157,24 @@ final class SheetPool {
   /** A leader checks an unshared sheet now, rather than while it builds a block. */
   private void addUnverified(HeldSheet held) {
     if (add(held) && context.isLeader(certificates.getCurrentWindow())) {
+      verifyIfUnshared(held);
+    }
+  }
+
+  /** Starts checking the sheets that arrived before this node became the leader. */
+  void onLeadershipStarted(LedgerState tip) {
+    batches.forEach(
+        (openingHash, sheets) ->
+            tip.findBatch(openingHash)
+                .ifPresent(
+                    batch ->
+                        sheets.sheetsBySigner.values().stream()
+                            .filter(held -> !batch.hasSheet(held.signerIndex))
+                            .forEach(this::verifyIfUnshared)));
+  }
+
+  private void verifyIfUnshared(HeldSheet held) {
+    if (!held.isSingleVerified) {
       Set<ChoiceVector> seenChoices =
           requireNonNull(batches.get(held.sheet.openingHash())).seenChoices;
       if (seenChoices.size() < context.getNodeCount() && seenChoices.add(held.sheet.choices())) {

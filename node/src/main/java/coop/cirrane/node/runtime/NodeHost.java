@@ -40,6 +40,8 @@ public final class NodeHost implements Host, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final SecureRandom random = new SecureRandom();
   private final long startTimeNs = System.nanoTime();
+
+  @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8),
@@ -49,6 +51,7 @@ public final class NodeHost implements Host, AutoCloseable {
               .daemon()
               .priority(Thread.MIN_PRIORITY + 1)
               .factory());
+
   private final BatchThread<SigningTask> signerThread;
   private final BatchThread<BlockLogTask> blockLogThread;
   private final BatchThread<Runnable> ledgerSyncThread;
