@@ -81,18 +81,17 @@ final class Pacemaker {
       return false;
     }
     boolean isNewWindow = Views.getWindow(newView) != Views.getWindow(view);
-    if (newView == certificates.getNotarizedView() + 1) {
-      // Only a failure raises the timeout, so that a slow leader cannot stretch it.
-      failedWindowCount = 0;
+    boolean isNotarized = newView == certificates.getNotarizedView() + 1;
+    failedWindowCount = isNotarized ? 0 : failedWindowCount + 1;
+    // The leader's timer starts first, so it usually ends a slow window before the others time out.
+    boolean isAbandoned =
+        !isNotarized && yieldedWindow == Views.getWindow(view) && getWaitMs() >= timeoutMs / 3;
+    // Only a failure raises the timeout, so that a slow leader cannot stretch it.
+    if (hasTimedOut || isAbandoned) {
+      timeoutMs = Math.min(Math.max(MAX_TIMEOUT_MS, minTimeoutMs), timeoutMs * 3 / 2);
+    } else if (isNotarized) {
       timeoutMs -=
           Math.ceilDiv(Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())), 8);
-    } else {
-      failedWindowCount++;
-      // The leader's timer starts first, so it usually ends a slow window before the others time
-      // out.
-      if (hasTimedOut || (yieldedWindow == Views.getWindow(view) && getWaitMs() >= timeoutMs / 3)) {
-        timeoutMs = Math.min(Math.max(MAX_TIMEOUT_MS, minTimeoutMs), timeoutMs * 3 / 2);
-      }
     }
     view = newView;
     hasTimedOut = false;
