@@ -29,7 +29,7 @@ final class Mempool {
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
 
   /** A backlog in larger blocks takes so long to relay that nodes time out and fetch them. */
-  private static final int MAX_BLOCK_PROPOSAL_COUNT = 1_024;
+  private static final int MAX_BLOCK_PROPOSAL_COUNT = 1_280;
 
   private static final int MAX_READY_COUNT = MAX_BLOCK_PROPOSAL_COUNT;
   private static final int VERIFICATION_CHUNK_SIZE = 256;

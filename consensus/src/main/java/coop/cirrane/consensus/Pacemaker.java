@@ -98,7 +98,9 @@ final class Pacemaker {
       timeoutMs = Math.min(Math.max(MAX_TIMEOUT_MS, minTimeoutMs), timeoutMs * 3 / 2);
     } else if (isNotarized) {
       timeoutMs -=
-          Math.ceilDiv(Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())), TIMEOUT_DECAY_VIEW_COUNT);
+          Math.ceilDiv(
+              Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())),
+              TIMEOUT_DECAY_VIEW_COUNT);
     }
     view = newView;
     hasTimedOut = false;

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
@@ -25,6 +26,9 @@ final class Proposer {
    * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
    */
   private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.4;
+
+  /** The single records that cost as much as an aggregate. */
+  private static final int RECORDS_PER_AGGREGATE = 20;
 
   private static final long POLL_INTERVAL_MS = 5;
   private static final double RECORD_COUNT_DECAY = 0.95;
@@ -84,7 +88,18 @@ final class Proposer {
     // forms.
     for (BatchBallots ballots : block.getBody().ballots()) {
       recordsPerBatch =
-          Math.max(recordsPerBatch, Math.min(context.getNodeCount(), 2 * ballots.records().size()));
+          Math.max(
+              recordsPerBatch,
+              Math.min(
+                  context.getNodeCount(),
+                  2
+                      * ballots.records().stream()
+                          .mapToInt(
+                              record ->
+                                  record.attestation() instanceof Attestation.Single
+                                      ? 1
+                                      : RECORDS_PER_AGGREGATE)
+                          .sum()));
     }
   }
 

@@ -2,8 +2,10 @@ package coop.cirrane.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
@@ -16,6 +18,8 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -273,10 +277,8 @@ final class SheetPool {
           groups.computeIfAbsent(held.sheet.choices(), _ -> new ArrayList<>()).add(held);
         }
       }
-      for (List<HeldSheet> group : groups.values()) {
-        for (BallotRecord record : createRecords(group)) {
-          hasAdded |= builder.addBallots(openingHash, record);
-        }
+      for (BallotRecord record : createRecords(openingHash, groups.values())) {
+        hasAdded |= builder.addBallots(openingHash, record);
       }
     }
     return hasAdded;
@@ -350,40 +352,45 @@ final class SheetPool {
         && !recorded.fillBlanks(choices).equals(recorded);
   }
 
-  /** If the aggregate is invalid, the Ed25519 signatures cost less to check than a bisection. */
-  private List<BallotRecord> createRecords(List<HeldSheet> group) {
-    Sheet sheet = group.getFirst().sheet;
+  /** If an aggregate is invalid, the Ed25519 signatures cost less to check than a bisection. */
+  private List<BallotRecord> createRecords(Digest openingHash, Collection<List<HeldSheet>> groups) {
+    SignatureScheme scheme = context.environment.scheme();
     List<BallotRecord> records = new ArrayList<>();
-    List<HeldSheet> singles = group;
-    if (group.size() >= context.environment.config().minBallotGroupSize()) {
-      SignatureScheme scheme = context.environment.scheme();
-      List<HeldSheet> members =
-          group.stream()
-              .filter(held -> held.blsSignature.isPresent() && !context.isIgnored(held.signerIndex))
-              .toList();
-      NodeSet signers =
-          NodeSet.of(context.getNodeCount(), members.stream().mapToInt(held -> held.signerIndex));
-      Optional<BallotRecord> aggregate =
-          members.isEmpty()
-              ? Optional.empty()
-              : scheme
-                  .aggregate(Lists.transform(members, held -> held.blsSignature.orElseThrow()))
-                  .map(
-                      sum ->
-                          new BallotRecord(
-                              sheet.choices(), new Attestation.Aggregate(signers, sum)))
-                  .filter(record -> record.verify(scheme, context.epoch, sheet.openingHash()));
-      if (aggregate.isPresent()) {
-        records.add(aggregate.get());
-        singles = group.stream().filter(held -> !signers.contains(held.signerIndex)).toList();
-      }
+    groups.forEach(group -> aggregate(group).ifPresent(records::add));
+    if (!records.isEmpty()
+        && !BatchBallots.verifyAll(
+            scheme, context.epoch, List.of(new BatchBallots(openingHash, records)))) {
+      records.removeIf(record -> !record.verify(scheme, context.epoch, openingHash));
     }
-    for (HeldSheet held : singles) {
-      if (verifySingle(held)) {
-        records.add(new BallotRecord(sheet.choices(), held.single));
+    BitSet aggregatedSigners = new BitSet();
+    records.forEach(record -> record.attestation().streamSigners().forEach(aggregatedSigners::set));
+    for (HeldSheet held : Iterables.concat(groups)) {
+      if (!aggregatedSigners.get(held.signerIndex) && verifySingle(held)) {
+        records.add(new BallotRecord(held.sheet.choices(), held.single));
       }
     }
     return records;
+  }
+
+  /** Returns the unverified aggregate of identical sheets, if there are enough of them. */
+  private Optional<BallotRecord> aggregate(List<HeldSheet> group) {
+    List<HeldSheet> members =
+        group.stream()
+            .filter(held -> held.blsSignature.isPresent() && !context.isIgnored(held.signerIndex))
+            .toList();
+    if (members.size() < context.environment.config().minBallotGroupSize()) {
+      return Optional.empty();
+    }
+    NodeSet signers =
+        NodeSet.of(context.getNodeCount(), members.stream().mapToInt(held -> held.signerIndex));
+    return context
+        .environment
+        .scheme()
+        .aggregate(Lists.transform(members, held -> held.blsSignature.orElseThrow()))
+        .map(
+            sum ->
+                new BallotRecord(
+                    members.getFirst().sheet.choices(), new Attestation.Aggregate(signers, sum)));
   }
 
   private boolean isForged(HeldSheet held) {

@@ -13,6 +13,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class Bls12381 {
       "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_".getBytes(US_ASCII);
 
   private static final int COMPRESSION_FLAG = 0x80;
+  private static final long COEFFICIENT_BIT_COUNT = 96;
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final long LIMB_ALIGNMENT = 8;
   private static final byte[] NEGATED_GENERATOR =
       requireNonNull(parsePublicKey(P2.generator().neg().compress()));
@@ -116,30 +119,57 @@ final class Bls12381 {
         });
   }
 
-  /** Checks e(H(message), sum of keys) * e(signature, -generator) = 1 in one Miller loop. */
-  static boolean verify(
-      List<BlsPublicKey> keys, byte[] message, byte[] domain, BlsSignature signature) {
+  /**
+   * Checks that e(sum of r * signature, -generator) times the product of e(r * H(message), sum of
+   * keys) is 1, in one Miller loop. The first r is 1 and the others are random, so that invalid
+   * signatures cannot cancel.
+   */
+  static boolean verify(List<BlsCheck> checks, byte[] domain) {
     return callNative(
         arena -> {
-          MemorySegment g1Points = allocate(arena, 2L * P1_AFFINE_SIZE);
-          MemorySegment g2Points = allocate(arena, 2L * P2_AFFINE_SIZE);
-          MemorySegment signaturePoint = g1Points.asSlice(P1_AFFINE_SIZE);
+          long count = checks.size();
+          MemorySegment g1Points = allocate(arena, (count + 1) * P1_AFFINE_SIZE);
+          MemorySegment g2Points = allocate(arena, (count + 1) * P2_AFFINE_SIZE);
+          MemorySegment signatureSum = allocate(arena, P1_SIZE); // All zeros is the identity.
+          MemorySegment signature = allocate(arena, P1_SIZE);
+          MemorySegment affine = g1Points.asSlice(count * P1_AFFINE_SIZE);
           MemorySegment encoding = allocate(arena, BlsSignature.UNCOMPRESSED_LENGTH);
-          if (!parseSignature(signature, encoding, signaturePoint)
-              || (boolean) Blst.P1_AFFINE_IS_INF.invokeExact(signaturePoint)
-              || !(boolean) Blst.P1_AFFINE_IN_G1.invokeExact(signaturePoint)
-              || !sumKeys(arena, keys, g2Points)) {
-            return false;
+          long index = 0;
+          for (BlsCheck check : checks) {
+            if (check.keys().isEmpty()
+                || !parseSignature(check.signature(), encoding, affine)
+                || (boolean) Blst.P1_AFFINE_IS_INF.invokeExact(affine)
+                || !(boolean) Blst.P1_AFFINE_IN_G1.invokeExact(affine)
+                || !sumKeys(arena, check.keys(), g2Points.asSlice(index * P2_AFFINE_SIZE))) {
+              return false;
+            }
+            Blst.P1_FROM_AFFINE.invokeExact(signature, affine);
+            MemorySegment hash = hashToG1(arena, check.message(), domain);
+            if (index > 0) {
+              MemorySegment coefficient = copy(arena, drawCoefficient());
+              Blst.P1_MULT.invokeExact(signature, signature, coefficient, COEFFICIENT_BIT_COUNT);
+              Blst.P1_MULT.invokeExact(hash, hash, coefficient, COEFFICIENT_BIT_COUNT);
+            }
+            Blst.P1_ADD_OR_DOUBLE.invokeExact(signatureSum, signatureSum, signature);
+            Blst.P1_TO_AFFINE.invokeExact(g1Points.asSlice(index * P1_AFFINE_SIZE), hash);
+            index++;
           }
-          Blst.P1_TO_AFFINE.invokeExact(g1Points, hashToG1(arena, message, domain));
+          Blst.P1_TO_AFFINE.invokeExact(affine, signatureSum);
           MemorySegment.copy(
-              NEGATED_GENERATOR, 0, g2Points, JAVA_BYTE, P2_AFFINE_SIZE, P2_AFFINE_SIZE);
+              NEGATED_GENERATOR, 0, g2Points, JAVA_BYTE, count * P2_AFFINE_SIZE, P2_AFFINE_SIZE);
           MemorySegment product = allocate(arena, FP12_SIZE);
           Blst.MILLER_LOOP_N.invokeExact(
-              product, wrapContiguous(arena, g2Points), wrapContiguous(arena, g1Points), 2L);
+              product, wrapContiguous(arena, g2Points), wrapContiguous(arena, g1Points), count + 1);
           Blst.FINAL_EXP.invokeExact(product, product);
           return (boolean) Blst.FP12_IS_ONE.invokeExact(product);
         });
+  }
+
+  private static byte[] drawCoefficient() {
+    byte[] coefficient = new byte[(int) COEFFICIENT_BIT_COUNT / 8];
+    RANDOM.nextBytes(coefficient);
+    coefficient[0] |= 1;
+    return coefficient;
   }
 
   /** Writes the affine sum to {@code output}. Fails on an invalid key or an identity sum. */

@@ -54,6 +54,11 @@ final class Blst {
   static final MethodHandle P1_TO_AFFINE = link("blst_p1_to_affine", CONVERT);
   static final MethodHandle P1_AFFINE_IN_G1 = link("blst_p1_affine_in_g1", TEST);
   static final MethodHandle P1_AFFINE_IS_INF = link("blst_p1_affine_is_inf", TEST);
+  static final MethodHandle P1_FROM_AFFINE = link("blst_p1_from_affine", CONVERT);
+  static final MethodHandle P1_ADD_OR_DOUBLE =
+      link("blst_p1_add_or_double", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS));
+  static final MethodHandle P1_MULT =
+      link("blst_p1_mult", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS, JAVA_LONG));
   static final MethodHandle P1S_ADD = link("blst_p1s_add", SUM);
 
   static final MethodHandle P2_UNCOMPRESS = link("blst_p2_uncompress", PARSE);

@@ -27,13 +27,19 @@ public enum NativeSignatureScheme implements SignatureScheme {
   /** Rejects an empty list, keys that sum to the identity, and the identity signature. */
   @Override
   public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
-    return !keys.isEmpty() && Bls12381.verify(keys, message, Bls12381.SIGNATURE_DOMAIN, signature);
+    return verifyAllBls(List.of(new BlsCheck(keys, message, signature)));
+  }
+
+  @Override
+  public boolean verifyAllBls(List<BlsCheck> checks) {
+    return checks.isEmpty() || Bls12381.verify(checks, Bls12381.SIGNATURE_DOMAIN);
   }
 
   @Override
   public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
     return Bls12381.isInSubgroup(key)
-        && Bls12381.verify(List.of(key), key.bytes, Bls12381.POSSESSION_DOMAIN, proof);
+        && Bls12381.verify(
+            List.of(new BlsCheck(List.of(key), key.bytes, proof)), Bls12381.POSSESSION_DOMAIN);
   }
 
   /** Also returns empty for an empty list. */

@@ -19,6 +19,14 @@ public interface SignatureScheme {
    */
   boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature);
 
+  /**
+   * Returns whether {@link #verifyBls} holds for every check. It may cost less than they do singly.
+   */
+  default boolean verifyAllBls(List<BlsCheck> checks) {
+    return checks.stream()
+        .allMatch(check -> verifyBls(check.keys(), check.message(), check.signature()));
+  }
+
   /** Returns whether {@code key} is a non-identity subgroup element that {@code proof} covers. */
   boolean verifyPossession(BlsPublicKey key, BlsSignature proof);
 

@@ -2,6 +2,7 @@ package coop.cirrane.ledger;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -137,11 +138,7 @@ public final class StateMachine implements Ledger {
             .sum();
     return ballotCost <= LedgerLimits.MAX_BALLOT_COST
         && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
-        && body.ballots().stream()
-            .allMatch(
-                batch ->
-                    batch.records().stream()
-                        .allMatch(record -> record.verify(scheme, epoch, batch.openingHash())))
+        && BatchBallots.verifyAll(scheme, epoch, body.ballots())
         && body.withdrawals().stream().allMatch(withdrawal -> withdrawal.verify(scheme, ledgerId))
         && body.rejoins().stream().allMatch(rejoin -> rejoin.verify(scheme, epoch))
         && body.evidence().stream().allMatch(evidence -> verifyEvidence(epoch, evidence));

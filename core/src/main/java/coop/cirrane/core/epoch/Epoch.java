@@ -1,8 +1,10 @@
 package coop.cirrane.core.epoch;
 
+import coop.cirrane.crypto.BlsCheck;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.Optional;
 
 /**
  * A snapshot together with the genesis rules, which is all that checking a node signature needs.
@@ -31,12 +33,23 @@ public record Epoch(Genesis genesis, Snapshot snapshot) {
   /** Returns whether {@code signature} aggregates one signature of each of {@code signers}. */
   public boolean verifyAggregate(
       SignatureScheme scheme, NodeSet signers, byte[] message, BlsSignature signature) {
-    return signers.nodeCount() == snapshot.nodeCount()
-        && signers.size() > 0
-        && scheme.verifyBls(
-            signers.stream().mapToObj(index -> snapshot.getNode(index).blsKey()).toList(),
-            message,
-            signature);
+    return createCheck(signers, message, signature)
+        .filter(check -> scheme.verifyBls(check.keys(), message, signature))
+        .isPresent();
+  }
+
+  /**
+   * Returns the check of an aggregate, or empty if {@code signers} is not a non-empty set of this
+   * epoch.
+   */
+  public Optional<BlsCheck> createCheck(NodeSet signers, byte[] message, BlsSignature signature) {
+    return signers.nodeCount() == snapshot.nodeCount() && signers.size() > 0
+        ? Optional.of(
+            new BlsCheck(
+                signers.stream().mapToObj(index -> snapshot.getNode(index).blsKey()).toList(),
+                message,
+                signature))
+        : Optional.empty();
   }
 
   public boolean verifySingle(
