@@ -1,0 +1,88 @@
+#!/usr/bin/env node
+import { readFileSync, statSync } from "node:fs";
+import { parseArgs } from "node:util";
+import {
+  FormatError,
+  MAX_DOCUMENT_BYTES,
+  parseGenesis,
+  parseHead,
+  VerificationError,
+  verifyProof,
+} from "../src/index.js";
+
+const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE] [--json]
+Verifies a receipt, an evidence proof or an epoch chain offline.
+  --genesis FILE  The genesis file.
+  --head FILE     Require that FILE is proved against this head.
+  --json          Print the result as one JSON value.
+Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad usage or malformed input.`;
+const EXIT_INVALID = 1;
+const EXIT_BAD_INPUT = 2;
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {(bytes: Uint8Array) => T} parse
+ */
+function parseFile(path, parse) {
+  try {
+    if (statSync(path).size > MAX_DOCUMENT_BYTES) throw new FormatError(`the file exceeds ${MAX_DOCUMENT_BYTES} bytes`);
+    return parse(readFileSync(path));
+  } catch (cause) {
+    if (cause instanceof VerificationError) throw cause;
+    throw new FormatError(`${path}: ${/** @type {Error} */ (cause).message}`, { cause });
+  }
+}
+
+/**
+ * Escapes control and format characters, so that a proposer's text cannot move the cursor or imitate a line.
+ *
+ * @param {unknown} value
+ */
+function escapeText(value) {
+  return String(value).replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (text) => `\\u{${text.codePointAt(0)?.toString(16)}}`);
+}
+
+/**
+ * @param {Record<string, unknown>} result
+ * @param {boolean} isJson
+ */
+function printResult(result, isJson) {
+  const lines = Object.entries(result).map(([name, value]) => `${name}: ${escapeText(value)}`);
+  console.log(isJson ? JSON.stringify(result, null, 2) : lines.join("\n"));
+}
+
+function runCommand() {
+  const { values, positionals } = parseArgs({
+    allowPositionals: true,
+    options: {
+      genesis: { type: "string" },
+      head: { type: "string" },
+      json: { type: "boolean" },
+      help: { type: "boolean", short: "h" },
+    },
+  });
+  if (values.help) return console.log(USAGE);
+  if (positionals.length !== 1 || values.genesis === undefined) {
+    throw new FormatError("expected one FILE and --genesis FILE; see --help");
+  }
+  const genesis = parseFile(values.genesis, parseGenesis);
+  const head = values.head === undefined ? undefined : parseFile(values.head, parseHead);
+  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head));
+  printResult({ valid: true, ledger_id: genesis.ledgerId, ...result }, Boolean(values.json));
+}
+
+try {
+  runCommand();
+} catch (error) {
+  const isJson = process.argv.includes("--json");
+  const { message } = /** @type {Error} */ (error);
+  if (error instanceof VerificationError) {
+    printResult({ valid: false, error: message }, isJson);
+    process.exitCode = EXIT_INVALID;
+  } else {
+    console.error(`verify.js: ${escapeText(message)}`);
+    if (isJson) printResult({ error: message, exit_code: EXIT_BAD_INPUT }, true);
+    process.exitCode = EXIT_BAD_INPUT;
+  }
+}

@@ -1,0 +1,33 @@
+/** The input is not a well-formed document. */
+export class FormatError extends Error {}
+
+/** The input is well formed, and a verification step failed. */
+export class VerificationError extends Error {}
+
+/**
+ * @param {unknown} condition
+ * @param {string} failureMessage
+ * @returns {asserts condition}
+ */
+export function checkProof(condition, failureMessage) {
+  if (!condition) throw new VerificationError(failureMessage);
+}
+
+/**
+ * @param {unknown} condition
+ * @param {string} failureMessage
+ * @returns {asserts condition}
+ */
+export function checkFormat(condition, failureMessage) {
+  if (!condition) throw new FormatError(failureMessage);
+}
+
+/**
+ * @template {string | number} T
+ * @param {string} fieldName
+ * @param {T} actual
+ * @param {T} expected
+ */
+export function checkEqual(fieldName, actual, expected) {
+  checkProof(actual === expected, `${fieldName} is ${actual}, expected ${expected}`);
+}

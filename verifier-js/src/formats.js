@@ -1,0 +1,222 @@
+// The layouts of docs/protocol.md. Field order is the order of the binary encoding.
+import { fromHex, toHex } from "./bytes.js";
+import {
+  CHOICES,
+  defineCount,
+  defineDiscriminator,
+  defineEnum,
+  defineHex,
+  defineI32,
+  defineI64,
+  defineList,
+  defineOptional,
+  definePattern,
+  defineRecord,
+  defineString,
+  defineU8,
+  defineUnion,
+  encodeString,
+  VERSION,
+} from "./codec.js";
+import { sha256 } from "./primitives.js";
+
+/** @import { ValueOf } from "./codec.js" */
+
+export const ZERO_HASH = "00".repeat(32);
+export const MAX_NODE_COUNT = 2048;
+const MAX_BATCH_SIZE = 4096;
+
+export const I32 = defineI32();
+export const I64 = defineI64();
+const HASH = defineHex(32);
+const ED25519_KEY = defineHex(32);
+const ED25519_SIGNATURE = defineHex(64);
+const PATH = defineList(HASH, 64);
+const VIEW = defineI64(0, 2 ** 52);
+const PERCENT = defineU8(67, 100);
+const IDENTIFIER = definePattern("an identifier", /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/);
+
+const MEMBER_FIELDS = { member_id: IDENTIFIER, key: ED25519_KEY };
+const NODE_FIELDS = {
+  node_id: IDENTIFIER,
+  member_id: IDENTIFIER,
+  weight: I32,
+  region: IDENTIFIER,
+  address: defineString(1, 1024),
+  bls_key: defineHex(96),
+  proof_of_possession: defineHex(48),
+  ed25519_key: ED25519_KEY,
+  tls_key_hash: HASH,
+};
+const MEMBER = defineRecord(MEMBER_FIELDS);
+export const NODE = defineRecord(NODE_FIELDS);
+const MEMBERSHIP_FIELDS = { members: defineList(MEMBER, MAX_NODE_COUNT), nodes: defineList(NODE, MAX_NODE_COUNT) };
+export const SNAPSHOT = defineRecord({ epoch: I64, ...MEMBERSHIP_FIELDS });
+
+const CHARTER_FIELDS = {
+  name: IDENTIFIER,
+  commit_quorum_percent: defineOptional(PERCENT, 0),
+  types: defineList(defineRecord({ name: IDENTIFIER, threshold_percent: PERCENT }), 64),
+};
+export const HASHED_GENESIS = defineRecord({ ...CHARTER_FIELDS, snapshot_hash: HASH });
+export const GENESIS = defineRecord({ version: VERSION, ...CHARTER_FIELDS, ...MEMBERSHIP_FIELDS });
+
+const PROPOSAL_FIELDS = {
+  member_id: IDENTIFIER,
+  member_key: ED25519_KEY,
+  type: IDENTIFIER,
+  key: defineString(1, 256),
+  value: defineString(1, 16384),
+  deadline_ms: defineI64(1),
+  expected_version: defineOptional(I64, -1),
+  nonce: defineHex(8),
+};
+export const PROPOSAL = defineRecord(PROPOSAL_FIELDS);
+const SIGNED_PROPOSAL = defineRecord({
+  ...PROPOSAL_FIELDS,
+  set_index: defineCount(),
+  set_size: defineCount(1, MAX_BATCH_SIZE),
+  set_path: PATH,
+  signature: ED25519_SIGNATURE,
+});
+
+const HEADER_FIELDS = {
+  epoch: I64,
+  snapshot_hash: HASH,
+  view: VIEW,
+  height: defineI64(1),
+  parent_view: defineI64(-1),
+  parent_hash: HASH,
+  leader_index: I32,
+  timestamp_ms: I64,
+  body_hash: HASH,
+  batch_size: defineI32(0, MAX_BATCH_SIZE),
+  batch_root: HASH,
+  ledger_size: I64,
+  ledger_root: HASH,
+  state_hash: HASH,
+  next_snapshot_hash: HASH,
+  boundary_hash: HASH,
+};
+export const HEADER = defineRecord(HEADER_FIELDS);
+
+const SINGLE_FIELDS = {
+  attestation_code: defineDiscriminator(0),
+  signer_index: defineCount(),
+  signature: ED25519_SIGNATURE,
+};
+const AGGREGATE_FIELDS = {
+  attestation_code: defineDiscriminator(1),
+  node_count: defineCount(1, MAX_NODE_COUNT),
+  signers: defineHex(1, MAX_NODE_COUNT / 8),
+  signature: defineHex(48),
+};
+export const HEAD = defineRecord({ version: VERSION, ...HEADER_FIELDS, ...AGGREGATE_FIELDS });
+
+/**
+ * @template {Record<string, import("./codec.js").Codec<any>>} F
+ * @param {F} fields followed by the fields of either attestation
+ */
+function defineAttested(fields) {
+  return defineUnion(
+    {
+      single: defineRecord({ ...fields, ...SINGLE_FIELDS }),
+      aggregate: defineRecord({ ...fields, ...AGGREGATE_FIELDS }),
+    },
+    (object) => ("signer_index" in object ? "single" : "aggregate"),
+  );
+}
+
+const ENTRY_FIELDS = { index: I64, previous_hash: HASH, epoch: I64, timestamp_ms: I64 };
+// A receipt proves only decisions, so the other two kinds of entry have no layout here.
+export const DECISION_ENTRY = defineRecord({
+  ...ENTRY_FIELDS,
+  kind: defineEnum(["decision"]),
+  proposal_id: HASH,
+  outcome: defineEnum(["passed", "rejected", "expired", "withdrawn", "superseded"]),
+  reason: defineString(0, 16384),
+  opening_hash: HASH,
+  position: I32,
+  ballots_hash: HASH,
+  yes_weight: I64,
+  no_weight: I64,
+  abstain_weight: I64,
+  key_version: I64,
+});
+
+const CHANGE = defineUnion({
+  set_weight: defineRecord({ kind: defineEnum(["set_weight"], 0), node_id: IDENTIFIER, weight: I32 }),
+  put_node: defineRecord({ kind: defineEnum(["put_node"], 1), ...NODE_FIELDS }),
+  remove_node: defineRecord({ kind: defineEnum(["remove_node"], 2), node_id: IDENTIFIER }),
+  put_member: defineRecord({ kind: defineEnum(["put_member"], 3), ...MEMBER_FIELDS }),
+  remove_member: defineRecord({ kind: defineEnum(["remove_member"], 4), member_id: IDENTIFIER }),
+});
+const TRANSITION = defineRecord({ closing_head: HEAD, changes: defineList(CHANGE, 4 * MAX_NODE_COUNT) });
+const TRANSITIONS = defineList(TRANSITION);
+
+const STATEMENT_FIELDS = {
+  kind: defineEnum(["propose", "notarize", "finalize", "nullify"]),
+  view: VIEW,
+  block_hash: HASH,
+};
+const SHEET_FIELDS = { opening_hash: HASH, choices: CHOICES };
+export const STATEMENT = defineRecord(STATEMENT_FIELDS);
+export const SHEET = defineRecord(SHEET_FIELDS);
+export const CLAIM = defineUnion(
+  {
+    statement: defineAttested({ claim_code: defineDiscriminator(0), ...STATEMENT_FIELDS }),
+    sheet: defineAttested({ claim_code: defineDiscriminator(1), ...SHEET_FIELDS }),
+  },
+  (object) => ("opening_hash" in object ? "sheet" : "statement"),
+);
+export const EVIDENCE = defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM });
+
+export const RECEIPT = defineRecord({
+  version: VERSION,
+  proposal: SIGNED_PROPOSAL,
+  entry: DECISION_ENTRY,
+  opening_header: HEADER,
+  batch_path: PATH,
+  ballots: defineList(defineAttested({ choices: CHOICES }), MAX_NODE_COUNT),
+  inclusion_path: PATH,
+  head: HEAD,
+  transitions: TRANSITIONS,
+});
+export const EVIDENCE_PROOF = defineRecord({ evidence: EVIDENCE, transitions: TRANSITIONS });
+export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS });
+
+/**
+ * @typedef {ValueOf<typeof MEMBER>} Member
+ * @typedef {ValueOf<typeof NODE>} Node
+ * @typedef {ValueOf<typeof SNAPSHOT>} Snapshot
+ * @typedef {ValueOf<typeof HEADER>} Header
+ * @typedef {ValueOf<typeof HEAD>} Head
+ * @typedef {ValueOf<typeof CHANGE>} Change
+ * @typedef {ValueOf<typeof TRANSITION>} Transition
+ * @typedef {ValueOf<typeof STATEMENT>} Statement
+ * @typedef {ValueOf<typeof SHEET>} Sheet
+ * @typedef {ValueOf<typeof CLAIM>} Claim
+ * @typedef {ValueOf<typeof RECEIPT>} Receipt
+ * @typedef {ValueOf<typeof EVIDENCE_PROOF>} EvidenceProof
+ * @typedef {{signer_index: number, signature: string} | {node_count: number, signers: string, signature: string}} Attestation
+ */
+
+/** @param {string} name */
+export function encodeTag(name) {
+  return encodeString(`cirrane/${name}`) + "01";
+}
+
+/** @param {string} hex */
+export function hashHex(hex) {
+  return toHex(sha256(fromHex(hex)));
+}
+
+/**
+ * H(name, x) of the protocol.
+ *
+ * @param {string} name
+ * @param {string} hex
+ */
+export function hashTagged(name, hex) {
+  return hashHex(encodeTag(name) + hex);
+}

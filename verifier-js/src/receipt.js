@@ -1,0 +1,130 @@
+import { fromHex } from "./bytes.js";
+import { CHOICES } from "./codec.js";
+import { hashHeader, verifyTransitions } from "./epoch.js";
+import { checkEqual, checkProof } from "./errors.js";
+import { DECISION_ENTRY, encodeTag, hashTagged, I32, PROPOSAL } from "./formats.js";
+import { computeRoot } from "./merkle.js";
+import { verifyEd25519 } from "./primitives.js";
+import { sumWeights } from "./snapshot.js";
+
+/** @import { Epoch } from "./epoch.js" */
+/** @import { Node, Receipt } from "./formats.js" */
+/** @import { Genesis } from "./genesis.js" */
+
+const BLANK = "-";
+
+/**
+ * @param {Genesis} genesis
+ * @param {Receipt} receipt
+ */
+export function verifyReceipt(genesis, receipt) {
+  const { proposal, entry, opening_header, head } = receipt;
+  const { lastEpoch, selectedEpoch: epoch } = verifyTransitions(genesis, receipt.transitions, head.epoch, entry.epoch);
+  lastEpoch.verifyHead("head", head);
+
+  const ledgerRoot = computeRoot(
+    "inclusion_path",
+    DECISION_ENTRY.encode(entry),
+    entry.index,
+    head.ledger_size,
+    receipt.inclusion_path,
+  );
+  checkProof(ledgerRoot === head.ledger_root, "entry and inclusion_path do not lead to head.ledger_root");
+  verifyProposal(genesis, receipt);
+
+  checkEqual("the hash of opening_header", hashHeader(opening_header), entry.opening_hash);
+  checkEqual("opening_header.epoch", opening_header.epoch, entry.epoch);
+  checkEqual("opening_header.snapshot_hash", opening_header.snapshot_hash, epoch.snapshotHash);
+  const batchRoot = computeRoot(
+    "batch_path",
+    entry.proposal_id,
+    entry.position,
+    opening_header.batch_size,
+    receipt.batch_path,
+  );
+  checkProof(
+    batchRoot === opening_header.batch_root,
+    "proposal_id and batch_path do not lead to opening_header.batch_root",
+  );
+
+  verifyBallots(epoch, receipt);
+  const thresholdPercent = genesis.thresholdPercentByType.get(proposal.type);
+  checkProof(thresholdPercent, `the genesis has no proposal type ${proposal.type}`);
+  const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
+  const isJustified = {
+    passed: entry.yes_weight >= requiredWeight,
+    superseded: entry.yes_weight >= requiredWeight,
+    rejected: epoch.totalWeight - entry.no_weight - entry.abstain_weight < requiredWeight,
+    expired: entry.timestamp_ms > proposal.deadline_ms,
+    withdrawn: true,
+  }[entry.outcome];
+  checkProof(
+    isJustified,
+    `the ballots and the deadline do not justify the outcome ${entry.outcome}; required_weight is ${requiredWeight}`,
+  );
+
+  return {
+    kind: /** @type {const} */ ("receipt"),
+    proposal_id: entry.proposal_id,
+    outcome: entry.outcome,
+    ledger_index: entry.index,
+    epoch: entry.epoch,
+    yes_weight: entry.yes_weight,
+    no_weight: entry.no_weight,
+    abstain_weight: entry.abstain_weight,
+    required_weight: requiredWeight,
+    total_weight: epoch.totalWeight,
+    reason: entry.reason,
+    key_version: entry.key_version,
+    member_id: proposal.member_id,
+    type: proposal.type,
+    key: proposal.key,
+    value: proposal.value,
+  };
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {Receipt} receipt
+ */
+function verifyProposal(genesis, { proposal, entry }) {
+  checkEqual("the ID of proposal", hashTagged("proposal_id", PROPOSAL.encode(proposal)), entry.proposal_id);
+  const setRoot = computeRoot(
+    "proposal.set_path",
+    entry.proposal_id,
+    proposal.set_index,
+    proposal.set_size,
+    proposal.set_path,
+  );
+  const message = encodeTag("proposal_set") + genesis.ledgerId + I32.encode(proposal.set_size) + setRoot;
+  const isValid = verifyEd25519(fromHex(proposal.member_key), fromHex(message), fromHex(proposal.signature));
+  checkProof(isValid, "proposal.signature is not a signature of proposal.member_key");
+}
+
+/**
+ * @param {Epoch} epoch
+ * @param {Receipt} receipt
+ */
+function verifyBallots(epoch, { ballots, entry, opening_header }) {
+  /** @type {Map<Node, string>} */
+  const choiceByNode = new Map();
+  ballots.forEach((ballot, index) => {
+    const path = `ballots[${index}]`;
+    checkEqual(`the length of ${path}.choices`, ballot.choices.length, opening_header.batch_size);
+    const choice = ballot.choices[entry.position];
+    checkProof(choice !== BLANK, `${path} is blank at position ${entry.position}`);
+    const signers = epoch.verifySheet(path, { opening_hash: entry.opening_hash, choices: ballot.choices }, ballot);
+    const newSigners = signers.filter((node) => !choiceByNode.has(node));
+    checkProof(newSigners.length > 0, `${path} has no signer that is not counted already`);
+    for (const node of newSigners) choiceByNode.set(node, choice);
+  });
+
+  const { nodes } = epoch.snapshot;
+  const column = nodes.map((node) => choiceByNode.get(node) ?? BLANK).join("");
+  checkEqual("the hash of the counted ballots", hashTagged("ballots", CHOICES.encode(column)), entry.ballots_hash);
+  /** @param {string} choice */
+  const countWeight = (choice) => sumWeights(nodes.filter((node) => choiceByNode.get(node) === choice));
+  checkEqual("entry.yes_weight", entry.yes_weight, countWeight("y"));
+  checkEqual("entry.no_weight", entry.no_weight, countWeight("n"));
+  checkEqual("entry.abstain_weight", entry.abstain_weight, countWeight("a"));
+}

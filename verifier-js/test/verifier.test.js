@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { DECISION_ENTRY, EVIDENCE, HEADER, PROPOSAL, SNAPSHOT } from "../src/formats.js";
+import { FormatError, parseGenesis, VerificationError, verifyProof } from "../src/index.js";
+import { applyChanges } from "../src/snapshot.js";
+import { readJsonVector, readVector } from "./vectors.js";
+
+const genesis = parseGenesis(readVector("genesis.json"));
+
+/** @param {unknown} error */
+const isRefusal = (error) => error instanceof VerificationError || error instanceof FormatError;
+/** @param {unknown} document */
+const encodeJson = (document) => Buffer.from(JSON.stringify(document));
+
+for (const { file, kind, valid, description } of readJsonVector("cases.json")) {
+  test(`${file}: ${description}`, () => {
+    if (valid) assert.equal(verifyProof(genesis, readVector(file)).kind, kind);
+    else assert.throws(() => verifyProof(genesis, readVector(file)), isRefusal);
+  });
+}
+
+test("reproduces the intermediate encodings", () => {
+  const expected = readJsonVector("encodings.json");
+  const receipt = readJsonVector("valid/receipt-unanimous.json");
+  assert.equal(SNAPSHOT.encode(genesis.snapshot), expected.snapshot);
+  assert.equal(genesis.ledgerId, expected.ledger_id);
+  assert.equal(PROPOSAL.encode(receipt.proposal), expected.proposal);
+  assert.equal(HEADER.encode(receipt.opening_header), expected.opening_header);
+  assert.equal(DECISION_ENTRY.encode(receipt.entry), expected.entry);
+  assert.equal(
+    EVIDENCE.encode(readJsonVector("valid/evidence-double-notarize.json").evidence),
+    expected.evidence_double_notarize,
+  );
+});
+
+/**
+ * Yields once for each scalar of `parent`, while that scalar is altered.
+ *
+ * @param {any} parent
+ * @param {string} parentPath
+ * @returns {Generator<string>}
+ */
+function* alterEachScalar(parent, parentPath) {
+  for (const [name, value] of Object.entries(parent)) {
+    const path = `${parentPath}.${name}`;
+    if (typeof value === "object") {
+      yield* alterEachScalar(value, path);
+      continue;
+    }
+    parent[name] = typeof value === "number" ? value + 1 : value.slice(0, -1) + (value.endsWith("a") ? "b" : "a");
+    yield path;
+    parent[name] = value;
+  }
+}
+
+for (const file of ["valid/receipt-epoch-2.json", "valid/evidence-conflicting-ballots.json"]) {
+  test(`refuses ${file} with any one field altered`, () => {
+    const document = readJsonVector(file);
+    for (const path of alterEachScalar(document, "")) {
+      assert.throws(() => verifyProof(genesis, encodeJson(document)), isRefusal, path);
+    }
+  });
+}
+
+test("refuses JSON that is not strict", () => {
+  const text = JSON.stringify(readJsonVector("valid/receipt-unanimous.json"));
+  /** @type {[string, RegExp][]} */
+  const replacements = [
+    ['"version":1,"\\u0076ersion":1', /duplicate field/],
+    ['"version":1.0', /fraction/],
+    ['"version":1e0', /exponent/],
+    ['"version":null', /receipt.version must be/],
+    ['"version":1,"__proto__":1', /unknown field/],
+    [`"version":${"[".repeat(100)}${"]".repeat(100)}`, /nesting/],
+  ];
+  for (const [replacement, message] of replacements) {
+    assert.throws(() => verifyProof(genesis, Buffer.from(text.replace('"version":1', replacement))), message);
+  }
+  assert.throws(() => verifyProof(genesis, Buffer.from(text.replace('"key":"', '"key":"\\ud800'))), /well-formed/);
+  assert.throws(() => verifyProof(genesis, Buffer.from(text + "{}")), FormatError);
+  assert.throws(() => verifyProof(genesis, Buffer.from([0x22, 0xff, 0x22])), /UTF-8/);
+});
+
+test("the ledger ID does not depend on the order of the genesis lists", () => {
+  const document = readJsonVector("genesis.json");
+  for (const list of [document.types, document.members, document.nodes]) list.reverse();
+  assert.equal(parseGenesis(encodeJson(document)).ledgerId, genesis.ledgerId);
+});
+
+test("accepts only the difference of two snapshots as their changes", () => {
+  const [first, second] = genesis.snapshot.nodes;
+  /** @param {{node_id: string}} node @param {number} weight */
+  const setWeight = ({ node_id }, weight) => ({ kind: /** @type {const} */ ("set_weight"), node_id, weight });
+  assert.equal(applyChanges(genesis.snapshot, [setWeight(first, 1), setWeight(second, 2)]).nodes[1].weight, 2);
+  /** @type {import("../src/formats.js").Change[][]} */
+  const invalidLists = [
+    [setWeight(second, 2), setWeight(first, 1)],
+    [setWeight(first, 2), setWeight(first, 1)],
+    [setWeight(first, first.weight)],
+    [{ ...first, kind: "put_node", weight: 1 }],
+    [{ ...genesis.snapshot.members[0], kind: "put_member" }],
+    [{ kind: "remove_node", node_id: "absent" }],
+  ];
+  for (const changes of invalidLists) assert.throws(() => applyChanges(genesis.snapshot, changes), VerificationError);
+});
