@@ -85,12 +85,18 @@ final class BlockFetcher {
   }
 
   /** Asks for the certificates from {@code fromView} on, at most once per {@code intervalMs}. */
-  void requestCertificates(long fromView, long intervalMs) {
+  void requestCertificates(long fromView, long intervalMs, boolean isStalled) {
     if (context.getNowMs() - certificateRequestMs >= intervalMs) {
       certificateRequestMs = context.getNowMs();
-      context.send(
-          context.samplePeer(certificateRequestCount++),
-          new Message.CertificateRequest(context.getEpochNumber(), fromView));
+      int peerIndex = context.samplePeer(certificateRequestCount++);
+      context.send(peerIndex, new Message.CertificateRequest(context.getEpochNumber(), fromView));
+      if (isStalled) {
+        // Peers are drawn by weight, so none may ask a light node that alone holds a certificate.
+        context.send(
+            peerIndex,
+            new Message.Certificates(
+                context.getEpochNumber(), certificates.getHighestCertificates()));
+      }
     }
   }
 

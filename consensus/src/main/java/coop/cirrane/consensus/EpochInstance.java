@@ -581,7 +581,8 @@ final class EpochInstance {
       }
     }
     if (isMissing || pacemaker.getWaitMs() >= timeoutMs / 2 || pacemaker.hasTimedOut()) {
-      fetcher.requestCertificates(fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2);
+      fetcher.requestCertificates(
+          fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2, pacemaker.hasTimedOut());
     }
   }
 
