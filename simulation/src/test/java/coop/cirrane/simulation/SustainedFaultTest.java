@@ -3,12 +3,17 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.Message.SheetVote;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.Schedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.WithholdingRelay;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Network;
@@ -91,10 +96,15 @@ class SustainedFaultTest extends ClusterTest {
   /** Each new leader must have learned the longer timeout from the windows of the others. */
   @Test
   void timeoutsOfManyNodesAdaptToASlowNetworkWithinAFewWindows() {
-    start(createOptions(1, 100).setConfig(Configs.create(true)));
-    cluster.getNetwork().setConditions(new Network.Conditions(0, 0, 1, 700));
-    assertProposalPasses();
-    assertTrue(cluster.getLeader().getStatus().nullifiedWindowCount() <= 5);
+    int seedCount = 8;
+    long windowCount = 0;
+    for (long seed = 1; seed <= seedCount; seed++) {
+      start(createOptions(seed, 100).setConfig(Configs.create(true)));
+      cluster.getNetwork().setConditions(new Network.Conditions(0, 0, 1, 700));
+      assertProposalPasses();
+      windowCount += cluster.getLeader().getStatus().nullifiedWindowCount();
+    }
+    assertTrue(windowCount <= 5 * seedCount, "nullified windows in all runs: " + windowCount);
   }
 
   @Test
@@ -106,6 +116,29 @@ class SustainedFaultTest extends ClusterTest {
     start(options);
     assertProposalPasses();
     assertTrue(cluster.getLeader().getStatus().nullifiedWindowCount() <= 3);
+  }
+
+  @Test
+  void aCertificateThatOnlyAVeryLightNodeHoldsReachesTheOthers() {
+    start(new ClusterOptions(1, List.of(10_000, 10_000, 1, 10_000)).setBehavior(0, SCRIPTED));
+    Schedule schedule = new Schedule(getEpoch());
+    rotateLeaderUntil(
+        leader ->
+            leader.getIndex() == 0
+                && schedule.getLeader(Views.getWindow(leader.getStatus().view()) + 1) == 0);
+    SimulatedNode lightNode = cluster.getNode(2);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    Message vote = adversary.signVote(Statement.createNullify(lightNode.getStatus().view()));
+    cluster.getNode(0).crash();
+    lightNode.execute(replica -> replica.onMessage(cluster.getNode(0).getId(), vote));
+    cluster.getNetwork().setFilter((sender, _, _) -> !sender.equals(lightNode));
+    advanceSeconds(5);
+    assertTrue(lightNode.getStatus().view() > cluster.getNode(1).getStatus().view());
+
+    cluster.getNetwork().heal();
+    SignedProposal proposal = submitProposal();
+    cluster.runUntil(
+        "a proposal is opened", TIMEOUT, () -> cluster.getInvariants().isOpened(proposal.id()));
   }
 
   @Test
