@@ -580,6 +580,12 @@ final class EpochInstance {
         isMissing = true;
       }
     }
+    // A leader answers a late finalization with an empty block. If only its own zone's collectors
+    // are down, the finalization of that block is late too, so it asks first.
+    isMissing |=
+        context.isLeader(certificates.getCurrentWindow())
+            && certificates.getNotarizedView() > certificates.getFinalizedView()
+            && pacemaker.getWaitMs() >= timeoutMs / 4;
     if (isMissing || pacemaker.getWaitMs() >= timeoutMs / 2 || pacemaker.hasTimedOut()) {
       fetcher.requestCertificates(
           fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2, pacemaker.hasTimedOut());
