@@ -82,6 +82,9 @@ final class ProposalOptions {
         expectedVersion == null || expectedVersion >= 0,
         "--expected-version must be >= 0, got %s",
         expectedVersion);
+    checkArgument(
+        !(key + value).contains("\uFFFD"),
+        "--key or --value holds characters that the locale could not decode; use a UTF-8 locale or --file");
     ProposalDraft draft =
         new ProposalDraft(
             type,

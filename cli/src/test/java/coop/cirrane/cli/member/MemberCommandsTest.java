@@ -203,6 +203,7 @@ class MemberCommandsTest {
     propose(2, "dispatch_rule", "key", "unquoted");
     propose(2, "dispatch_rule", "key", "1", "--deadline", "31d");
     propose(2, "dispatch_rule", "key", "1", "--receipt", directory.resolve("absent/receipt.json"));
+    propose(2, "dispatch_rule", "undecoded-\uFFFD", "1");
     run(2, "receipt", "abc");
     run(1, "value", "--type", "dispatch_rule", "--key", "key");
   }

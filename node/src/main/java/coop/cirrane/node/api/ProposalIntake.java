@@ -209,7 +209,7 @@ final class ProposalIntake implements AutoCloseable {
         unconfirmed.add(submission);
         continue;
       }
-      Optional<ApiError> error = rejection.map(ApiErrors::fromRejection);
+      Optional<ApiError> error = rejection.map(this::describeRejection);
       if (error.isPresent() && error.get().code() == ErrorCode.OVERLOADED) {
         overloadsByMember.put(
             submission.flow().memberId(),
@@ -228,6 +228,21 @@ final class ProposalIntake implements AutoCloseable {
   private static boolean dependsOnState(Rejection rejection) {
     return rejection.code() == Rejection.Code.UNKNOWN_MEMBER
         || rejection.code() == Rejection.Code.DEADLINE_PASSED;
+  }
+
+  /** A node without the whole ledger cannot rule out that an expired proposal was decided. */
+  private ApiError describeRejection(Rejection rejection) {
+    ApiError error = ApiErrors.fromRejection(rejection);
+    long firstIndex =
+        error.code() == ErrorCode.DEADLINE_PASSED ? node.archive().getFirstHeldIndex() : 0;
+    return firstIndex == 0
+        ? error
+        : new ApiError(
+            error.code(),
+            error.message()
+                + "; this node lacks the entries before index "
+                + firstIndex
+                + ", which may hold the outcome");
   }
 
   private void repeatAfterBarrier(List<Submission> submissions) {
