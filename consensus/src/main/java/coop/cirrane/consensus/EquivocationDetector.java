@@ -62,7 +62,10 @@ final class EquivocationDetector {
     final Map<Statement, OfVote> certificates = new LinkedHashMap<>();
     final Map<Long, Set<Digest>> proposalsByView = new HashMap<>();
     final Map<Long, Digest> committedHashesByView = new HashMap<>();
-    long lastFinalizationView = Views.BASE_VIEW;
+
+    /** The highest view with a finalization or a committed block. */
+    long lastFinalView = Views.BASE_VIEW;
+
     long lastUsedMs;
   }
 
@@ -142,7 +145,7 @@ final class EquivocationDetector {
         .forEach(votes -> votes.forEach(held -> compare(held.claim, claim)));
     window.certificates.put(certificate.statement(), claim);
     if (certificate.kind() == VoteKind.FINALIZE) {
-      window.lastFinalizationView = Math.max(window.lastFinalizationView, certificate.view());
+      window.lastFinalView = Math.max(window.lastFinalView, certificate.view());
     }
   }
 
@@ -150,7 +153,9 @@ final class EquivocationDetector {
     if (block.header().closesEpoch()) {
       boundaryView = block.view();
     }
-    getWindow(Views.getWindow(block.view())).committedHashesByView.put(block.view(), block.hash());
+    WindowClaims window = getWindow(Views.getWindow(block.view()));
+    window.committedHashesByView.put(block.view(), block.hash());
+    window.lastFinalView = Math.max(window.lastFinalView, block.view());
   }
 
   private void compare(OfVote first, OfVote second) {
@@ -241,7 +246,9 @@ final class EquivocationDetector {
 
   private boolean isDissenting(Statement statement, WindowClaims window) {
     if (statement.kind() == VoteKind.NULLIFY) {
-      return statement.view() <= window.lastFinalizationView;
+      // Finalize votes for committed blocks and tail blocks are not passed on, so their rivals are.
+      return statement.view() <= window.lastFinalView
+          || statement.window() >= Views.getWindow(boundaryView);
     }
     Digest committedHash = window.committedHashesByView.get(statement.view());
     if (committedHash != null

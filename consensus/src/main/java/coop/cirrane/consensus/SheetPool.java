@@ -70,6 +70,10 @@ final class SheetPool {
       this.single = single;
       this.receivedMs = receivedMs;
     }
+
+    boolean isFromSigner() {
+      return blsSignature.isPresent();
+    }
   }
 
   private static final class BatchSheets {
@@ -227,7 +231,8 @@ final class SheetPool {
   }
 
   private boolean add(HeldSheet held) {
-    if (sheetCounts[held.signerIndex] >= MAX_SHEETS_PER_SIGNER) {
+    // A node that replays old sheets must leave room for the signer's own.
+    if (sheetCounts[held.signerIndex] >= MAX_SHEETS_PER_SIGNER / (held.isFromSigner() ? 1 : 2)) {
       return false;
     }
     Map<Integer, HeldSheet> sheetsBySigner =
@@ -286,7 +291,9 @@ final class SheetPool {
 
   /** Drops what the chain has recorded or cannot record, and returns the overdue sheets. */
   List<SignedClaim> sweep(LedgerState finalized) {
-    List<SignedClaim> overdue = new ArrayList<>();
+    List<HeldSheet> overdue = new ArrayList<>();
+    // A sheet for a batch that is not final can still be half of an offense.
+    List<HeldSheet> overdueWithoutBatch = new ArrayList<>();
     batches.forEach(
         (openingHash, sheets) -> {
           Optional<Batch> batch = finalized.findBatch(openingHash);
@@ -301,17 +308,18 @@ final class SheetPool {
                       sheetCounts[held.signerIndex]--;
                       return true;
                     }
-                    if (batch.isPresent()
-                        && ageMs > FORWARD_AFTER_MS
-                        && overdue.size() < Message.MAX_CLAIM_COUNT
-                        && verifySingle(held)) {
-                      overdue.add(toClaim(held));
+                    if (ageMs > FORWARD_AFTER_MS && (batch.isPresent() || held.isFromSigner())) {
+                      (batch.isPresent() ? overdue : overdueWithoutBatch).add(held);
                     }
                     return false;
                   });
         });
     batches.values().removeIf(sheets -> sheets.sheetsBySigner.isEmpty());
-    return overdue;
+    return Stream.concat(overdue.stream(), overdueWithoutBatch.stream())
+        .filter(this::verifySingle)
+        .limit(Message.MAX_CLAIM_COUNT)
+        .map(this::toClaim)
+        .toList();
   }
 
   /** Returns some of the sheets that the epoch's end left unrecorded, each one once. */

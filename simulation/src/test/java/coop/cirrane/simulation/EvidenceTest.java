@@ -15,6 +15,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.evidence.Evidence;
@@ -270,6 +271,71 @@ class EvidenceTest extends ClusterTest {
     }
     rotateLeaderUntil(leader -> leader.getStatus().view() >= view);
     runUntilOffense(OffenseKind.DOUBLE_FINALIZE);
+  }
+
+  @Test
+  void finalizeAndNullifyMeetAlthoughOnlyALaterWindowCommitsTheBlock() {
+    List<Block> blocks = new ArrayList<>();
+    start(
+        createOptions(1, 7)
+            .setBehavior(
+                0,
+                new Behavior() {
+                  @Override
+                  public void receive(NodeProcess process, String peerId, Message message) {
+                    if (message instanceof BlockProposal proposal
+                        && blocks.isEmpty()
+                        && proposal.block().block().header().batchSize() > 0) {
+                      Block block = proposal.block().block();
+                      blocks.add(block);
+                      Adversary adversary = new Adversary(process);
+                      process.transmit(
+                          List.of(SimulatedCluster.formatNodeId(1)),
+                          adversary.signVote(
+                              new Statement(VoteKind.FINALIZE, block.view(), block.hash())));
+                      process.transmit(
+                          List.of(SimulatedCluster.formatNodeId(2)),
+                          adversary.signVote(Statement.createNullify(block.view())));
+                    }
+                    Behavior.super.receive(process, peerId, message);
+                  }
+
+                  @Override
+                  public void send(NodeProcess process, List<String> peerIds, Message message) {
+                    if (!(message instanceof Vote)) {
+                      process.transmit(peerIds, message);
+                    }
+                  }
+                }));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    long window = Views.getWindow(cluster.getLeader().getStatus().view());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                !(sender.isHonest()
+                    && message instanceof Vote vote
+                    && vote.statement().kind() == VoteKind.FINALIZE
+                    && vote.statement().window() == window));
+    submitProposal();
+    runUntilOffense(OffenseKind.FINALIZE_AND_NULLIFY);
+  }
+
+  @Test
+  void conflictingSheetsMeetAlthoughTheirBatchNeverBecomesFinal() {
+    start(createOptions(1, 7).setBehavior(0, new Behavior() {}));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    NodeProcess process = cluster.getNode(0).getProcess();
+    Adversary adversary = new Adversary(process);
+    Digest openingHash = adversary.drawDigest();
+    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
+      process.transmit(
+          List.of(SimulatedCluster.formatNodeId(choice == Choice.YES ? 1 : 2)),
+          adversary.signSheet(
+              adversary.getEpoch().id(),
+              new Sheet(openingHash, ChoiceVector.create(1, _ -> choice))));
+    }
+    runUntilOffense(OffenseKind.CONFLICTING_BALLOTS);
   }
 
   @Test
