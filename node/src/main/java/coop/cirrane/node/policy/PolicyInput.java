@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.common.base.Suppliers;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.KeyValue;
@@ -29,7 +30,8 @@ public record PolicyInput(
         proposal.memberId(),
         proposal.key(),
         proposal.value(),
-        () -> state.findValue(proposal.type(), proposal.key()),
+        // Two variables read it, and a lookup can reach the disk.
+        Suppliers.memoize(() -> state.findValue(proposal.type(), proposal.key())),
         () -> listOffenders(state));
   }
 
