@@ -25,7 +25,13 @@ import org.slf4j.LoggerFactory;
 final class BlockCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockCache.class);
   private static final int MAX_RECENT_BYTES = 8 << 20;
-  private static final int MAX_LOADED_BYTES = 8 << 20;
+
+  /**
+   * Small, because each young collection copies these blocks, and that pause is a read's tail
+   * latency.
+   */
+  private static final int MAX_LOADED_BYTES = 2 << 20;
+
   private static final int MAX_DAMAGED_HEIGHT_COUNT = 1_024;
 
   private final SegmentLog log;
@@ -35,7 +41,7 @@ final class BlockCache {
           .concurrencyLevel(1)
           .maximumWeight(MAX_LOADED_BYTES)
           .expireAfterAccess(Duration.ofMinutes(1))
-          .<Long, ArchivedBlock>weigher((_, block) -> estimateByteCount(block))
+          .<Long, ArchivedBlock>weigher((_, block) -> estimateByteCount(block, MAX_LOADED_BYTES))
           .build();
   private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
   private int recentByteCount;
@@ -45,19 +51,20 @@ final class BlockCache {
   }
 
   /** Estimates the heap size of a decoded block, capped so that each cache holds a few blocks. */
-  private static int estimateByteCount(ArchivedBlock archived) {
+  private static int estimateByteCount(ArchivedBlock archived, int cacheByteCount) {
     return (int)
         Math.min(
-            MAX_LOADED_BYTES / 4,
+            cacheByteCount / 4,
             1_000 + 3L * archived.block().getBodyByteCount() + 300L * archived.entries().size());
   }
 
   synchronized void addRecent(ArchivedBlock archived) {
     recentBlocks.put(archived.height(), archived);
-    recentByteCount += estimateByteCount(archived);
+    recentByteCount += estimateByteCount(archived, MAX_RECENT_BYTES);
     while (recentByteCount > MAX_RECENT_BYTES) {
       recentByteCount -=
-          estimateByteCount(requireNonNull(recentBlocks.pollFirstEntry()).getValue());
+          estimateByteCount(
+              requireNonNull(recentBlocks.pollFirstEntry()).getValue(), MAX_RECENT_BYTES);
     }
   }
 
