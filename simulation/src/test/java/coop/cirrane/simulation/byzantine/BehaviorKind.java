@@ -23,7 +23,8 @@ public enum BehaviorKind {
   ASSEMBLES_CERTIFICATES,
   MUTATED_MESSAGES,
   SKIPS_VIEWS,
-  STALLS_WINDOWS;
+  STALLS_WINDOWS,
+  FORGING_RELAY;
 
   public Behavior createBehavior() {
     return switch (this) {
@@ -44,6 +45,7 @@ public enum BehaviorKind {
       case DOUBLE_VOTES -> new DoubleVoter();
       case CONFLICTING_BALLOTS -> new BallotEquivocator();
       case ASSEMBLES_CERTIFICATES -> new CertificateAssembler();
+      case FORGING_RELAY -> new ForgingRelay();
       case MUTATED_MESSAGES -> new MessageMutator();
       case SKIPS_VIEWS -> new ViewSkippingLeader();
       case STALLS_WINDOWS -> new StallingLeader();

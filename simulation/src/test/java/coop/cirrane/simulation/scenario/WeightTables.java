@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 public final class WeightTables {
   private WeightTables() {}
 
-  /** Returns equal, small, uniform or heavy-tailed weights, none of which reaches a third. */
+  /**
+   * Returns equal, small, uniform, bimodal or heavy-tailed weights, none of which reaches a third.
+   */
   public static List<Integer> drawWeights(RandomGenerator random, int nodeCount) {
-    int shape = random.nextInt(4);
+    int shape = random.nextInt(5);
     while (true) {
       List<Integer> weights =
           IntStream.range(0, nodeCount)
@@ -24,6 +26,7 @@ public final class WeightTables {
                         case 0 -> 1;
                         case 1 -> random.nextInt(1, 5);
                         case 2 -> random.nextInt(1, Limits.MAX_WEIGHT + 1);
+                        case 3 -> random.nextBoolean() ? random.nextInt(1, 20) : Limits.MAX_WEIGHT;
                         default -> Limits.MAX_WEIGHT / random.nextInt(1, 2 * nodeCount);
                       })
               .toList();
