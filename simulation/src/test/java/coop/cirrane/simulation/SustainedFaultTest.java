@@ -104,7 +104,7 @@ class SustainedFaultTest extends ClusterTest {
       assertProposalPasses();
       windowCount += cluster.getLeader().getStatus().nullifiedWindowCount();
     }
-    assertTrue(windowCount <= 5 * seedCount, "nullified windows in all runs: " + windowCount);
+    assertTrue(windowCount <= 5L * seedCount, "nullified windows in all runs: " + windowCount);
   }
 
   @Test

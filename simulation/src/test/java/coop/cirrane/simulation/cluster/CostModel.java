@@ -13,6 +13,7 @@ public record CostModel(
     long byteNs,
     long blsSignNs,
     long blsVerifyNs,
+    long blsFurtherMessageNs,
     long blsKeyAdditionNs,
     long blsSignatureAdditionNs,
     long ed25519SignNs,
@@ -21,9 +22,10 @@ public record CostModel(
     long ballotRecordNs,
     long syncLatencyUs) {
   /** Computation takes no time. */
-  public static final CostModel FREE = new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
+  public static final CostModel FREE = new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
 
   public static final CostModel ONE_CORE =
       new CostModel(
-          35_000, 20_000, 5, 210_000, 1_400_000, 2_000, 1_400, 11_000, 43_000, 30_000, 10, 2_000);
+          35_000, 20_000, 5, 210_000, 1_400_000, 600_000, 2_000, 1_400, 11_000, 43_000, 30_000, 10,
+          2_000);
 }

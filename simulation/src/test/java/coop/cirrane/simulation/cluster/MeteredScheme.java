@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.cluster;
 
+import coop.cirrane.crypto.BlsCheck;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
@@ -26,6 +27,16 @@ record MeteredScheme(SignatureScheme scheme, CostModel costs, Processor processo
   public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
     processor.charge(costs.blsVerifyNs() + keys.size() * costs.blsKeyAdditionNs());
     return scheme.verifyBls(keys, message, signature);
+  }
+
+  @Override
+  public boolean verifyAllBls(List<BlsCheck> checks) {
+    for (int index = 0; index < checks.size(); index++) {
+      processor.charge(
+          (index == 0 ? costs.blsVerifyNs() : costs.blsFurtherMessageNs())
+              + checks.get(index).keys().size() * costs.blsKeyAdditionNs());
+    }
+    return scheme.verifyAllBls(checks);
   }
 
   @Override
