@@ -65,6 +65,16 @@ final class EpochContext {
     return schedule.getLeader(window) == selfIndex;
   }
 
+  /** Returns whether this node leads {@code window} or one of the {@code laterCount} after it. */
+  boolean leadsWithin(long window, long laterCount) {
+    for (long offset = 0; offset <= laterCount; offset++) {
+      if (isLeader(window + offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isOpen() {
     return isOpen;
   }

@@ -6,10 +6,8 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
@@ -18,7 +16,6 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,19 +26,8 @@ import java.util.stream.Stream;
  * step that the state allows: execute, commit, vote, cast ballots, propose.
  */
 final class EpochInstance {
-  /**
-   * Blocks further ahead are dropped and fetched later, which bounds a faulty leader's use of
-   * memory.
-   */
-  private static final int MAX_VIEW_LEAD = 12;
 
   private static final int MAX_JUSTIFICATION_COUNT = Message.MAX_CERTIFICATE_COUNT - 4;
-
-  /**
-   * Followers count an expiry as work only after every honest leader's clock has passed the
-   * deadline.
-   */
-  private static final long EXPIRY_GRACE_MS = 5_000;
 
   /** What an instance needs from the parts of the replica that outlive an epoch. */
   interface Owner {
@@ -67,6 +53,9 @@ final class EpochInstance {
   final BallotCaster ballotCaster;
   final Pacemaker pacemaker;
   final Voter voter;
+  final SheetPool sheetPool;
+  final ClaimExchange claimExchange;
+  final SubmissionRouter submissions;
   private final Owner owner;
   private final Outbox outbox;
   private final ForkDetector forkDetector;
@@ -74,17 +63,13 @@ final class EpochInstance {
   private final BlockFetcher fetcher;
   private final Disseminator disseminator;
   private final Mempool mempool;
-  final SheetPool sheetPool;
   private final Uplink uplink;
-  final ClaimExchange claimExchange;
   private final Proposer proposer;
-  private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
+  private final BlockReceiver receiver;
+  private final ProgressMonitor monitor;
 
   private LeaderTargets targets = new LeaderTargets(-1, -1);
   private boolean isAdvanceScheduled;
-  private boolean hasUncoveredRejoin;
-  private long announcedMs = Environment.NEVER_MS;
-  private long stallHandledMs = Environment.NEVER_MS;
 
   EpochInstance(
       EpochContext context,
@@ -137,6 +122,23 @@ final class EpochInstance {
             sheetPool,
             this::onProposed,
             this::advance);
+    receiver =
+        new BlockReceiver(
+            context, certificates, tree, pacemaker, fetcher, disseminator, uplink, detector);
+    submissions =
+        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, uplink);
+    monitor =
+        new ProgressMonitor(
+            context,
+            certificates,
+            tree,
+            pacemaker,
+            voter,
+            proposer,
+            fetcher,
+            disseminator,
+            ballotCaster,
+            outbox);
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
@@ -186,7 +188,13 @@ final class EpochInstance {
   void onMessage(int senderIndex, Message message) {
     disseminator.onMessage(senderIndex);
     switch (message) {
-      case Message.BlockProposal proposal -> onBlock(senderIndex, proposal);
+      case Message.BlockProposal proposal -> {
+        addCertificates(senderIndex, proposal.certificates());
+        if (context.isOpen()) {
+          receiver.onBlock(senderIndex, proposal);
+          advance();
+        }
+      }
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> {
@@ -204,7 +212,8 @@ final class EpochInstance {
         sheetPool.onBundle(bundle);
         proposeSoon();
       }
-      case Message.Submission submission -> onSubmission(senderIndex, submission.items());
+      case Message.Submission submission ->
+          submissions.onSubmission(senderIndex, submission.items());
       case Message.Status status -> onStatus(senderIndex, status);
       case Message.CertificateRequest request ->
           context.send(
@@ -227,62 +236,6 @@ final class EpochInstance {
     }
   }
 
-  private void onBlock(int senderIndex, Message.BlockProposal proposal) {
-    addCertificates(senderIndex, proposal.certificates());
-    SignedBlock signed = proposal.block();
-    BlockHeader header = signed.block().header();
-    long window = Views.getWindow(header.view());
-    boolean isKnown = tree.find(signed.block().hash()) != null;
-    if (!context.isOpen()
-        || header.view() <= certificates.getCommittedView()
-        || (isKnown && proposal.relayTargets().isEmpty())) {
-      advance();
-      return;
-    }
-    if (header.epoch() != context.getEpochNumber()
-        || header.leaderIndex() != context.schedule.getLeader(window)
-        || !signed.toClaim().verify(context.environment.scheme(), context.epoch)) {
-      context.ignoreNode(
-          senderIndex, "the block at view " + header.view() + " is not signed by its leader");
-      return;
-    }
-    long currentWindow = certificates.getCurrentWindow();
-    if (window <= currentWindow + 1) {
-      proposal
-          .relayTargets()
-          .filter(_ -> senderIndex == header.leaderIndex())
-          .ifPresent(
-              relayTargets ->
-                  disseminator.relay(
-                      proposal,
-                      relayTargets,
-                      proposal.certificates().stream()
-                          .flatMap(
-                              certificate ->
-                                  certificates.findEquivalent(certificate.statement()).stream())
-                          .toList()));
-      detector.addVote(header.leaderIndex(), signed.toClaim());
-    }
-    long leadStartView =
-        window > currentWindow
-            ? Views.getFirstView(currentWindow + 1)
-            : certificates.getCurrentView();
-    boolean isExpected =
-        header.view() < leadStartView + MAX_VIEW_LEAD
-            && !tree.hasBlockAt(header.view())
-            && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
-    if (!isKnown && (isExpected || fetcher.isRequested(signed.block().hash()))) {
-      pacemaker.onHeartbeat(header.leaderIndex());
-      PendingBlock pending = new PendingBlock(signed);
-      if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
-        uplink.onBlockReceived(pending.block(), senderIndex);
-      }
-      tree.add(pending);
-      fetcher.onBlockReceived(senderIndex, pending);
-    }
-    advance();
-  }
-
   private void onProposed(PendingBlock pending) {
     BlockHeader header = pending.header();
     // A commit during the signing can have dropped the parent.
@@ -297,7 +250,7 @@ final class EpochInstance {
           isFirst
               ? certificates.getJustification(header.parentView(), MAX_JUSTIFICATION_COUNT)
               : List.of());
-      announcedMs = context.getNowMs();
+      monitor.onBlockSent();
       tree.add(pending);
     }
     advance();
@@ -321,36 +274,6 @@ final class EpochInstance {
         voter.nullify();
       }
       proposeSoon();
-    }
-  }
-
-  private void onSubmission(int senderIndex, BlockBody items) {
-    boolean isLeader = isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT);
-    for (Rejoin rejoin : items.rejoins()) {
-      if (rejoin.equals(committedRejoins.get(rejoin.nodeIndex()))
-          || !(isLeader || rejoin.nodeIndex() == senderIndex)) {
-        continue;
-      }
-      if (!rejoin.verify(context.environment.scheme(), context.epoch)) {
-        context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
-        return;
-      }
-      if (isLeader) {
-        mempool.addRejoin(rejoin);
-      } else {
-        outbox.addRejoin(rejoin);
-      }
-    }
-    if (!isUpcomingLeader(targets.lastWindow() - targets.currentWindow())) {
-      uplink.onProposals(senderIndex, items.proposals());
-    }
-    if (isLeader) {
-      mempool.addProposals(senderIndex, items.proposals());
-      if (!items.withdrawals().isEmpty() || !items.evidence().isEmpty()) {
-        LedgerState tip = tree.getTipState();
-        mempool.addWithdrawals(senderIndex, items.withdrawals(), tip);
-        mempool.addEvidence(senderIndex, items.evidence(), tip);
-      }
     }
   }
 
@@ -431,9 +354,10 @@ final class EpochInstance {
     long previousWindow = targets.currentWindow();
     if (pacemaker.updateView()) {
       collector.prune();
-      if (isUpcomingLeader(0)) {
+      if (context.isLeader(certificates.getCurrentWindow())) {
         sheetPool.onLeadershipStarted(tree.getTipState());
-      } else if (!isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT)) {
+      } else if (!context.leadsWithin(
+          certificates.getCurrentWindow(), Pacemaker.UPCOMING_WINDOW_COUNT)) {
         mempool.clear();
       }
     }
@@ -514,117 +438,12 @@ final class EpochInstance {
     ballotCaster.onCommitted(block.hash());
     proposer.onCommitted(block);
 
-    for (Rejoin rejoin : block.getBody().rejoins()) {
-      committedRejoins.put(rejoin.nodeIndex(), rejoin);
-      hasUncoveredRejoin = true;
-    }
-    if (hasUncoveredRejoin && head.isPresent()) {
-      hasUncoveredRejoin = false;
-      pacemaker.requestWindowEnd(Views.getWindow(head.get().header().view()));
-    }
-  }
-
-  void submitToLeaders(long sentWindow, BlockBody items) {
-    context.send(
-        getTargets().streamLeadersAfter(sentWindow, context.schedule),
-        new Message.Submission(context.getEpochNumber(), items));
-  }
-
-  /** Sends proposals that no leader has been sent yet. */
-  void submitNewProposals(BlockBody items) {
-    uplink
-        .findProposalRelay(items.proposals().size())
-        .ifPresentOrElse(
-            relayIndex ->
-                context.send(relayIndex, new Message.Submission(context.getEpochNumber(), items)),
-            () -> submitToLeaders(-1, items));
-  }
-
-  void submitRejoin(Rejoin rejoin, boolean isForAllNodes) {
-    outbox.addRejoin(rejoin);
-    if (isForAllNodes) {
-      context.send(
-          context.streamPeers(),
-          new Message.Submission(
-              context.getEpochNumber(),
-              new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin))));
-    }
-  }
-
-  Message.Status createStatus() {
-    return new Message.Status(
-        context.getEpochNumber(),
-        context.environment.getFinalizedState().height(),
-        certificates.getHighestCertificates(),
-        proposer.findOutstandingProposal());
+    submissions.onCommitted(block, head);
   }
 
   void tick() {
-    long nowMs = context.getNowMs();
-    long timeoutMs = pacemaker.getTimeoutMs();
-    if (pacemaker.checkTimeout(hasWork())) {
-      voter.nullify();
-    }
-    voter.resendVotes(timeoutMs);
-    tree.limitUnexecutedBlocks();
-    fetcher.requestMissingBlocks();
-    requestMissingCertificates();
-    boolean isLeader = context.isLeader(certificates.getCurrentWindow());
-    if (pacemaker.getWaitMs() >= timeoutMs / 2 && nowMs - stallHandledMs >= timeoutMs) {
-      stallHandledMs = nowMs;
-      if (isLeader) {
-        disseminator.replaceRelays();
-        announcedMs = Environment.NEVER_MS;
-      } else if (certificates.getNotarizedView() > certificates.getFinalizedView()
-          || voter.hasNullifiedCurrentWindow()) {
-        context.send(
-            context.schedule.getLeader(certificates.getCurrentWindow()),
-            new Message.Certificates(
-                context.getEpochNumber(), certificates.getHighestCertificates()));
-      }
-    }
-    if (voter.isEnabled()
-        && isHeartbeatExpected()
-        && nowMs - announcedMs >= Pacemaker.HEARTBEAT_INTERVAL_MS) {
-      announcedMs = nowMs;
-      context.send(context.streamPeers(), createStatus());
-    }
+    monitor.tick();
     advance();
-  }
-
-  /**
-   * A heartbeat costs a message to every node, so later leaders send none while the window runs
-   * well.
-   */
-  private boolean isHeartbeatExpected() {
-    if (pacemaker.isViewLate() || voter.hasNullifiedCurrentWindow()) {
-      return isUpcomingLeader(Pacemaker.UPCOMING_WINDOW_COUNT);
-    }
-    return context.isLeader(targets.currentWindow()) || context.isLeader(targets.lastWindow());
-  }
-
-  private void requestMissingCertificates() {
-    long timeoutMs = pacemaker.getTimeoutMs();
-    long fromView = certificates.getNotarizedView();
-    boolean isMissing = certificates.isMissingCertificates();
-    for (PendingBlock pending : tree.getCandidates()) {
-      if (Views.isWindowStart(pending.view())
-          && !voter.hasSafeParent(pending.header())
-          && pending.header().parentView() >= certificates.getCommittedView()) {
-        fromView = Math.min(fromView, pending.header().parentView());
-        isMissing = true;
-      }
-    }
-    // A leader answers a late finalization with an empty block. If only its own zone's collectors
-    // are down, the finalization of that block is late too, so it asks first.
-    isMissing |=
-        context.isLeader(certificates.getCurrentWindow())
-            && certificates.getNotarizedView() > certificates.getFinalizedView()
-            && pacemaker.getWaitMs() >= timeoutMs / 4;
-    if (isMissing || pacemaker.getWaitMs() >= timeoutMs / 2 || pacemaker.hasTimedOut()) {
-      fetcher.requestCertificates(
-          fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2, pacemaker.hasTimedOut());
-    }
   }
 
   /** Does the housekeeping that runs about twice a second. */
@@ -634,27 +453,5 @@ final class EpochInstance {
     claimExchange.sweep();
     collector.prune();
     disseminator.prune(certificates.getCommittedView());
-  }
-
-  private boolean hasWork() {
-    LedgerState finalized = context.environment.getFinalizedState();
-    return certificates.getNotarizedView() > certificates.getFinalizedView()
-        || tree.hasBlockAt(certificates.getCurrentView())
-        || fetcher.isProposalMissing()
-        || (certificates.getFinalizedView() == certificates.getCommittedView()
-            && (outbox.hasWork()
-                || ballotCaster.hasWork()
-                || finalized.hasQueuedWork()
-                || finalized.hasDueExpiry(
-                    context.environment.host().getWallTimeMs() - EXPIRY_GRACE_MS)));
-  }
-
-  private boolean isUpcomingLeader(long windowCount) {
-    for (int offset = 0; offset <= windowCount; offset++) {
-      if (context.isLeader(certificates.getCurrentWindow() + offset)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

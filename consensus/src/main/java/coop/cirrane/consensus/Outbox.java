@@ -263,7 +263,8 @@ final class Outbox {
   }
 
   private void sendNewProposals() {
-    sendProposals(unsentProposals, (_, items) -> getInstance.get().submitNewProposals(items));
+    sendProposals(
+        unsentProposals, (_, items) -> getInstance.get().submissions.submitNewProposals(items));
     unsentProposals.clear();
   }
 
@@ -277,7 +278,7 @@ final class Outbox {
                 pending ->
                     pending.sentWindow < currentWindow && !tip.containsProposal(pending.proposal))
             .toList(),
-        instance::submitToLeaders);
+        instance.submissions::submitToLeaders);
   }
 
   /** {@code submit} gets the last window that has been sent the proposals, and the proposals. */
@@ -313,7 +314,7 @@ final class Outbox {
             dueEvidence.stream().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
             dueRejoins.stream().limit(Limits.MAX_REJOINS_PER_BLOCK).toList());
     if (!items.equals(BlockBody.EMPTY)) {
-      getInstance.get().submitToLeaders(-1, items);
+      getInstance.get().submissions.submitToLeaders(-1, items);
     }
   }
 }

@@ -272,7 +272,7 @@ final class Recovery {
         new SigningRequest.SignRejoin(context.epoch.id(), nonce),
         result -> {
           Rejoin rejoin = new Rejoin(context.selfIndex, nonce, result.ed25519().orElseThrow());
-          instance.submitRejoin(rejoin, isRepeated);
+          instance.submissions.submitRejoin(rejoin, isRepeated);
         });
   }
 

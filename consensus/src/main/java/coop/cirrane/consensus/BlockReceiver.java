@@ -1,0 +1,97 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.Views;
+
+/**
+ * Checks that a received block is from its leader, relays it if asked, and admits it to the tree.
+ */
+final class BlockReceiver {
+  /**
+   * Blocks further ahead are dropped and fetched later, which bounds a faulty leader's use of
+   * memory.
+   */
+  private static final int MAX_VIEW_LEAD = 12;
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Pacemaker pacemaker;
+  private final BlockFetcher fetcher;
+  private final Disseminator disseminator;
+  private final Uplink uplink;
+  private final EquivocationDetector detector;
+
+  BlockReceiver(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Pacemaker pacemaker,
+      BlockFetcher fetcher,
+      Disseminator disseminator,
+      Uplink uplink,
+      EquivocationDetector detector) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.pacemaker = pacemaker;
+    this.fetcher = fetcher;
+    this.disseminator = disseminator;
+    this.uplink = uplink;
+    this.detector = detector;
+  }
+
+  /** Requires that the certificates of {@code proposal} have been added. */
+  void onBlock(int senderIndex, Message.BlockProposal proposal) {
+    SignedBlock signed = proposal.block();
+    BlockHeader header = signed.block().header();
+    long window = Views.getWindow(header.view());
+    boolean isKnown = tree.find(signed.block().hash()) != null;
+    if (header.view() <= certificates.getCommittedView()
+        || (isKnown && proposal.relayTargets().isEmpty())) {
+      return;
+    }
+    if (header.epoch() != context.getEpochNumber()
+        || header.leaderIndex() != context.schedule.getLeader(window)
+        || !signed.toClaim().verify(context.environment.scheme(), context.epoch)) {
+      context.ignoreNode(
+          senderIndex, "the block at view " + header.view() + " is not signed by its leader");
+      return;
+    }
+    long currentWindow = certificates.getCurrentWindow();
+    if (window <= currentWindow + 1) {
+      proposal
+          .relayTargets()
+          .filter(_ -> senderIndex == header.leaderIndex())
+          .ifPresent(
+              relayTargets ->
+                  disseminator.relay(
+                      proposal,
+                      relayTargets,
+                      proposal.certificates().stream()
+                          .flatMap(
+                              certificate ->
+                                  certificates.findEquivalent(certificate.statement()).stream())
+                          .toList()));
+      detector.addVote(header.leaderIndex(), signed.toClaim());
+    }
+    long leadStartView =
+        window > currentWindow
+            ? Views.getFirstView(currentWindow + 1)
+            : certificates.getCurrentView();
+    boolean isExpected =
+        header.view() < leadStartView + MAX_VIEW_LEAD
+            && !tree.hasBlockAt(header.view())
+            && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
+    if (!isKnown && (isExpected || fetcher.isRequested(signed.block().hash()))) {
+      pacemaker.onHeartbeat(header.leaderIndex());
+      PendingBlock pending = new PendingBlock(signed);
+      if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
+        uplink.onBlockReceived(pending.block(), senderIndex);
+      }
+      tree.add(pending);
+      fetcher.onBlockReceived(senderIndex, pending);
+    }
+  }
+}
