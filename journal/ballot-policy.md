@@ -19,6 +19,22 @@ one shared AMD EPYC core:
 That is a tenth of the proposal's own Ed25519 check, so the pool was not built. Variables are computed lazily: parsing
 JSON is most of the second row.
 
+### In a running network
+
+Four nodes at 3,000 decisions/s, `examples/policy-benchmark.yaml` against the built-in devnet policy, on a 32-core
+machine that other work overloaded (load average 65 to 105 during the simultaneous runs). Three alternating pairs gave 2%, 5% and 17% more CPU, which
+mostly measured that load. Running both networks at the same time with the same seed was steadier:
+
+| Version | Node cores, built-in / CEL | p99 in ms, built-in / CEL |
+| --- | --- | --- |
+| One store lookup per variable | 0.862 / 0.912, 0.828 / 0.843, 0.904 / 0.956 | 447 / 575, 457 / 609, 323 / 458 |
+| One lookup per proposal | 0.782 / 0.831, 0.838 / 0.867, 0.730 / 0.767 | 483 / 493, 263 / 311, 458 / 707 |
+
+Every run sustained the rate without a failure. Saving the second lookup made no measurable difference. CPU rises by 2%
+to 6%, but p99 was higher with CEL in all six pairs, by 2% to 55%. The likely cause is that evaluation delays the
+replica thread before each sheet, which an overloaded machine amplifies; this was not confirmed. The least disturbed alternating
+pair had p99 of 120 / 117 ms. The highest sustainable rate was not compared.
+
 ## What awaits the operator
 
 The first plan kept no state, and listed the open proposals on which the rules currently say `manual`. It has a hole:
