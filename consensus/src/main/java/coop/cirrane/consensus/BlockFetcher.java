@@ -103,7 +103,7 @@ final class BlockFetcher {
   private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
     missing.requestMs =
         context.getNowMs()
-            + Math.min(MAX_RETRY_INTERVAL_MS, getRequestDelayMs() * (1 + missing.attempt / 4));
+            + Math.min(MAX_RETRY_INTERVAL_MS, getRetryIntervalMs() * (1 + missing.attempt / 4));
     missing.attempt++;
     context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
   }
@@ -113,15 +113,28 @@ final class BlockFetcher {
     return pacemaker.getTimeoutMs() / 4;
   }
 
+  /**
+   * Grows more slowly than the timeout, so that a longer view allows more attempts past peers that
+   * withhold.
+   */
+  private long getRetryIntervalMs() {
+    return (long)
+            Math.sqrt(
+                (double) pacemaker.getTimeoutMs() * context.environment.config().viewTimeoutMs())
+        / 4;
+  }
+
   private int selectHolder(MissingBlock missing) {
     if (missing.attempt % 4 == 3) {
       return context.schedule.getLeader(Views.getWindow(missing.view));
     }
-    int peer = context.samplePeer(missing.attempt);
+    // Most near nodes may be faulty, so only the first attempt ignores weight.
+    int samplingAttempt = Math.min(missing.attempt, 1);
+    int peer = context.samplePeer(samplingAttempt);
     for (int draw = 0;
         draw < 8 && missing.holders.isPresent() && !missing.holders.get().contains(peer);
         draw++) {
-      peer = context.samplePeer(missing.attempt);
+      peer = context.samplePeer(samplingAttempt);
     }
     return peer;
   }
