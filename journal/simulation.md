@@ -35,6 +35,12 @@ in each view, caught it at seed 2. The other planted faults were caught within 2
 | 9 | Expiry waited for a third leader drawn by weight. With weights of 10,000, 10,000, 10,000 and a small one, and one heavy node faulty, 316 windows did not suffice. Two leaders with more than half of the weight now suffice too. | 1 of 12,000 seeds |
 | 10 | The search for dissenting votes rescanned all agreeing votes twice a second: 28% of the simulator's processor time. | A profile |
 | 11 | Only a node that timed out raised its timeout. The leader's timer starts first and its nullify ends the window, so each new leader started from the least timeout. Followers now raise theirs too, and an announced block that is missing counts as work. Windows lost before the first decision: 10 before and 4 after for 100 nodes with delays of up to 700 ms, 5 and 2 for 135 withholding relays among 150 nodes. | A run of 600 nodes that passed with 0 blocks. The liveness check had skipped its proposal whenever the honest weight was below 67%; it no longer does. |
+| 12 | A forwarded rejoin record that arrived after its commit counted as work for the rest of the epoch, so leaders changed without end. It now expires. | 4 of 30,000 seeds |
+| 13 | A rolled-back node rejoined and signed a second choice for a batch. Peers now return the node's sheets that they hold. A sheet that no honest peer holds can still be forgotten; the invariant then counts the node as faulty, as the fault model does. | 2 of 30,000 seeds |
+| 14 | A node that had timed out lowered its timeout when the notarization then arrived: 5.8 lost windows on a slow network, and 4.3 after the fix (mean of 8 seeds). | The test for 11, after changes to the heartbeats |
+| 15 | A permanent stall: a faulty node completed a nullification for one very light node only, and the others, which ask peers by weight, never asked it. A stalled node now also offers its certificates. | 12 of 20,000 seeds ended unsettled as soon as tables had weights of both 10,000 and under 20; the two traced showed this. None of the 40,000 seeds before had. |
+| 16 | A leader whose zone had no live collector saw each finalization only after proposing the next empty block, without end. It now asks earlier. | 1 of 20,000 seeds. A scripted version did not reproduce it, so there is no regression test. |
+| 17 | Block requests were spaced by a quarter of the timeout, so a longer timeout allowed no further attempt past withholding peers: 5.5 lost windows, and 3.6 with a square-root spacing and peers drawn by weight (mean of 8 seeds; the two changes were not measured apart). | The test for 11, after that spacing was introduced |
 
 Not changed: a leader that proposes an empty block every 350 ms censors for its whole window, 11 s. Ending a
 window some seconds after one node complains would shorten that, but would also let a node of weight 1 cut off
@@ -60,3 +66,5 @@ p50 / p99. The default at the time was a block every 62 ms and a pipeline depth 
 
 The expectation was that more blocks per second lower the latency. They raise it once sheets differ. The likely
 cause is the busiest core, which is 87 to 92% occupied in those runs, so that every added block adds queueing.
+
+These runs predate the changes to the leader's load, and the present defaults. docs/simulation.md has current figures.
