@@ -18,7 +18,7 @@ nodes. The promises are about what clients see. They need a check that knows onl
 | The Byzantine node | A program with one node's keys and the real transport | Twin processes fight over one connection per peer, and offend at unknown times, so no proof can be demanded or timed. |
 
 To show that the whole chain can fail, a copy of the jar was patched to skip the read barrier. `pauses` then reported
-339 stale reads, the first within 2 s and before any fault.
+339 stale reads.
 
 ## Faults found in the system
 

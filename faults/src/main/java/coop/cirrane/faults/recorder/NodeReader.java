@@ -150,10 +150,10 @@ final class NodeReader implements AutoCloseable {
       Class<T> type,
       @Nullable Answer absence,
       Function<T, Answer> describe) {
+    // An old receipt can be of an epoch that the verifier no longer holds.
+    long knownEpoch = type.equals(Receipt.class) ? 0 : verifier.getLatestEpoch().number();
     HttpRequest request =
-        HttpRequest.newBuilder(
-                node.apiUrl().resolve(target + "known_epoch=" + verifier.getLatestEpoch().number()))
-            .build();
+        HttpRequest.newBuilder(node.apiUrl().resolve(target + "known_epoch=" + knownEpoch)).build();
     long startNs = history.getTimeNs();
     CompletableFuture<HttpResponse<byte[]>> exchange =
         http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());

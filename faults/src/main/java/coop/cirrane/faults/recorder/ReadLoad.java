@@ -3,8 +3,10 @@ package coop.cirrane.faults.recorder;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.devnet.DevnetNode;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +27,7 @@ final class ReadLoad {
   private static final int MAX_READS_PER_NODE = 8;
 
   private static final int PAGE_SIZE = 16;
+  private static final int SAMPLE_SIZE = 1_024;
 
   private final NodeReader reader;
   private final List<DevnetNode> nodes;
@@ -33,6 +36,11 @@ final class ReadLoad {
   private final RateLimiter periodicLimiter;
   private final RateLimiter receiptLimiter;
   private final AtomicReference<@Nullable VerifiedReceipt> latestReceipt = new AtomicReference<>();
+
+  /** A uniform sample of all decided proposals. */
+  private final List<Digest> sampledIds = new ArrayList<>();
+
+  private long receiptCount;
   private boolean isStopped;
 
   /** {@code nodes} may grow. */
@@ -50,12 +58,26 @@ final class ReadLoad {
   }
 
   void onReceipt(VerifiedReceipt receipt) {
+    addToSample(receipt.proposalId());
     latestReceipt.updateAndGet(
         latest ->
             latest == null || receipt.entry().index() > latest.entry().index() ? receipt : latest);
     if (receiptLimiter.tryAcquire()) {
       startRead(receipt);
     }
+  }
+
+  private synchronized void addToSample(Digest proposalId) {
+    long index = ThreadLocalRandom.current().nextLong(++receiptCount);
+    if (sampledIds.size() < SAMPLE_SIZE) {
+      sampledIds.add(proposalId);
+    } else if (index < SAMPLE_SIZE) {
+      sampledIds.set((int) index, proposalId);
+    }
+  }
+
+  private synchronized Digest drawSampledId() {
+    return sampledIds.get(ThreadLocalRandom.current().nextInt(sampledIds.size()));
   }
 
   /** Returns false once the load has stopped. */
@@ -89,6 +111,7 @@ final class ReadLoad {
       case 3 -> reader.readInclusion(node, random.nextLong(size), size);
       case 4 -> reader.readPage(node, size - 1, PAGE_SIZE, _ -> {});
       case 5 -> reader.readPage(node, random.nextLong(size), PAGE_SIZE, _ -> {});
+      case 6 -> reader.readReceipt(node, drawSampledId());
       default -> reader.readHead(node);
     }
   }

@@ -3,21 +3,77 @@ package coop.cirrane.faults.scenario;
 import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.faults.recorder.Submitter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Scenarios in which nodes lose or damage their disks. */
 final class DiskScenarios {
   /** Leaves the node's log, which shares the limit, room to say why the node stops. */
   private static final int LOG_ALLOWANCE_BYTES = 16 << 10;
 
+  /** More than the lag beyond which a node fetches a checkpoint. */
+  private static final int CHECKPOINT_LAG_ENTRY_COUNT = 200_000;
+
+  private static final int BURST_SIZE = 4_000;
+
   private DiskScenarios() {}
+
+  /** A wiped node and an old one return far behind. One is killed while it lacks the history. */
+  static void syncFromCheckpoint(Run run) throws Exception {
+    List<String> absentIds =
+        List.copyOf(run.nodeIds.subList(run.nodeIds.size() - 2, run.nodeIds.size()));
+    run.awaitCommits();
+    run.killNodes(absentIds);
+    run.wipeNodes(List.of(absentIds.getFirst()));
+    Submitter submitter = run.recorder.getSubmitter();
+    for (int count = 0; count < CHECKPOINT_LAG_ENTRY_COUNT; count += BURST_SIZE) {
+      CompletableFuture.allOf(
+              IntStream.range(0, BURST_SIZE)
+                  .mapToObj(
+                      index ->
+                          submitter.submitProposal(
+                              submitter.signProposal(
+                                  ProposalType.DISPATCH_RULE, "burst/" + index, "1", run.random)))
+                  .toArray(CompletableFuture<?>[]::new))
+          .get(Run.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+    run.changeSnapshot(
+        ProposalType.WEIGHT_CHANGE,
+        absentIds.getFirst(),
+        Integer.toString(run.network.getNode(absentIds.getFirst()).weight() + 1));
+    restartNodes(run, absentIds, false);
+    for (String nodeId : absentIds) {
+      checkState(
+          hasLogged(run, nodeId, "checkpoint at height"), "%s fetched no checkpoint", nodeId);
+    }
+    run.killNodes(List.of(absentIds.getFirst()));
+    restartNodes(run, List.of(absentIds.getFirst()), false);
+    for (String nodeId : absentIds) {
+      run.waitUntil(
+          nodeId + " restores the history",
+          () -> hasLogged(run, nodeId, "the history is complete"));
+    }
+  }
+
+  private static boolean hasLogged(Run run, String nodeId, String text) {
+    try {
+      return Files.readString(run.network.getLogFile(nodeId), StandardCharsets.ISO_8859_1)
+          .contains(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** The second round misses several epochs, and the third restarts cut off from all peers. */
   static void wipeNodes(Run run) throws Exception {

@@ -13,6 +13,7 @@ public enum Scenario {
   ROLLING_RESTART(Shape.UNEVEN, AvailabilityScenarios::restartEachNode),
   WIPE(Shape.UNEVEN, DiskScenarios::wipeNodes),
   ROLLBACK(Shape.UNEVEN, DiskScenarios::rollBackNodes),
+  FAST_SYNC(Shape.UNEVEN, DiskScenarios::syncFromCheckpoint),
   TORN_DISK(Shape.UNEVEN, DiskScenarios::tearFiles),
   BIT_FLIPS(Shape.UNEVEN, DiskScenarios::flipBits),
   FULL_DISK(Shape.UNEVEN, DiskScenarios::fillDisks),
