@@ -9,13 +9,14 @@ import {
   VerificationError,
   verifyProof,
 } from "../src/index.js";
+import { escapeText } from "../src/text.js";
 
 const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE] [--json]
 Verifies a receipt, an evidence proof or an epoch chain offline.
   --genesis FILE  The genesis file.
   --head FILE     Require that FILE is proved against this head.
   --json          Print the result as one JSON value.
-Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad usage or malformed input.`;
+Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad usage, a bad genesis or head, or FILE is not a JSON object.`;
 const EXIT_INVALID = 1;
 const EXIT_BAD_INPUT = 2;
 
@@ -32,15 +33,6 @@ function parseFile(path, parse) {
     if (cause instanceof VerificationError) throw cause;
     throw new FormatError(`${path}: ${/** @type {Error} */ (cause).message}`, { cause });
   }
-}
-
-/**
- * Escapes control and format characters, so that a proposer's text cannot move the cursor or imitate a line.
- *
- * @param {unknown} value
- */
-function escapeText(value) {
-  return String(value).replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (text) => `\\u{${text.codePointAt(0)?.toString(16)}}`);
 }
 
 /**

@@ -146,24 +146,44 @@ export class Epoch {
 }
 
 /**
- * Verifies transitions from the genesis to `lastEpochNumber`. Retains only two epochs, however long the chain is.
+ * Verifies transitions from the genesis to `lastEpochNumber`. Retains three epochs at most, however long the chain is.
  *
  * @param {Genesis} genesis
  * @param {Transition[]} transitions
  * @param {number} lastEpochNumber
- * @param {number} selectedEpochNumber
+ * @param {(number | undefined)[]} otherEpochNumbers
+ * @returns {(epochNumber: number) => Epoch} gets the last epoch or one of the others
  */
-export function verifyTransitions(genesis, transitions, lastEpochNumber, selectedEpochNumber = lastEpochNumber) {
+export function verifyTransitions(genesis, transitions, lastEpochNumber, otherEpochNumbers = []) {
   checkEqual(`the number of transitions to epoch ${lastEpochNumber}`, transitions.length, lastEpochNumber);
-  checkProof(
-    selectedEpochNumber <= lastEpochNumber,
-    `epoch ${selectedEpochNumber} is after the head's epoch ${lastEpochNumber}`,
-  );
-  let lastEpoch = new Epoch(genesis);
-  let selectedEpoch = lastEpoch;
+  /** @type {Map<number, Epoch>} */
+  const retainedEpochs = new Map();
+  let epoch = new Epoch(genesis);
   for (const transition of transitions) {
-    lastEpoch = lastEpoch.verifyTransition(transition);
-    if (lastEpoch.snapshot.epoch === selectedEpochNumber) selectedEpoch = lastEpoch;
+    if (otherEpochNumbers.includes(epoch.snapshot.epoch)) retainedEpochs.set(epoch.snapshot.epoch, epoch);
+    epoch = epoch.verifyTransition(transition);
   }
-  return { lastEpoch, selectedEpoch };
+  retainedEpochs.set(lastEpochNumber, epoch);
+  return (epochNumber) => {
+    const retainedEpoch = retainedEpochs.get(epochNumber);
+    checkProof(retainedEpoch, `epoch ${epochNumber} is after the proof's last epoch ${lastEpochNumber}`);
+    return retainedEpoch;
+  };
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {{head: Head, transitions: Transition[]}} chain
+ * @param {Head} [requiredHead] must be valid, and have the ledger of the chain's head
+ * @param {number} [otherEpochNumber] an epoch that the returned function must also get
+ */
+export function verifyEpochChain(genesis, { head, transitions }, requiredHead, otherEpochNumber) {
+  const getEpoch = verifyTransitions(genesis, transitions, head.epoch, [requiredHead?.epoch, otherEpochNumber]);
+  getEpoch(head.epoch).verifyHead("head", head);
+  if (requiredHead) {
+    checkEqual("head.ledger_size", head.ledger_size, requiredHead.ledger_size);
+    checkEqual("head.ledger_root", head.ledger_root, requiredHead.ledger_root);
+    getEpoch(requiredHead.epoch).verifyHead("required_head", requiredHead);
+  }
+  return getEpoch;
 }

@@ -9,7 +9,8 @@ import { CLAIM, EVIDENCE, hashTagged } from "./formats.js";
  * @param {EvidenceProof} proof
  */
 export function verifyEvidence(genesis, { evidence, transitions }) {
-  const { lastEpoch: epoch } = verifyTransitions(genesis, transitions, evidence.epoch);
+  const getEpoch = verifyTransitions(genesis, transitions, evidence.epoch);
+  const epoch = getEpoch(evidence.epoch);
   checkProof(
     CLAIM.encode(evidence.first) < CLAIM.encode(evidence.second),
     "evidence.first must sort before evidence.second",

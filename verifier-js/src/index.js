@@ -1,6 +1,6 @@
 import { parseObject } from "./codec.js";
-import { hashHeader, verifyTransitions } from "./epoch.js";
-import { checkEqual, checkFormat } from "./errors.js";
+import { verifyEpochChain } from "./epoch.js";
+import { checkFormat, FormatError, VerificationError } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
 import { EPOCH_CHAIN, EVIDENCE_PROOF, HEAD, RECEIPT } from "./formats.js";
 import { parseStrictJson } from "./json.js";
@@ -22,32 +22,23 @@ export function parseHead(bytes) {
  *
  * @param {import("./genesis.js").Genesis} genesis
  * @param {Uint8Array} bytes the content of the proof file
- * @param {Head} [requiredHead] the proof's head must have the same header
+ * @param {Head} [requiredHead] the proof's head must have the same ledger size and root
  * @throws {FormatError | VerificationError}
  */
 export function verifyProof(genesis, bytes, requiredHead) {
   const document = parseObject(parseStrictJson(bytes), "the document");
-  if ("evidence" in document) {
-    checkFormat(!requiredHead, "evidence has no head to compare with the required head");
-    return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
+  checkFormat(!("evidence" in document && requiredHead), "evidence has no head to compare with the required head");
+  try {
+    if ("evidence" in document) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
+    if ("proposal" in document || "entry" in document)
+      return verifyReceipt(genesis, RECEIPT.parse(document, "receipt"), requiredHead);
+    checkFormat("head" in document, "the document is not a receipt, an evidence proof or an epoch chain");
+    const chain = EPOCH_CHAIN.parse(document, "chain");
+    verifyEpochChain(genesis, chain, requiredHead);
+    const { ledger_size, ledger_root, epoch } = chain.head;
+    return { kind: /** @type {const} */ ("epoch_chain"), ledger_size, ledger_root, epoch };
+  } catch (cause) {
+    // A JSON object with a bad field is an altered proof like any other.
+    throw cause instanceof FormatError ? new VerificationError(cause.message, { cause }) : cause;
   }
-  if ("proposal" in document) {
-    const receipt = RECEIPT.parse(document, "receipt");
-    checkRequiredHead(receipt.head, requiredHead);
-    return verifyReceipt(genesis, receipt);
-  }
-  checkFormat("head" in document, "the document is not a receipt, an evidence proof or an epoch chain");
-  const { head, transitions } = EPOCH_CHAIN.parse(document, "chain");
-  checkRequiredHead(head, requiredHead);
-  verifyTransitions(genesis, transitions, head.epoch).lastEpoch.verifyHead("head", head);
-  const { ledger_size, ledger_root, epoch } = head;
-  return { kind: /** @type {const} */ ("epoch_chain"), ledger_size, ledger_root, epoch };
-}
-
-/**
- * @param {Head} head
- * @param {Head | undefined} requiredHead
- */
-function checkRequiredHead(head, requiredHead) {
-  if (requiredHead) checkEqual("the header hash of the proof's head", hashHeader(head), hashHeader(requiredHead));
 }

@@ -1,7 +1,7 @@
 import { checkFormat, FormatError } from "./errors.js";
 
-export const MAX_DOCUMENT_BYTES = 64 << 20;
-const MAX_DEPTH = 16;
+export const MAX_DOCUMENT_BYTES = 256 << 20;
+const MAX_DEPTH = 64;
 // Applied only to text that JSON.parse has accepted. A quote starts a string, which findStringEnd skips.
 const TOKEN = /[{}[\]":]|-?\d[\d.eE+-]*/g;
 

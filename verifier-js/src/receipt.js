@@ -1,6 +1,6 @@
 import { fromHex } from "./bytes.js";
 import { CHOICES } from "./codec.js";
-import { hashHeader, verifyTransitions } from "./epoch.js";
+import { hashHeader, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
 import { DECISION_ENTRY, encodeTag, hashTagged, I32, PROPOSAL } from "./formats.js";
 import { computeRoot } from "./merkle.js";
@@ -8,7 +8,7 @@ import { verifyEd25519 } from "./primitives.js";
 import { sumWeights } from "./snapshot.js";
 
 /** @import { Epoch } from "./epoch.js" */
-/** @import { Node, Receipt } from "./formats.js" */
+/** @import { Head, Node, Receipt } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 const BLANK = "-";
@@ -16,11 +16,12 @@ const BLANK = "-";
 /**
  * @param {Genesis} genesis
  * @param {Receipt} receipt
+ * @param {Head} [requiredHead]
  */
-export function verifyReceipt(genesis, receipt) {
+export function verifyReceipt(genesis, receipt, requiredHead) {
   const { proposal, entry, opening_header, head } = receipt;
-  const { lastEpoch, selectedEpoch: epoch } = verifyTransitions(genesis, receipt.transitions, head.epoch, entry.epoch);
-  lastEpoch.verifyHead("head", head);
+  const getEpoch = verifyEpochChain(genesis, receipt, requiredHead, entry.epoch);
+  const epoch = getEpoch(entry.epoch);
 
   const ledgerRoot = computeRoot(
     "inclusion_path",

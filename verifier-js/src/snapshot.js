@@ -4,7 +4,7 @@ import { MAX_NODE_COUNT, NODE } from "./formats.js";
 /** @import { Change, Node, Snapshot } from "./formats.js" */
 
 const MAX_WEIGHT = 10_000;
-const ADDRESS = /^[!-~]+:(\d{1,5})$/;
+const ADDRESS = /^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$/;
 
 /**
  * Identifiers are ASCII, so the order of their UTF-16 code units is the order of their bytes.
@@ -61,7 +61,7 @@ export function validateSnapshot({ members, nodes }) {
     checkProof(weight >= 1 && weight <= MAX_WEIGHT, `node ${node_id} has weight ${weight}, expected 1..${MAX_WEIGHT}`);
     checkProof(3 * weight < totalWeight, `node ${node_id} has weight ${weight}, at least a third of ${totalWeight}`);
     const port = Number(ADDRESS.exec(address)?.[1]);
-    checkProof(port >= 1 && port <= 65535, `the address of node ${node_id} is not host:port`);
+    checkProof(port <= 65535, `the address of node ${node_id} is not host:port`);
   }
 }
 

@@ -32,7 +32,7 @@ test("exits with 0 for the receipt's head and with 1 for another head", (context
 });
 
 test("exits with 2 for bad usage and malformed input", () => {
-  for (const commandArguments of [[], ["absent.json"], ["README.md"], ["genesis.json"], ["--unknown"]]) {
+  for (const commandArguments of [[], ["absent.json"], ["README.md"], ["--unknown"]]) {
     assert.equal(runVerify(...commandArguments).status, 2, commandArguments.join(" "));
   }
 });
