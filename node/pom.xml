@@ -113,6 +113,27 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../explorer</directory>
+        <targetPath>coop/cirrane/node/explorer/explorer</targetPath>
+        <includes>
+          <include>index.html</include>
+          <include>src/*</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>../verifier-js</directory>
+        <targetPath>coop/cirrane/node/explorer/verifier-js</targetPath>
+        <includes>
+          <include>src/*</include>
+          <include>browser/*</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

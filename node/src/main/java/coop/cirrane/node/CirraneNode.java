@@ -28,6 +28,7 @@ import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.DevnetPolicy;
 import coop.cirrane.node.policy.PolicyEngine;
@@ -176,6 +177,7 @@ public final class CirraneNode implements AutoCloseable {
 
     api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
+    ExplorerRoutes.register(api.getRouter());
     policyEngine.ifPresent(
         engine ->
             new BallotRoutes(config.nodeId(), engine, api.getGateway(), getArchive())

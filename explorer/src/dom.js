@@ -1,0 +1,91 @@
+import { escapeText } from "../../verifier-js/src/text.js";
+import { encodeQuery } from "./api.js";
+import { formatInteger } from "./format.js";
+
+/** @typedef {Node | string | number | false | null | undefined} Content */
+
+/**
+ * The only way in which text enters the page. Strings become text nodes with their control characters escaped.
+ *
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tagName
+ * @param {Partial<HTMLElementTagNameMap[T]>} properties
+ * @param {Content[]} children
+ */
+export function createElement(tagName, properties, ...children) {
+  const element = document.createElement(tagName);
+  Object.assign(element, properties);
+  for (const child of children) {
+    if (typeof child === "string") element.append(escapeText(child));
+    else if (typeof child === "number") element.append(formatInteger(child));
+    else if (child) element.append(child);
+  }
+  return element;
+}
+
+/**
+ * @param {string} pageName
+ * @param {import("./api.js").Parameters} parameters
+ */
+export function getPageUrl(pageName, parameters) {
+  return `#/${pageName}?${encodeQuery(parameters)}`;
+}
+
+/** @type {(pageName: string, parameters: import("./api.js").Parameters, content: Content) => HTMLElement} */
+export const createLink = (pageName, parameters, content) =>
+  createElement("a", { href: getPageUrl(pageName, parameters) }, content);
+/** @type {(...children: Content[]) => HTMLElement} */
+export const createGroup = (...children) => createElement("div", {}, ...children);
+/** @type {(...children: Content[]) => HTMLElement} */
+export const createControls = (...children) => createElement("div", { className: "controls" }, ...children);
+/** @type {(...children: Content[]) => HTMLElement} */
+export const createHeading = (...children) => createElement("h1", {}, ...children);
+/** @type {(title: string, ...children: Content[]) => HTMLElement} */
+export const createSection = (title, ...children) =>
+  createElement("section", {}, createElement("h2", {}, title), ...children);
+/** @type {(text: string) => HTMLElement} */
+export const createNote = (text) => createElement("p", { className: "note" }, text);
+/** @type {(text: string) => HTMLElement} */
+export const createCode = (text) => createElement("code", {}, text);
+/** @type {(status: string, text?: string) => HTMLElement} */
+export const createBadge = (status, text = status.replaceAll("_", " ")) =>
+  createElement("span", { className: `badge ${status}` }, text);
+/** @type {(status: string, text: string) => HTMLElement} */
+export const createAlert = (status, text) => createElement("p", { className: `alert ${status}`, role: "alert" }, text);
+/** @type {(error: unknown) => HTMLElement} */
+export const createErrorAlert = (error) =>
+  createAlert("invalid", error instanceof Error ? error.message : String(error));
+
+/**
+ * @param {Record<string, Content>} contentByLabel empty values are omitted
+ * @param {"fields" | "statistics"} className
+ */
+export function createFields(contentByLabel, className = "fields") {
+  const pairs = Object.entries(contentByLabel)
+    .filter(([, content]) => content || content === 0)
+    .map(([label, content]) => [createElement("dt", {}, label), createElement("dd", {}, content)]);
+  return createElement(
+    "dl",
+    { className },
+    ...(className === "fields" ? pairs.flat() : pairs.map((pair) => createGroup(...pair))),
+  );
+}
+
+/**
+ * @param {string} label
+ * @param {string} fileName
+ * @param {() => Promise<Blob>} fetchContent
+ */
+export function createDownloadButton(label, fileName, fetchContent) {
+  const button = createElement("button", {}, label);
+  button.onclick = async () => {
+    try {
+      const href = URL.createObjectURL(await fetchContent());
+      createElement("a", { href, download: fileName }).click();
+      URL.revokeObjectURL(href);
+    } catch (error) {
+      button.after(createErrorAlert(error));
+    }
+  };
+  return button;
+}

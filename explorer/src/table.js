@@ -1,0 +1,83 @@
+import { createControls, createElement, createGroup, createNote } from "./dom.js";
+
+/** @import { Content } from "./dom.js" */
+/**
+ * @template T
+ * @typedef {[title: string, getContent: (row: T) => Content, className?: "numeric"]} Column
+ */
+
+const COLLAPSED_ROW_COUNT = 15;
+
+/**
+ * @template T
+ * @param {T[]} rows
+ * @param {Column<T>[]} columns
+ * @param {string} emptyText
+ */
+export function createTable(rows, columns, emptyText = "None.") {
+  if (rows.length === 0) return createNote(emptyText);
+  const titles = columns.map(([title, , className = ""]) => createElement("th", { className }, title));
+  const bodyRows = rows.map((row) =>
+    createElement(
+      "tr",
+      {},
+      ...columns.map(([, getContent, className = ""]) => createElement("td", { className }, getContent(row))),
+    ),
+  );
+  const head = createElement("thead", {}, createElement("tr", {}, ...titles));
+  return createElement(
+    "div",
+    { className: "scroll" },
+    createElement("table", {}, head, createElement("tbody", {}, ...bodyRows)),
+  );
+}
+
+/**
+ * A table that shows its first rows, with a filter and a button for the rest. Both keep their state across setRows.
+ *
+ * @template T
+ * @param {T[]} rows
+ * @param {Column<T>[]} columns
+ * @param {(row: T) => string[]} getKeywords
+ * @param {string} filterText
+ */
+export function createFilteredTable(rows, columns, getKeywords, filterText = "") {
+  const filter = createElement("input", {
+    type: "search",
+    placeholder: "Filter",
+    ariaLabel: "Filter",
+    value: filterText,
+  });
+  const expandButton = createElement("button", {});
+  const container = createGroup();
+  let maxRowCount = COLLAPSED_ROW_COUNT;
+
+  function renderRows() {
+    const searchText = filter.value.trim().toLowerCase();
+    // An exact match wins, so that the choice "no" does not select every "node-…".
+    const exactRows = rows.filter((row) => getKeywords(row).some((keyword) => keyword.toLowerCase() === searchText));
+    const matchingRows =
+      exactRows.length > 0
+        ? exactRows
+        : rows.filter((row) => getKeywords(row).join(" ").toLowerCase().includes(searchText));
+    container.replaceChildren(createTable(matchingRows.slice(0, maxRowCount), columns, "No row matches."));
+    filter.hidden = rows.length <= COLLAPSED_ROW_COUNT && filter.value === "" && document.activeElement !== filter;
+    expandButton.hidden = matchingRows.length <= maxRowCount;
+    expandButton.textContent = `Show all ${matchingRows.length}`;
+  }
+
+  filter.oninput = renderRows;
+  expandButton.onclick = () => {
+    maxRowCount = Infinity;
+    renderRows();
+  };
+  renderRows();
+  return {
+    element: createGroup(createControls(filter, expandButton), container),
+    /** @param {T[]} newRows */
+    setRows(newRows) {
+      rows = newRows;
+      renderRows();
+    },
+  };
+}

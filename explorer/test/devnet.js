@@ -1,0 +1,90 @@
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const COMMAND_PATH = fileURLToPath(new URL("../../bin/cirrane", import.meta.url));
+const WEIGHTS = `node_id,member_id,weight,region
+node-a,alder,30,north
+node-b,birch,25,north
+node-c,cedar,25,south
+node-d,cedar,20,south
+`;
+const POLICY = `version: 1
+rules:
+  - { when: 'key.startsWith("manual/")', vote: manual }
+  - { when: 'key.startsWith("reject/")', vote: no }
+default: yes
+`;
+
+/** @param {string[]} commandArguments */
+async function runCirrane(...commandArguments) {
+  // Exit code 1 is a negative result, such as a rejected proposal.
+  const { stdout } = await promisify(execFile)(COMMAND_PATH, [...commandArguments, "--json"]).catch((error) =>
+    error.code === 1 ? error : Promise.reject(error),
+  );
+  return JSON.parse(stdout);
+}
+
+/** Starts four node processes. CIRRANE_BASE_PORT replaces the default, a free range of ports. */
+export async function startDevnet() {
+  const rootDirectory = mkdtempSync(join(tmpdir(), "explorer-"));
+  const directory = join(rootDirectory, "net");
+  const [weightsPath, policyPath] = ["weights.csv", "policy.yaml"].map((name) => join(rootDirectory, name));
+  writeFileSync(weightsPath, WEIGHTS);
+  writeFileSync(policyPath, POLICY);
+  const portOptions = process.env.CIRRANE_BASE_PORT ? ["--base-port", process.env.CIRRANE_BASE_PORT] : [];
+  await runCirrane(
+    "devnet",
+    "up",
+    "--dir",
+    directory,
+    "--weights",
+    weightsPath,
+    "--policy",
+    policyPath,
+    ...portOptions,
+  );
+  /** @type {{node_id: string, api_url: string}[]} */
+  const nodes = JSON.parse(readFileSync(join(directory, "nodes.json"), "utf8"));
+  const url = nodes[0].api_url;
+
+  return {
+    url,
+    /** @type {(type: string, key: string, value: string, ...options: string[]) => Promise<{proposal_id: string}>} */
+    submitProposal: (type, key, value, ...options) =>
+      runCirrane(
+        "propose",
+        `--node=${url}`,
+        `--genesis=${join(directory, "genesis.json")}`,
+        `--member-key=${join(directory, "members", "birch.key")}`,
+        `--type=${type}`,
+        `--key=${key}`,
+        `--value=${value}`,
+        ...options,
+      ),
+    /**
+     * @param {number} nodeIndex
+     * @param {string} proposalId
+     * @param {string} vote
+     */
+    async castBallot(nodeIndex, proposalId, vote) {
+      const { node_id, api_url } = nodes[nodeIndex];
+      const token = readFileSync(join(directory, "nodes", node_id, "operator.token"), "utf8").trim();
+      const response = await fetch(`${api_url}/v1/operator/ballots`, {
+        method: "POST",
+        headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+        body: JSON.stringify({ vote, proposal_ids: [proposalId] }),
+      });
+      if (!response.ok) throw new Error(await response.text());
+    },
+    /** @type {(...nodeIds: string[]) => Promise<unknown>} */
+    killNodes: (...nodeIds) => runCirrane("devnet", "kill", "--dir", directory, ...nodeIds),
+    async stop() {
+      await runCirrane("devnet", "down", "--dir", directory);
+      rmSync(rootDirectory, { recursive: true });
+    },
+  };
+}
