@@ -2,12 +2,15 @@ package coop.cirrane.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.core.epoch.Genesis;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin with the options of the commands that contact a node. */
@@ -20,12 +23,7 @@ public final class ConnectionOptions {
       description = "The API URL of a node. Further URLs are used for failover.")
   private List<URI> nodeUrls;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file that every answer is verified against.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--timeout",
@@ -55,8 +53,8 @@ public final class ConnectionOptions {
     return nodeUrls;
   }
 
-  public Path getGenesisFile() {
-    return genesisFile;
+  public Genesis readGenesis() throws IOException {
+    return genesisOption.readGenesis();
   }
 
   public Duration getTimeout() {

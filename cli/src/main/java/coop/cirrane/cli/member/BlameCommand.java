@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.EpochTransition;
@@ -40,12 +41,7 @@ final class BlameCommand implements Callable<Integer> {
       description = "Two receipts or heads, or the fork.json of a halted node.")
   private List<Path> files;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--transitions",
@@ -60,7 +56,7 @@ final class BlameCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Outcomes.checkWritable("--output", outputFile);
-    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    Genesis genesis = genesisOption.readGenesis();
     List<EpochTransition> transitions =
         transitionsFile == null
             ? List.of()

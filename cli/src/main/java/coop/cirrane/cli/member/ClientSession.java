@@ -3,8 +3,8 @@ package coop.cirrane.cli.member;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -24,10 +24,13 @@ public final class ClientSession implements AutoCloseable {
   private final Duration timeout;
   private final long startTimeNs = System.nanoTime();
 
+  /** Verified transitions from genesis, which the receipts of one command share. */
+  private List<EpochTransition> transitions = List.of();
+
   public ClientSession(ConnectionOptions options) throws IOException {
     List<URI> nodeUrls = options.getNodeUrls();
     timeout = options.getTimeout();
-    Genesis genesis = Json.readFile(options.getGenesisFile(), Genesis.class);
+    Genesis genesis = options.readGenesis();
     context =
         new ClientContext(
             new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis),
@@ -80,9 +83,22 @@ public final class ClientSession implements AutoCloseable {
   /** Returns the receipt with all transitions since genesis, as a file needs them. */
   public Receipt makeSelfContained(VerifiedReceipt verified, Duration callTimeout) {
     Receipt receipt = verified.toReceipt();
-    return receipt.transitions().size() == receipt.head().header().epoch()
-        ? receipt
-        : await(client.getReceipt(verified.proposalId(), callTimeout)).toReceipt();
+    int epoch = Math.toIntExact(receipt.head().header().epoch());
+    if (receipt.transitions().size() == epoch) {
+      return receipt;
+    }
+    if (transitions.size() < epoch) {
+      transitions = await(client.getTransitions(epoch, callTimeout));
+    }
+    return new Receipt(
+        receipt.proposal(),
+        receipt.openingHeader(),
+        receipt.batchPath(),
+        receipt.ballots(),
+        receipt.entry(),
+        receipt.inclusionPath(),
+        receipt.head(),
+        transitions.subList(0, epoch));
   }
 
   @Override

@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
@@ -26,12 +27,7 @@ public final class SignCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ProposalOptions proposalOptions;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file of the ledger.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--output",
@@ -42,7 +38,7 @@ public final class SignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    Genesis genesis = genesisOption.readGenesis();
     MemberKey memberKey = proposalOptions.readMemberKey();
     List<Row<SignedProposal>> rows =
         ProposalOptions.signAll(

@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.storage.ArchiveWriter;
 import coop.cirrane.node.storage.LedgerStorage;
@@ -32,12 +32,7 @@ public final class BackupCommand implements Callable<Integer> {
       description = "The node's data directory.")
   private Path dataDirectory;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--output",
@@ -50,7 +45,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    Genesis genesis = genesisOption.readGenesis();
     checkArgument(
         Files.isDirectory(dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY)),
         "%s is not a node's data directory",

@@ -2,10 +2,10 @@ package coop.cirrane.cli.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin that names the ledger to read in full: nodes or a directory. */
@@ -36,12 +37,7 @@ final class LedgerSourceOptions {
           "A node's data directory, a backup or an exported archive. The node may be running.")
   private @Nullable Path dataDirectory;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--timeout",
@@ -60,7 +56,7 @@ final class LedgerSourceOptions {
     checkArgument(
         nodeUrls.isEmpty() != (dataDirectory == null), "give either --node or --data-dir");
     checkArgument(timeout.isPositive(), "--timeout must be > 0");
-    return Json.readFile(genesisFile, Genesis.class);
+    return genesisOption.readGenesis();
   }
 
   RemoteLedger connect(Genesis genesis) {

@@ -1,8 +1,8 @@
 package coop.cirrane.cli.storage;
 
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.storage.LedgerRestorer;
 import java.io.IOException;
@@ -32,18 +32,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The node's data directory, which must hold no ledger.")
   private Path dataDirectory;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    Genesis genesis = genesisOption.readGenesis();
     return AuditCommand.runAudit(
         output,
         () ->

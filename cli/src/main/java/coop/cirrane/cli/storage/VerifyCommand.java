@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -41,12 +42,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The JSON file to verify.")
   private Path file;
 
-  @Option(
-      names = "--genesis",
-      required = true,
-      paramLabel = "FILE",
-      description = "The genesis file.")
-  private Path genesisFile;
+  @Mixin private GenesisOption genesisOption;
 
   @Option(
       names = "--head",
@@ -79,7 +75,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(
         snapshotFile == null || trustedHeadFile != null, "--snapshot requires --trusted-head");
-    Genesis genesis = Json.readFile(genesisFile, Genesis.class);
+    Genesis genesis = genesisOption.readGenesis();
     JsonNode document = Json.readFile(file, JsonNode.class);
     checkArgument(document.isObject(), "%s must hold a JSON object", file);
     ObjectNode result = Output.createObject().put("valid", true);

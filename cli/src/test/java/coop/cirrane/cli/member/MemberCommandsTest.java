@@ -69,7 +69,7 @@ class MemberCommandsTest {
   }
 
   @Test
-  void provesAnOldReceiptAgainstAHeadOfALaterEpoch() {
+  void provesAnOldReceiptAgainstAHeadOfALaterEpoch() throws IOException {
     Path receiptFile = directory.resolve("receipt.json");
     Path headFile = directory.resolve("head.json");
     JsonNode passed = propose(0, "dispatch_rule", "early", "1", "--receipt", receiptFile);
@@ -98,6 +98,25 @@ class MemberCommandsTest {
             "--output",
             receiptFile));
     verify(receiptFile, "--head", headFile);
+
+    // The second row of a key starts after the client has verified epoch 1, so the node omits the
+    // transition from its receipt.
+    Path table =
+        Files.writeString(
+            directory.resolve("rules.csv"),
+            "type,key,value\ndispatch_rule,late,1\ndispatch_rule,late,2\n");
+    JsonNode report =
+        run(
+            0,
+            "propose",
+            "--member-key",
+            cluster.getMemberKeyFile(0),
+            "--file",
+            table,
+            "--receipt-dir",
+            directory);
+    Path lastFile = directory.resolve(report.at("/rows/1/proposal_id").asText() + ".json");
+    assertEquals(1, verify(lastFile).get("epoch").asInt());
   }
 
   @Test
