@@ -31,3 +31,7 @@ left out. Nodes keep the optimizing compiler.
 
 The cache omits the classes of signed jars, so the build merges all jars into one without signatures. picocli's
 bytecode version is too old to be cached, and its classes still load from the jar.
+
+Rewriting picocli's classes to version 52 with generated stack maps makes them cacheable. In seven alternating runs of
+`verify` with 600 nodes, at a load average near 110, the median fell from 1.34 to 1.19 s. A build step that rewrites a
+dependency's bytecode was not worth that, and was left out.

@@ -9,7 +9,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** Helpers for tests with real sockets and threads. */
+/** Utilities for tests with real sockets and threads. */
 public final class TestSupport {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
