@@ -95,7 +95,7 @@ final class BlockFetcher {
         context.send(
             peerIndex,
             new Message.Certificates(
-                context.getEpochNumber(), certificates.getHighestCertificates()));
+                context.getEpochNumber(), certificates.getCertificatesFrom(fromView)));
       }
     }
   }

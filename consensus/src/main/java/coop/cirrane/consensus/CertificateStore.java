@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * from them: the first view above the highest notarized one that no nullification covers.
  */
 final class CertificateStore {
+  private static final int MAX_JUSTIFICATION_COUNT = Message.MAX_CERTIFICATE_COUNT - 4;
+
   /** A finalization also proves that its block is notarized, so it may stand here. */
   private final NavigableMap<Long, Certificate> notarizations = new TreeMap<>();
 
@@ -152,15 +154,21 @@ final class CertificateStore {
     return List.copyOf(certificates);
   }
 
-  /**
-   * Returns the notarization of {@code parentView} and at most {@code maxCount} later
-   * nullifications.
-   */
-  List<Certificate> getJustification(long parentView, int maxCount) {
+  /** Returns the notarization of {@code parentView} and the first of the later nullifications. */
+  List<Certificate> getJustification(long parentView) {
     return Stream.concat(
             findNotarization(parentView).stream(),
             nullifications.tailMap(Views.getWindow(parentView + 1)).values().stream()
-                .limit(maxCount))
+                .limit(MAX_JUSTIFICATION_COUNT))
+        .toList();
+  }
+
+  /**
+   * Returns the highest certificates, and those that bear on the views from {@code fromView} on.
+   */
+  List<Certificate> getCertificatesFrom(long fromView) {
+    return Stream.concat(getJustification(fromView).stream(), getHighestCertificates().stream())
+        .distinct()
         .toList();
   }
 

@@ -19,15 +19,12 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * One epoch's consensus. Messages change its components' state; {@link #advance} then takes every
  * step that the state allows: execute, commit, vote, cast ballots, propose.
  */
 final class EpochInstance {
-
-  private static final int MAX_JUSTIFICATION_COUNT = Message.MAX_CERTIFICATE_COUNT - 4;
 
   /** What an instance needs from the parts of the replica that outlive an epoch. */
   interface Owner {
@@ -220,15 +217,8 @@ final class EpochInstance {
               senderIndex,
               new Message.Certificates(
                   context.getEpochNumber(),
-                  Stream.concat(
-                          certificates
-                              .getJustification(
-                                  Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW),
-                                  MAX_JUSTIFICATION_COUNT)
-                              .stream(),
-                          certificates.getHighestCertificates().stream())
-                      .distinct()
-                      .toList()));
+                  certificates.getCertificatesFrom(
+                      Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW))));
       case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims.claims());
       default ->
           throw new IllegalArgumentException(
@@ -246,10 +236,7 @@ final class EpochInstance {
         disseminator.replaceRelays();
       }
       disseminator.disseminate(
-          pending.signed,
-          isFirst
-              ? certificates.getJustification(header.parentView(), MAX_JUSTIFICATION_COUNT)
-              : List.of());
+          pending.signed, isFirst ? certificates.getJustification(header.parentView()) : List.of());
       monitor.onBlockSent();
       tree.add(pending);
     }

@@ -142,6 +142,28 @@ class SustainedFaultTest extends ClusterTest {
   }
 
   @Test
+  void anOldNullificationThatOnlyAVeryLightNodeStillHoldsReachesTheOthers() {
+    start(new ClusterOptions(1, List.of(10_000, 10_000, 1, 10_000)).setBehavior(0, SCRIPTED));
+    SimulatedNode lightNode = cluster.getNode(2);
+    cluster.getNetwork().partitionOneWay(List.of(lightNode));
+    lightNode.pause(); // It signs none of the nullifications.
+    for (int windowCount = 0; windowCount < 3; windowCount++) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(1);
+    }
+    cluster.getNodes(0, 1, 3).forEach(SimulatedNode::crash);
+    lightNode.start();
+    advanceSeconds(1);
+    assertEquals(Views.getFirstView(3), lightNode.getStatus().view());
+
+    cluster.getNetwork().heal();
+    cluster.getNodes(1, 3).forEach(SimulatedNode::start);
+    SignedProposal proposal = submitProposal();
+    cluster.runUntil(
+        "a proposal is opened", TIMEOUT, () -> cluster.getInvariants().isOpened(proposal.id()));
+  }
+
+  @Test
   void aNodeThatCannotReachTheLeaderStillGetsItsProposalDecided() {
     start(createOptions(1, 7));
     SimulatedNode node = getFollowers().getFirst();
