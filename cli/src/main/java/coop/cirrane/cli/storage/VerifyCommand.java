@@ -109,7 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
           .set("offenders", Json.MAPPER.valueToTree(Lists.transform(offenders, NodeInfo::nodeId)));
       return verifier;
     }
-    if (!document.has("proposal") && !document.has("entry")) {
+    if (document.has("head") && !document.has("proposal") && !document.has("entry")) {
       EpochChain chain = parseProof(document, EpochChain.class);
       ReceiptVerifier verifier = createVerifier(genesis, chain.transitions());
       verifier.verifyHead(chain.head(), chain.transitions());

@@ -7,12 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.cli.Main;
+import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,25 +48,13 @@ class StorageCommandsTest {
 
   @CanIgnoreReturnValue
   private static JsonNode runCommand(int expectedExitCode, Object... arguments) {
-    StringWriter stdout = new StringWriter();
-    StringWriter stderr = new StringWriter();
-    String[] words =
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--json", "--genesis", VECTORS.resolve("genesis.json")))
-            .map(String::valueOf)
-            .toArray(String[]::new);
-    assertEquals(
-        expectedExitCode,
-        Main.execute(new PrintWriter(stdout), new PrintWriter(stderr), words),
-        stdout + " " + stderr);
-    return Json.parse(stdout.toString(), JsonNode.class);
-  }
-
-  private static void flipBit(Path file, long offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[(int) offset] ^= 1;
-    Files.write(file, bytes);
+    CommandResult result =
+        CommandResult.runCommand(
+            Stream.concat(
+                    Stream.of(arguments), Stream.of("--genesis", VECTORS.resolve("genesis.json")))
+                .toArray());
+    assertEquals(expectedExitCode, result.exitCode(), result.toString());
+    return Json.parse(result.stdout(), JsonNode.class);
   }
 
   @Test
@@ -128,9 +115,9 @@ class StorageCommandsTest {
     Random random = new Random(seed);
     for (Path segment : segments) {
       long offset = random.nextLong(Files.size(segment));
-      flipBit(segment, offset);
+      TestFiles.flipBit(segment, offset);
       runCommand(1, "audit", "--data-dir", data);
-      flipBit(segment, offset);
+      TestFiles.flipBit(segment, offset);
     }
     Files.delete(segments.get(1));
     assertTrue(
@@ -160,10 +147,10 @@ class StorageCommandsTest {
 
     Path restored = Files.createDirectory(directory.resolve("restored"));
     Path journal = Files.writeString(restored.resolve("journal"), "signing state");
-    flipBit(backupFile, 6_000);
+    TestFiles.flipBit(backupFile, 6_000);
     runCommand(1, "restore", "--from", backup, "--data-dir", restored);
     assertFalse(Files.exists(restored.resolve("segments")));
-    flipBit(backupFile, 6_000);
+    TestFiles.flipBit(backupFile, 6_000);
     runCommand(0, "restore", "--from", backup, "--data-dir", restored);
     assertEquals("signing state", Files.readString(journal));
     assertEquals(
@@ -206,7 +193,7 @@ class StorageCommandsTest {
         report.get("ledger_root"),
         runCommand(0, "audit", "--data-dir", archive).get("ledger_root"));
 
-    flipBit(segments.getLast(), 50);
+    TestFiles.flipBit(segments.getLast(), 50);
     runCommand(
         1,
         "export",

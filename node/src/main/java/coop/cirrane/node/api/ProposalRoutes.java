@@ -108,7 +108,11 @@ final class ProposalRoutes {
   private ApiResponse getReceipt(ApiRequest request) throws InterruptedException {
     Digest proposalId = request.getDigest("proposal_id");
     long knownEpoch = request.getKnownEpoch();
-    OptionalLong ledgerIndex = awaitDecision(proposalId, request.getWaitMs());
+    // A subscription reads the entry, which fails for a pruned or damaged block.
+    OptionalLong ledgerIndex = node.archive().findDecisionIndex(proposalId);
+    if (ledgerIndex.isEmpty()) {
+      ledgerIndex = awaitDecision(proposalId, request.getWaitMs());
+    }
     if (ledgerIndex.isEmpty()) {
       gateway.awaitBarrier();
       ledgerIndex = node.archive().findDecisionIndex(proposalId);
