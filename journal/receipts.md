@@ -42,5 +42,4 @@ Records with disjoint signers can still be reordered. Their chain order is not c
 
 After 1,000 epochs a receipt from the genesis has 1.18 MB and takes 2.6 s, which is a pairing check and a snapshot hash
 per epoch. From a trusted head of the same epoch it has 5.6 KB and takes 6.9 ms.
-Clients name their known epoch, so they pay for each
-transition once.
+Clients name their known epoch, so they pay for each transition once.
