@@ -34,3 +34,10 @@ proposal ID let one network serve all patterns, and each node still evaluates an
 
 Submitting only to a member's heaviest node would need fewer receipt bundles, but it would hide light nodes that get
 blocks late. The default spreads the load over all of them, and `--nodes-per-member 1` gives the other case.
+
+## Scheduling groups
+
+Nodes were first detached with `setsid`. Linux's autogroups share CPU time equally between sessions, so on a saturated
+machine the generator was held to about half a core, like one node, and its median scheduling delay at 1,000/s was 3 to
+5 s. With one process group per node in the caller's session it got 1.85 cores and a median of 0.4 ms under similar
+background load. That run also added 5,000 signature checks before the start, to compile the generator's own code.
