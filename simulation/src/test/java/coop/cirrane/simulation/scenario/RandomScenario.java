@@ -150,18 +150,19 @@ public final class RandomScenario {
   }
 
   private static void checkProposalPasses(SimulatedCluster cluster, SimulatedClient client) {
-    Snapshot snapshot = cluster.getInvariants().getEpoch().snapshot();
-    long honestWeight =
-        snapshot.nodes().stream()
-            .filter(node -> !cluster.getInvariants().isFaulty(node.nodeId()))
-            .mapToLong(NodeInfo::weight)
-            .sum();
     SignedProposal proposal =
         client.submit(ProposalType.DISPATCH_RULE, RECOVERY_TIMEOUT.multipliedBy(3));
     cluster.runUntil(
         "a new proposal is opened",
         RECOVERY_TIMEOUT,
         () -> cluster.getInvariants().isOpened(proposal.id()));
+    // A change that has passed takes effect before the proposal is opened.
+    Snapshot snapshot = cluster.getInvariants().getEpoch().snapshot();
+    long honestWeight =
+        snapshot.nodes().stream()
+            .filter(node -> !cluster.getInvariants().isFaulty(node.nodeId()))
+            .mapToLong(NodeInfo::weight)
+            .sum();
     // The honest weight can be a commit quorum and still fall short of 67%.
     boolean canPass = 100 * honestWeight >= 67 * snapshot.totalWeight();
     if (!canPass) {
