@@ -2,6 +2,8 @@ package coop.cirrane.node.signer;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.Closeables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
@@ -12,7 +14,9 @@ import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.transport.Addresses;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -22,6 +26,8 @@ import java.util.List;
 public final class RemoteSigner implements SigningService {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
   private static final int REPLY_TIMEOUT_MS = 60_000;
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
   private final String address;
   private final SignerChannel channel;
@@ -34,18 +40,37 @@ public final class RemoteSigner implements SigningService {
   }
 
   public static RemoteSigner connect(RemoteSignerConfig config, TlsKey nodeKey) throws IOException {
-    Socket socket = new Socket();
+    Socket socket = null;
     try {
-      socket.connect(Addresses.resolve(config.address()), CONNECT_TIMEOUT_MS);
+      socket = openSocket(config.address());
       socket.setSoTimeout(REPLY_TIMEOUT_MS);
       return new RemoteSigner(
           config.address(),
           new SignerChannel(
               SignerChannel.createContext(nodeKey, config.tlsKeyHash()), socket, true));
     } catch (IOException | DecodingException e) {
-      socket.close();
+      Closeables.close(socket, /* swallowIOException= */ true);
       throw new IOException(
           "cannot connect to the signer at " + config.address() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Retries a refused connection, because a signer that starts with its node may listen later. */
+  private static Socket openSocket(String address) throws IOException {
+    long startNs = System.nanoTime();
+    while (true) {
+      Socket socket = new Socket();
+      try {
+        socket.connect(Addresses.resolve(address), CONNECT_TIMEOUT_MS);
+        return socket;
+      } catch (IOException e) {
+        socket.close();
+        if (!(e instanceof ConnectException)
+            || System.nanoTime() - startNs > STARTUP_TIMEOUT.toNanos()) {
+          throw e;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
     }
   }
 

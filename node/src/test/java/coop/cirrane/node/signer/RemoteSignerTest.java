@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.Resources;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,18 @@ class RemoteSignerTest {
     SigningResult conflicting = sign(restarted, 2);
     assertTrue(
         conflicting.bls().isEmpty() && conflicting.refusal().orElseThrow().contains("conflicts"));
+  }
+
+  @Test
+  void waitsForASignerThatListensLater() throws Exception {
+    server.close();
+    var connection = new FutureTask<>(fixture::connect);
+    Thread thread = Thread.ofPlatform().start(connection);
+    TestSupport.waitUntil(
+        "the first connection is refused",
+        () -> thread.getState() == Thread.State.TIMED_WAITING || connection.isDone());
+    fixture.startServer();
+    assertTrue(sign(connection.get(), 1).bls().isPresent());
   }
 
   @Test
