@@ -41,3 +41,15 @@ Nodes were first detached with `setsid`. Linux's autogroups share CPU time equal
 machine the generator was held to about half a core, like one node, and its median scheduling delay at 1,000/s was 3 to
 5 s. With one process group per node in the caller's session it got 1.85 cores and a median of 0.4 ms under similar
 background load. That run also added 5,000 signature checks before the start, to compile the generator's own code.
+
+## The generator's own cost
+
+Three 10 s runs against 4 nodes on an otherwise idle machine with 32 vCPUs:
+
+| Offered | Verified | Generator cores | Scheduling delay p50, p99 (ms) |
+| --- | --- | --- | --- |
+| 5,000/s | All; p99 145 to 154 ms | 1.4 to 1.6 | 0.4, 2.7 to 3.3 |
+| 20,000/s | 6,500 to 7,200/s; the rest was refused or timed out after 3 s | 2.7 to 3.1 | 0.4, 18 to 30 |
+
+The generator keeps its schedule at 20,000/s, retries included. Verifying 20,000 receipts/s is unmeasured, because this
+network did not deliver them; what limits it was not examined.
