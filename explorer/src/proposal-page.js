@@ -27,11 +27,11 @@ export async function createProposalPage(query, signal) {
     /** @type {Vote[]} */ ([]),
     [
       ["Node", (vote) => vote.node_id],
+      ["Counted ballot", (vote) => createBadge(vote.choice)],
+      ["After the outcome", (vote) => vote.late_choice && createBadge(vote.late_choice)],
       ["Member", (vote) => vote.member_id],
       ["Weight", (vote) => vote.weight, "numeric"],
       ["Share", (vote) => formatPercent(vote.weight, totalWeight), "numeric"],
-      ["Counted ballot", (vote) => createBadge(vote.choice)],
-      ["After the outcome", (vote) => vote.late_choice && createBadge(vote.late_choice)],
     ],
     (vote) => [vote.node_id, vote.member_id, vote.choice],
   );

@@ -6,7 +6,8 @@ const MAX_DEPTH = 64;
 const TOKEN = /[{}[\]":]|-?\d[\d.eE+-]*/g;
 
 /**
- * Parses UTF-8 JSON. Also refuses what JSON.parse hides: duplicate fields, fractions and exponents.
+ * Parses UTF-8 JSON. Refuses duplicate fields, which JSON.parse hides. A number that is written with a fraction or an
+ * exponent becomes null, which every codec refuses.
  *
  * @param {Uint8Array} bytes
  * @returns {unknown}
@@ -20,15 +21,20 @@ export function parseStrictJson(bytes) {
   } catch (cause) {
     throw new FormatError(`not UTF-8 JSON: ${/** @type {Error} */ (cause).message}`, { cause });
   }
-  checkTokens(text);
-  return value;
+  const integerText = checkTokens(text);
+  return integerText === text ? value : JSON.parse(integerText);
 }
 
-/** @param {string} text well-formed JSON */
+/**
+ * @param {string} text well-formed JSON
+ * @returns {string} `text`, with null in place of each number that has a fraction or an exponent
+ */
 function checkTokens(text) {
   /** @type {Set<string>[]} */
   const fieldNamesByDepth = [];
   let lastString = "";
+  let copiedText = "";
+  let copiedEndOffset = 0;
   TOKEN.lastIndex = 0;
   for (let match; (match = TOKEN.exec(text));) {
     const token = match[0];
@@ -44,10 +50,12 @@ function checkTokens(text) {
       checkFormat(fieldNamesByDepth.push(new Set()) <= MAX_DEPTH, `nesting exceeds ${MAX_DEPTH} levels`);
     } else if (token === "}" || token === "]") {
       fieldNamesByDepth.pop();
-    } else {
-      checkFormat(!/[.eE]/.test(token), `number ${token.slice(0, 80)} has a fraction or an exponent`);
+    } else if (/[.eE]/.test(token)) {
+      copiedText += text.slice(copiedEndOffset, match.index) + "null";
+      copiedEndOffset = TOKEN.lastIndex;
     }
   }
+  return copiedText + text.slice(copiedEndOffset);
 }
 
 /**

@@ -67,8 +67,8 @@ test("refuses JSON that is not strict", () => {
   /** @type {[string, RegExp][]} */
   const replacements = [
     ['"version":1,"\\u0076ersion":1', /duplicate field/],
-    ['"version":1.0', /fraction/],
-    ['"version":1e0', /exponent/],
+    ['"version":1.0', /receipt.version must be an integer/],
+    ['"version":1e0', /receipt.version must be an integer/],
     ['"version":null', /receipt.version must be/],
     ['"version":1,"__proto__":1', /unknown field/],
     [`"version":${"[".repeat(100)}${"]".repeat(100)}`, /nesting/],
