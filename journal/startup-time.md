@@ -35,3 +35,7 @@ bytecode version is too old to be cached, and its classes still load from the ja
 Rewriting picocli's classes to version 52 with generated stack maps makes them cacheable. In seven alternating runs of
 `verify` with 600 nodes, at a load average near 110, the median fell from 1.34 to 1.19 s. A build step that rewrites a
 dependency's bytecode was not worth that, and was left out.
+
+The optimizing compiler shortens `verify` of a 1,000-epoch receipt from 6.4 to 8.7 s to 4.5 to 5.9 s (two pairs), and
+lengthens that of a single receipt from a median of 1.11 to 1.33 s (five pairs), so `verify` stays on C1. Transparent
+huge pages gained nothing.
