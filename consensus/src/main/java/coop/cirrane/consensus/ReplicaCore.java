@@ -94,9 +94,25 @@ final class ReplicaCore implements EpochInstance.Owner {
     return new EpochInstance(context, this, outbox, timeoutMs, carriedChoices);
   }
 
+  /**
+   * A power loss can keep commits and lose the head that covered them. Catch-up cannot serve those
+   * blocks, and peers need them to finalize the chain again.
+   */
+  private void serveBlocksWithoutHead() {
+    long headHeight =
+        environment.ledger().findLatestHead().map(head -> head.header().height()).orElse(0L);
+    for (SignedBlock signed : storedBlocks) {
+      long height = signed.block().header().height();
+      if (height > headHeight && height <= environment.getFinalizedState().height()) {
+        blockServer.addCommitted(signed);
+      }
+    }
+  }
+
   private void startInstance() {
     environment.listener().onEpochStarted(instance.context.epoch);
     instance.restore(recovery.getHistory(), storedBlocks);
+    serveBlocksWithoutHead();
     storedBlocks.removeIf(
         signed -> signed.block().header().epoch() <= instance.context.getEpochNumber());
     outbox.onEpochStarted();
