@@ -45,6 +45,15 @@ rightly stay open: those that hinge on the silent double signer, and those that 
 they opened (516 after three wipes). The demand stayed. Contested proposals now expire after 10 s, which is what exposed
 the `deadline_passed` fault, and a run that lost a journal ends with one more epoch, which opens the rest again.
 
+## After the fixes
+
+`random` had failed with seeds 1, 2 and 3, each time on an unproved offense, and with seed 1 also on proposals that
+rightly stayed open. Each seed passed after its fix, as did seeds 4 to 7 (one at 1,000 proposals/s, one on 16 nodes).
+A seed does not fix the timing, so the simulator's regression tests are the proof of each fix.
+
+The last full check and the run on 600 nodes, with two power cuts of all machines, found no violation;
+docs/fault-testing.md has their figures. The large run lasted 390 s, not the 20 minutes that were planned.
+
 ## Open
 
 `deadline_passed` rests on the refusing node's clock. A leader whose clock is behind, or whose block is in flight, can
