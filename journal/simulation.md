@@ -41,7 +41,11 @@ in each view, caught it at seed 2. The other planted faults were caught within 2
 | 15 | A permanent stall: a faulty node completed a nullification for one very light node only, and the others, which ask peers by weight, never asked it. A stalled node now also offers its certificates. | 12 of 20,000 seeds ended unsettled as soon as tables had weights of both 10,000 and under 20; the two traced showed this. None of the 40,000 seeds before had. |
 | 16 | A leader whose zone had no live collector saw each finalization only after proposing the next empty block, without end. It now asks earlier. | 1 of 20,000 seeds. A scripted version did not reproduce it, so there is no regression test. |
 | 17 | Block requests were spaced by a quarter of the timeout, so a longer timeout allowed no further attempt past withholding peers: 5.5 lost windows, and 3.6 with a square-root spacing and peers drawn by weight (mean of 8 seeds; the two changes were not measured apart). | The test for 11, after that spacing was introduced |
-| 18 | The fix for 15 offered only the newest nullification. After restarts a light node can be the last holder of an older one, so it now offers all of them. | 1 of 100,000 seeds |
+| 18 | The fix for 15 offered only the newest nullification. After restarts a light node can be the last holder of an older one, so it now offers all of them. | 3 of 100,000 seeds |
+| 19 | A permanent stall: a power loss kept commits and dropped the head above them. Catch-up needs a head and block requests covered only blocks in memory, so a node whose vote was needed could not get the block. Such blocks are now served from the block log. | 1 of 100,000 seeds, which passes with the fix. A scripted version did not reproduce it, so there is no regression test. |
+
+A fifth seed of the 100,000 failed through the checker: it weighed the honest nodes before a pending weight
+change, and expected a proposal to pass without 67%. It now weighs them once the proposal is open.
 
 Not changed: the resend intervals follow the timeout, and the timeout follows three times the wait. When most
 views need a resend, the two push each other to the cap of 5 s (540 of 600 nodes silent). Spacing the vote resends
