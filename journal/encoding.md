@@ -12,7 +12,7 @@ a block, a certificate, a sheet.
 | Protocol Buffers for messages and storage, fixed layouts for signed bytes | Schema evolution; a well-known decoder | Not canonical, so every type needs two encodings and a mapping between them; a code generator in the build |
 | **One canonical codec for all three** | Each type has one `write` and one `read`; a relay forwards a body without decoding it | The decoder is ours, so it needs limits and fuzzing |
 
-The 16 peer messages have one to four fields each, and their codec is about as long as the mapping to
+The 17 peer messages have one to four fields each, and their codec is about as long as the mapping to
 generated classes would have been. This was decided on paper; no Protocol Buffers version was built.
 
 Every count has a limit, every format has a version, and the fuzz tests require that any mutated input is
