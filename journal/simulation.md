@@ -55,6 +55,23 @@ Not changed either: a leader that proposes an empty block every 350 ms censors f
 window some seconds after one node complains would shorten that, but would also let a node of weight 1 cut off
 honest leaders under load. It was not built.
 
+## Test expectations that were relaxed
+
+A separate review of the expectations that changed after a failure found these to be weaker than before. None is
+restored yet.
+
+| Test | What it no longer detects | Remedy |
+| --- | --- | --- |
+| `SigningInvariant.onRollback` | A rolled-back node that signs a second choice although an answering peer held the first | Excuse only sheets that no such peer held, or cast no new ballot on batches from before a rejoin |
+| `DeepForkTest` | A fork whose shorter branch changed epoch, in which neither side halts | Detect forks across epochs and restore the case |
+| The wrong-clock test | One honest node with a clock past an open deadline keeps the cluster changing leaders | Back off; require quiescence for the smaller offsets |
+| The slow-network test | One bad seed, since it bounds a mean | Add a maximum per seed |
+| The backlog test | Overload from a returning node's backlog, since it runs without CPU costs | Restore a variant with the cost model |
+| `RandomScenarioTest.hashTraces` | It covers 3 seeds, not 7 | Restore them |
+| `WeightCheck` in the fault tests | Lost ballots that end as `expired` | Bound the expired share |
+
+The backlog case matters: at 600 nodes on machines, resuming heavy nodes raised the p99 to 22 s.
+
 ## Replica settings under the cost model
 
 600 nodes of the reference weight table, 3,000 proposals/s for 2.5 s, relays, one seed each. Latency in ms, as
