@@ -59,3 +59,9 @@ docs/fault-testing.md has their figures. The large run lasted 390 s, not the 20 
 `deadline_passed` rests on the refusing node's clock. A leader whose clock is behind, or whose block is in flight, can
 still open a proposal that another node has just refused. The checker would report it under `one_chain`. Closing the
 gap needs a block after the deadline before each such refusal, which an idle cluster does not write.
+
+## An offense that was not proved
+
+A later run of all 18 scenarios with seed 23, on a machine that was also running the test suite, passed 17. In `random`,
+one `CONFLICTING_BALLOTS` offense of epoch 8 never reached the ledger (`offenses_proven`). No other promise was
+violated. The cause is not known. The command was `bin/faults run --dir DIR --seed 23`; the seed does not fix the timing.
