@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.protocol.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

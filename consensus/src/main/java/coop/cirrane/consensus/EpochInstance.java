@@ -2,8 +2,35 @@ package coop.cirrane.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.consensus.ballot.BallotCaster;
+import coop.cirrane.consensus.ballot.SheetPool;
+import coop.cirrane.consensus.dissemination.Disseminator;
+import coop.cirrane.consensus.dissemination.LeaderRoute;
+import coop.cirrane.consensus.dissemination.Relay;
+import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.evidence.RetentionClock;
+import coop.cirrane.consensus.evidence.SheetClaims;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.mempool.SubmissionRouter;
+import coop.cirrane.consensus.ordering.BlockReceiver;
+import coop.cirrane.consensus.ordering.EvidenceEscalation;
+import coop.cirrane.consensus.ordering.ProgressMonitor;
+import coop.cirrane.consensus.ordering.Proposer;
+import coop.cirrane.consensus.ordering.VoteCollector;
+import coop.cirrane.consensus.ordering.Voter;
+import coop.cirrane.consensus.pacing.LeaderTargets;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.recovery.Recovery;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -24,7 +51,7 @@ import java.util.Optional;
  * One epoch's consensus. Messages change its components' state; {@link #advance} then takes every
  * step that the state allows: execute, commit, vote, cast ballots, propose.
  */
-final class EpochInstance {
+public final class EpochInstance {
 
   /** What an instance needs from the parts of the replica that outlive an epoch. */
   interface Owner {
@@ -43,21 +70,21 @@ final class EpochInstance {
     Recovery getRecovery();
 
     /** Returns the current and upcoming leaders of the newest epoch. */
-    List<String> getHubIds();
+    List<String> getAggregatorIds();
 
     RetentionClock getRetentionClock();
   }
 
-  final EpochContext context;
-  final CertificateStore certificates;
-  final BlockTree tree;
-  final EquivocationDetector detector;
-  final BallotCaster ballotCaster;
-  final Pacemaker pacemaker;
-  final Voter voter;
-  final SheetClaims sheetClaims;
+  public final EpochContext context;
+  public final CertificateStore certificates;
+  public final BlockTree tree;
+  public final EquivocationDetector detector;
+  public final BallotCaster ballotCaster;
+  public final Pacemaker pacemaker;
+  public final Voter voter;
+  public final SheetClaims sheetClaims;
   final ClaimExchange claimExchange;
-  final SubmissionRouter submissions;
+  public final SubmissionRouter submissions;
   private final Owner owner;
   private final Outbox outbox;
   private final VoteCollector collector;
@@ -66,7 +93,7 @@ final class EpochInstance {
   private final Relay relay;
   private final Mempool mempool;
   private final SheetPool sheetPool;
-  private final Uplink uplink;
+  private final LeaderRoute leaderRoute;
   private final Proposer proposer;
   private final BlockReceiver receiver;
   private final ProgressMonitor monitor;
@@ -84,7 +111,7 @@ final class EpochInstance {
     this.context = context;
     this.owner = owner;
     this.outbox = outbox;
-    LedgerState finalized = context.environment.getFinalizedState();
+    LedgerState finalized = context.replica.getFinalizedState();
     certificates = new CertificateStore(finalized.view());
     detector =
         new EquivocationDetector(
@@ -106,16 +133,17 @@ final class EpochInstance {
               advance();
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
-    uplink = new Uplink(context, this::getTargets);
+    leaderRoute = new LeaderRoute(context, this::getTargets);
     disseminator = new Disseminator(context, pacemaker);
-    relay = new Relay(context, certificates, tree, uplink);
+    relay = new Relay(context, certificates, tree, leaderRoute);
     mempool = new Mempool(context, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, tree);
     sheetClaims = new SheetClaims(context, detector, owner.getRetentionClock());
     claimExchange =
-        new ClaimExchange(context, certificates, detector, sheetClaims, owner::getHubIds);
+        new ClaimExchange(context, certificates, detector, sheetClaims, owner::getAggregatorIds);
     ballotCaster =
-        new BallotCaster(context, certificates, tree, uplink, owner.getRecovery(), carriedChoices);
+        new BallotCaster(
+            context, certificates, tree, leaderRoute, owner.getRecovery(), carriedChoices);
     proposer =
         new Proposer(
             context,
@@ -128,9 +156,10 @@ final class EpochInstance {
             this::onProposed,
             this::advance);
     receiver =
-        new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, uplink, detector);
+        new BlockReceiver(
+            context, certificates, tree, pacemaker, fetcher, relay, leaderRoute, detector);
     submissions =
-        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, uplink);
+        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, leaderRoute);
     escalation = new EvidenceEscalation(context, pacemaker, voter, outbox);
     monitor =
         new ProgressMonitor(
@@ -150,7 +179,7 @@ final class EpochInstance {
   void restore(SigningHistory history, List<SignedBlock> storedBlocks) {
     long epochNumber = context.getEpochNumber();
     context
-        .environment
+        .replica
         .ledger()
         .findLatestHead()
         .filter(head -> head.header().epoch() == epochNumber)
@@ -172,7 +201,7 @@ final class EpochInstance {
     pacemaker.updateView();
   }
 
-  void enableSigning(long firstView, SigningHistory history) {
+  public void enableSigning(long firstView, SigningHistory history) {
     if (context.selfIndex >= 0) {
       List<JournalRecord.SignedVote> votes = history.getVotes(context.getEpochNumber());
       votes.stream()
@@ -193,12 +222,12 @@ final class EpochInstance {
     }
   }
 
-  LeaderTargets getTargets() {
+  public LeaderTargets getTargets() {
     return LeaderTargets.create(certificates, tree);
   }
 
   /** Requires a message of this epoch from one of its nodes. */
-  void onMessage(int senderIndex, Message message) {
+  public void onMessage(int senderIndex, Message message) {
     disseminator.onMessage(senderIndex);
     switch (message) {
       case Message.BlockProposal proposal -> {
@@ -218,7 +247,7 @@ final class EpochInstance {
       }
       case Message.SheetVote sheet -> {
         sheetClaims.onSheet(senderIndex, sheet);
-        if (!uplink.onSheet(senderIndex, sheet)) {
+        if (!leaderRoute.onSheet(senderIndex, sheet)) {
           sheetPool.onSheet(senderIndex, sheet);
           proposeSoon();
         }
@@ -300,14 +329,14 @@ final class EpochInstance {
   }
 
   /** Verifies and adds the certificates that this node lacks, and returns whether there was one. */
-  boolean addCertificates(int senderIndex, List<Certificate> received) {
+  public boolean addCertificates(int senderIndex, List<Certificate> received) {
     boolean hasAdded = false;
     for (Certificate certificate : received) {
       Statement statement = certificate.statement();
       if (context.isOpen() && statement.view() <= certificates.getCommittedView()) {
         owner.onPastCertificate(senderIndex, certificate);
       } else if (context.isOpen() && certificates.isNeeded(statement)) {
-        if (!certificate.verify(context.environment.scheme(), context.epoch)) {
+        if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
           break;
         }
@@ -343,7 +372,7 @@ final class EpochInstance {
     }
   }
 
-  void advance() {
+  public void advance() {
     if (!context.isOpen()) {
       return;
     }
@@ -431,7 +460,7 @@ final class EpochInstance {
   }
 
   /** Follows a commit that does not close the epoch. */
-  void onCommitted(ExecutedBlock executed, Optional<Head> head) {
+  public void onCommitted(ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     certificates.onCommitted(block.view());
     claimExchange.onCommitted(block);
@@ -452,10 +481,10 @@ final class EpochInstance {
   }
 
   /** Does the housekeeping that runs about twice a second. */
-  void sweep() {
+  public void sweep() {
     ballotCaster.sweep();
     ballotCaster.resendSheets(getTargets());
-    sheetPool.sweep(context.environment.getFinalizedState());
+    sheetPool.sweep(context.replica.getFinalizedState());
     claimExchange.sweep();
     collector.prune();
     relay.prune();

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -14,19 +15,19 @@ import java.util.Optional;
  * redundant.
  */
 final class Pruner {
-  private final Environment environment;
+  private final ReplicaContext replica;
   private EpochView prunedFloor = EpochView.FIRST;
   private boolean isSyncing;
 
-  Pruner(Environment environment) {
-    this.environment = environment;
+  Pruner(ReplicaContext replica) {
+    this.replica = replica;
   }
 
   /**
    * Prunes up to the window of the stored head. It writes nothing while that window stays the same.
    */
   void prune(EpochInstance instance) {
-    Optional<BlockHeader> head = environment.ledger().findLatestHead().map(Head::header);
+    Optional<BlockHeader> head = replica.ledger().findLatestHead().map(Head::header);
     if (isSyncing || head.isEmpty()) {
       return;
     }
@@ -39,19 +40,17 @@ final class Pruner {
       return;
     }
     List<Digest> openingHashes =
-        environment.getFinalizedState().getBatches().stream().map(Batch::openingHash).toList();
+        replica.getFinalizedState().getBatches().stream().map(Batch::openingHash).toList();
     isSyncing = true;
-    environment
+    replica
         .host()
         .syncLedger(
             () -> {
               isSyncing = false;
               prunedFloor = floor;
-              environment.host().pruneBlocks(floor);
+              replica.host().pruneBlocks(floor);
               if (canSign) {
-                environment
-                    .host()
-                    .sign(new SigningRequest.RaiseFloor(floor, openingHashes), _ -> {});
+                replica.host().sign(new SigningRequest.RaiseFloor(floor, openingHashes), _ -> {});
               }
             });
   }

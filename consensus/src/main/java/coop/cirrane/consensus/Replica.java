@@ -3,6 +3,15 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.evidence.Evidence;
@@ -21,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Host} does all that, and calls every method on one thread.
  */
 public final class Replica {
-  private final Environment environment;
-  private @Nullable ReplicaCore core;
+  private final ReplicaContext replica;
+  private @Nullable StepLoop core;
 
   public Replica(
       NodeIdentity identity,
@@ -32,13 +41,13 @@ public final class Replica {
       BallotPolicy policy,
       Host host,
       ReplicaListener listener) {
-    environment = new Environment(identity, config, scheme, ledger, policy, host, listener);
+    replica = new ReplicaContext(identity, config, scheme, ledger, policy, host, listener);
   }
 
   /** Starts from the signer's records and the blocks that {@link Host#storeBlock} wrote. */
   public void start(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
     checkState(core == null, "the replica has been started already");
-    core = new ReplicaCore(environment, journalRecords, storedBlocks);
+    core = new StepLoop(replica, journalRecords, storedBlocks);
     core.start();
   }
 
@@ -103,7 +112,7 @@ public final class Replica {
     return getCore().isLeaderSoon();
   }
 
-  private ReplicaCore getCore() {
+  private StepLoop getCore() {
     return requireNonNull(core, "the replica has not been started");
   }
 }

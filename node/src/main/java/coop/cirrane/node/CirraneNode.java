@@ -2,11 +2,11 @@ package coop.cirrane.node;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import coop.cirrane.consensus.BallotPolicy;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.NodeIdentity;
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.block.SignedBlock;

@@ -1,8 +1,8 @@
 package coop.cirrane.node;
 
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.NodeIdentity;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.disk.DataDirectory;

@@ -3,9 +3,9 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.BarrierResult;
-import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;

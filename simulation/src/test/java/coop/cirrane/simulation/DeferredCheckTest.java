@@ -3,7 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.byzantine.InvalidSigner;

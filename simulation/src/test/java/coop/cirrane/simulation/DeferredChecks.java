@@ -10,7 +10,7 @@ public final class DeferredChecks {
   public static PatchingClassLoader createClassLoader() {
     return new PatchingClassLoader()
         .patchMethod(
-            "coop.cirrane.consensus.VerificationOrder",
+            "coop.cirrane.consensus.host.VerificationOrder",
             "isCheckDeferred",
             (code, element) -> {
               if (element instanceof ConstantInstruction constant

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.Submission;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.ImmutableMap;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.Certificates;
-import coop.cirrane.consensus.Message.SheetVote;
-import coop.cirrane.consensus.Message.Vote;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.Certificates;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;

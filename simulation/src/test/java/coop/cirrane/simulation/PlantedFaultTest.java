@@ -47,7 +47,7 @@ class PlantedFaultTest {
   void aMissingReadBarrierIsCaught() {
     assertCaught(
         "STALE_READ",
-        "consensus.ReadBarriers",
+        "consensus.read.ReadBarriers",
         "isSatisfied",
         replaceBody(code -> code.iconst_1().ireturn()));
   }
@@ -66,7 +66,7 @@ class PlantedFaultTest {
     assertCaught(
         Optional.of(BehaviorKind.SKIPS_VIEWS),
         "UNJUSTIFIED_VOTE|FORK",
-        "consensus.CertificateStore",
+        "consensus.safety.CertificateStore",
         "isGapNullified",
         replaceBody(code -> code.iconst_1().ireturn()));
   }
@@ -85,7 +85,7 @@ class PlantedFaultTest {
   void aBarrierThatIgnoresTheRepliesIsCaught() {
     assertCaught(
         "STALE_READ",
-        "consensus.Message$BarrierReply",
+        "consensus.protocol.Message$BarrierReply",
         "certificate",
         replaceBody(
             code -> {

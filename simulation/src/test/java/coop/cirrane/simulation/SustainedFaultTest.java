@@ -3,10 +3,10 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.SheetVote;
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.Schedule;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;

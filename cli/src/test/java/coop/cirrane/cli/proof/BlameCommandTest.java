@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandResult;
-import coop.cirrane.consensus.EpochCertificate;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Attestation;

@@ -3,7 +3,7 @@ package coop.cirrane.faults.recorder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;

@@ -2,7 +2,7 @@ package coop.cirrane.node.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;

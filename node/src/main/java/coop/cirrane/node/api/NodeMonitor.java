@@ -1,8 +1,8 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.ReplicaListener;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.BallotRecord;

@@ -1,8 +1,8 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.consensus.BarrierResult;
-import coop.cirrane.consensus.Reachability;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;

@@ -1,9 +1,9 @@
 package coop.cirrane.node.api;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Reachability;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;

@@ -2,7 +2,7 @@ package coop.cirrane.node.api;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
-import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;

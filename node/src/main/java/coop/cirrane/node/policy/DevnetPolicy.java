@@ -1,6 +1,6 @@
 package coop.cirrane.node.policy;
 
-import coop.cirrane.consensus.BallotPolicy;
+import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;

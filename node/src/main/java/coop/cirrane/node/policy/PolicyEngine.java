@@ -2,8 +2,8 @@ package coop.cirrane.node.policy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coop.cirrane.consensus.BallotPolicy;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;

@@ -1,6 +1,6 @@
 package coop.cirrane.node.runtime;
 
-import coop.cirrane.consensus.EpochCertificate;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;

@@ -1,7 +1,7 @@
 package coop.cirrane.node.runtime;
 
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;

@@ -1,8 +1,8 @@
 package coop.cirrane.node.runtime;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Host;
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.block.SignedBlock;

@@ -2,10 +2,10 @@ package coop.cirrane.node.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.consensus.NodeIdentity;
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.ReplicaListener;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;

@@ -1,6 +1,6 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;

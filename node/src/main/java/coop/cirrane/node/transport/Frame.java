@@ -2,7 +2,7 @@ package coop.cirrane.node.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.SheetVote;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;

@@ -1,7 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;

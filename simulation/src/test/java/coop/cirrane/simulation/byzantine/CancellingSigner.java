@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.SheetVote;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.simulation.cluster.Behavior;

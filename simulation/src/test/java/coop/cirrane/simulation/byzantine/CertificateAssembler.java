@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.Certificates;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.Certificates;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;

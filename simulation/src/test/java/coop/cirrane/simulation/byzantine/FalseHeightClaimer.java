@@ -1,9 +1,9 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.ChainRequest;
-import coop.cirrane.consensus.Message.ChainResponse;
-import coop.cirrane.consensus.Message.Status;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.ChainRequest;
+import coop.cirrane.consensus.protocol.Message.ChainResponse;
+import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;

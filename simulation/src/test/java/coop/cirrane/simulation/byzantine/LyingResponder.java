@@ -1,10 +1,10 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BarrierQuery;
-import coop.cirrane.consensus.Message.BarrierReply;
-import coop.cirrane.consensus.Message.RecoveryQuery;
-import coop.cirrane.consensus.Message.RecoveryReply;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BarrierQuery;
+import coop.cirrane.consensus.protocol.Message.BarrierReply;
+import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
+import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.simulation.cluster.Behavior;

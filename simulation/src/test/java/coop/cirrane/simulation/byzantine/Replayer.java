@@ -1,9 +1,9 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.SheetVote;
-import coop.cirrane.consensus.Message.Status;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Status;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.simulation.cluster.Behavior;

@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;

@@ -1,10 +1,10 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.Status;
-import coop.cirrane.consensus.Message.Vote;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.Status;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;

@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;

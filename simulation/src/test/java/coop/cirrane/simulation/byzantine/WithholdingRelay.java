@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.byzantine;
 
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.ChainResponse;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.ChainResponse;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;

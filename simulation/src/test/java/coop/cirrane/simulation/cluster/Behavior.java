@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.cluster;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import java.util.List;
 
 /**

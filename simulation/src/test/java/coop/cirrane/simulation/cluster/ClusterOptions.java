@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.cluster;
 
-import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;

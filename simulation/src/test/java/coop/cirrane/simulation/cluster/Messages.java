@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.cluster;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import java.util.List;

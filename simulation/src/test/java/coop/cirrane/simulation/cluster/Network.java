@@ -2,7 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.consensus.Message;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;

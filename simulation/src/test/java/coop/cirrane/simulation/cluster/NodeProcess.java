@@ -1,12 +1,12 @@
 package coop.cirrane.simulation.cluster;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.Host;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.NodeIdentity;
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.ReplicaListener;
+import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;

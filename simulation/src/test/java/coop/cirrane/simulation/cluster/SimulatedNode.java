@@ -2,10 +2,10 @@ package coop.cirrane.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.consensus.BarrierResult;
-import coop.cirrane.consensus.Message;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.read.BarrierResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

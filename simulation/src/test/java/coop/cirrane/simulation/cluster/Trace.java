@@ -1,16 +1,16 @@
 package coop.cirrane.simulation.cluster;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BarrierReply;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.Certificates;
-import coop.cirrane.consensus.Message.ChainResponse;
-import coop.cirrane.consensus.Message.RecoveryReply;
-import coop.cirrane.consensus.Message.SheetVote;
-import coop.cirrane.consensus.Message.Status;
-import coop.cirrane.consensus.Message.Submission;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BarrierReply;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.Certificates;
+import coop.cirrane.consensus.protocol.Message.ChainResponse;
+import coop.cirrane.consensus.protocol.Message.RecoveryReply;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Status;
+import coop.cirrane.consensus.protocol.Message.Submission;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignSheet;

@@ -3,7 +3,7 @@ package coop.cirrane.simulation.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.Quantiles;
-import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;

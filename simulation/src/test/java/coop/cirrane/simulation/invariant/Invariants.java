@@ -1,11 +1,11 @@
 package coop.cirrane.simulation.invariant;
 
-import coop.cirrane.consensus.BarrierResult;
-import coop.cirrane.consensus.EpochCertificate;
-import coop.cirrane.consensus.Message;
-import coop.cirrane.consensus.Message.BlockProposal;
-import coop.cirrane.consensus.Message.RecoveryQuery;
-import coop.cirrane.consensus.Message.RecoveryReply;
+import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
+import coop.cirrane.consensus.protocol.Message.RecoveryReply;
+import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignSheet;

@@ -2,8 +2,8 @@ package coop.cirrane.simulation.invariant;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.Message.RecoveryQuery;
-import coop.cirrane.consensus.Message.RecoveryReply;
+import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
+import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.BatchBallots;

@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.scenario;
 
-import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.Limits;
 import java.util.List;
 

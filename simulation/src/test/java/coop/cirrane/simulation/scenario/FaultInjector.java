@@ -1,7 +1,7 @@
 package coop.cirrane.simulation.scenario;
 
-import coop.cirrane.consensus.Message.Certificates;
-import coop.cirrane.consensus.Message.Vote;
+import coop.cirrane.consensus.protocol.Message.Certificates;
+import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.Network;

@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.scenario;
 
-import coop.cirrane.consensus.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;

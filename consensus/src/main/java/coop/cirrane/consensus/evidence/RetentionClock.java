@@ -1,0 +1,24 @@
+package coop.cirrane.consensus.evidence;
+
+/**
+ * Measures how long a node has held a possible half of an offense. It stands still while the node
+ * is paused, recovering or without a quorum, because the half may then be unable to leave.
+ */
+public final class RetentionClock {
+  private static final long RETENTION_MS = 30_000;
+
+  private long timeMs;
+
+  public void advance(long elapsedMs) {
+    timeMs += elapsedMs;
+  }
+
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  /** {@code startMs} is an earlier result of {@link #getTimeMs}. */
+  public boolean hasExpired(long startMs) {
+    return timeMs - startMs > RETENTION_MS;
+  }
+}

@@ -1,0 +1,198 @@
+package coop.cirrane.consensus.host;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.crypto.BlsSignature;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The replica context as one epoch's components see it: peers are node indexes, and no callback
+ * runs after the epoch is closed.
+ */
+public final class EpochContext {
+  public final ReplicaContext replica;
+  public final Epoch epoch;
+  public final Schedule schedule;
+  public final VerificationOrder verificationOrder;
+
+  /** This node's index, or -1 if it has no vote in this epoch. */
+  public final int selfIndex;
+
+  private final Consumer<Message> deliverToSelf;
+  private final BitSet ignoredNodes = new BitSet();
+  private boolean isOpen = true;
+
+  public EpochContext(
+      ReplicaContext replica,
+      Epoch epoch,
+      VerificationOrder verificationOrder,
+      Consumer<Message> deliverToSelf) {
+    this.verificationOrder = verificationOrder;
+    this.replica = replica;
+    this.epoch = epoch;
+    this.deliverToSelf = deliverToSelf;
+    schedule = new Schedule(epoch);
+    selfIndex = replica.identity().findIndex(epoch.snapshot());
+  }
+
+  public long getEpochNumber() {
+    return epoch.number();
+  }
+
+  public int getNodeCount() {
+    return epoch.snapshot().nodeCount();
+  }
+
+  public int getWeight(int nodeIndex) {
+    return epoch.snapshot().getWeight(nodeIndex);
+  }
+
+  public String getNodeId(int nodeIndex) {
+    return epoch.snapshot().getNode(nodeIndex).nodeId();
+  }
+
+  public long getNowMs() {
+    return replica.getNowMs();
+  }
+
+  public long nextRandomLong() {
+    return replica.host().getRandom().nextLong();
+  }
+
+  public boolean isLeader(long window) {
+    return schedule.getLeader(window) == selfIndex;
+  }
+
+  /** Returns whether this node leads {@code window} or one of the {@code laterCount} after it. */
+  public boolean leadsWithin(long window, long laterCount) {
+    for (long offset = 0; offset <= laterCount; offset++) {
+      if (isLeader(window + offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  public void close() {
+    isOpen = false;
+  }
+
+  /** Drops the node's messages for the rest of the epoch. An honest node never gives cause. */
+  public void ignoreNode(int nodeIndex, String cause) {
+    if (!ignoredNodes.get(nodeIndex)) {
+      ignoredNodes.set(nodeIndex);
+      log("ignoring " + getNodeId(nodeIndex) + " for the rest of the epoch: " + cause);
+    }
+  }
+
+  public boolean isIgnored(int nodeIndex) {
+    return ignoredNodes.get(nodeIndex);
+  }
+
+  public void log(String description) {
+    replica.listener().onEvent("epoch " + epoch.number() + ": " + description);
+  }
+
+  /** Returns a random peer: on even attempts a near one, on odd attempts any one by weight. */
+  public int samplePeer(int attempt) {
+    for (int draw = attempt; ; draw |= 1) {
+      int peer;
+      if (draw % 2 == 0 && selfIndex >= 0) {
+        int[] nearNodes = schedule.getZone(selfIndex).nodesByWeight();
+        peer = nearNodes[Math.floorMod(nextRandomLong(), nearNodes.length)];
+      } else {
+        peer = schedule.sampleByWeight(nextRandomLong());
+      }
+      if (!getNodeId(peer).equals(replica.identity().nodeId())) {
+        return peer;
+      }
+    }
+  }
+
+  public void send(int nodeIndex, Message message) {
+    send(IntStream.of(nodeIndex), message);
+  }
+
+  /** Sends to each node once. If this node is among them, it gets the message as a later task. */
+  public void send(IntStream nodeIndexes, Message message) {
+    BitSet seenNodes = new BitSet();
+    List<String> peerIds = new ArrayList<>();
+    nodeIndexes.forEachOrdered(
+        nodeIndex -> {
+          String nodeId = getNodeId(nodeIndex);
+          if (!seenNodes.get(nodeIndex) && !nodeId.equals(replica.identity().nodeId())) {
+            peerIds.add(nodeId);
+          }
+          seenNodes.set(nodeIndex);
+        });
+    if (!peerIds.isEmpty()) {
+      replica.host().send(peerIds, message);
+    }
+    if (selfIndex >= 0 && seenNodes.get(selfIndex)) {
+      runLater(0, () -> deliverToSelf.accept(message));
+    }
+  }
+
+  /** Returns all other nodes, heaviest first. */
+  public IntStream streamPeers() {
+    return schedule.streamNodesByWeight().filter(nodeIndex -> nodeIndex != selfIndex);
+  }
+
+  public void runLater(long delayMs, Runnable task) {
+    replica.host().schedule(delayMs, skipAfterClose(task));
+  }
+
+  public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
+    replica.host().offload(work, result -> skipAfterClose(() -> onResult.accept(result)).run());
+  }
+
+  /** Calls {@code onSigned} unless the signer refuses. */
+  public void sign(SigningRequest request, Consumer<SigningResult> onSigned) {
+    sign(request, onSigned, () -> {});
+  }
+
+  public void sign(SigningRequest request, Consumer<SigningResult> onSigned, Runnable onRefused) {
+    replica
+        .host()
+        .sign(
+            request,
+            result -> {
+              if (isOpen && result.refusal().isEmpty()) {
+                onSigned.accept(result);
+              } else if (isOpen) {
+                log("the signer refused: " + result.refusal().get());
+                onRefused.run();
+              }
+            });
+  }
+
+  public Runnable skipAfterClose(Runnable task) {
+    return () -> {
+      if (isOpen) {
+        task.run();
+      }
+    };
+  }
+
+  /**
+   * Returns one node's BLS signature as an aggregate. It stays uncompressed until it is encoded.
+   */
+  public Attestation toAttestation(int signerIndex, BlsSignature signature) {
+    return new Attestation.Aggregate(
+        NodeSet.of(getNodeCount(), IntStream.of(signerIndex)), signature);
+  }
+}

@@ -1,0 +1,46 @@
+package coop.cirrane.consensus.host;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.EpochView;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The replica's only access to time, the network, the disk and other threads. No method blocks.
+ * Every callback runs later, as its own task on the replica thread. If a disk operation fails, the
+ * host stops the node and runs no callback.
+ */
+public interface Host {
+  long getMonotonicTimeMs();
+
+  long getWallTimeMs();
+
+  /** Returns a generator whose output is unpredictable to peers and differs after each restart. */
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} after the delay, and after the tasks that are already queued. */
+  void schedule(long delayMs, Runnable task);
+
+  /** Sends to other nodes, in the order of {@code peerIds}. Messages may be lost. */
+  void send(List<String> peerIds, Message message);
+
+  /** Runs {@code work}, which uses no replica state, on a worker thread. */
+  <T> void offload(Supplier<T> work, Consumer<T> onResult);
+
+  /** Passes {@code request} to the signer. Requests and results keep their order. */
+  void sign(SigningRequest request, Consumer<SigningResult> onResult);
+
+  /** Writes a block that is not final yet, and syncs it. */
+  void storeBlock(SignedBlock block, Runnable onDurable);
+
+  /** Allows the deletion of the blocks before {@code floor} that {@link #storeBlock} wrote. */
+  void pruneBlocks(EpochView floor);
+
+  /** Makes all earlier ledger commits durable. */
+  void syncLedger(Runnable onDurable);
+}

@@ -1,0 +1,62 @@
+package coop.cirrane.consensus.host;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/**
+ * Settings that affect speed and liveness, never safety. Nodes may use different values.
+ *
+ * @param blockIntervalMs the least time between two blocks of a leader; 0 derives it from the node
+ *     count
+ * @param batchIntervalMs the least time between two blocks that open a batch; 0 derives it likewise
+ * @param viewTimeoutMs the least time without progress before a node nullifies a window
+ * @param directSendLimit the largest node count at which a leader sends blocks without relays
+ * @param pipelineDepth the number of blocks that a leader may propose above its highest
+ *     notarization
+ * @param minBallotGroupSize the fewest identical sheets that a leader records as one BLS aggregate.
+ *     Smaller groups cost less to verify as Ed25519 signatures (journal/ballot-certificates.md)
+ * @param voteRouting where votes go first; all nodes should use the same value
+ * @param bootstrapPeerIds peers outside the snapshot that this node may ask for finalized blocks
+ */
+public record ReplicaConfig(
+    int blockIntervalMs,
+    int batchIntervalMs,
+    int viewTimeoutMs,
+    int directSendLimit,
+    int pipelineDepth,
+    int minBallotGroupSize,
+    VoteRouting voteRouting,
+    List<String> bootstrapPeerIds) {
+  public static final ReplicaConfig DEFAULT =
+      new ReplicaConfig(0, 0, 400, 32, 4, 16, VoteRouting.ZONE_COLLECTORS, List.of());
+
+  /** The paths from voters to certificates. journal/vote-collection.md compares them. */
+  public enum VoteRouting {
+    /** Two collectors in each zone: one wide-area hop per phase. */
+    ZONE_COLLECTORS,
+    /**
+     * The leader and one backup. It sends a third of the votes, but adds a wide-area hop to each
+     * phase and loads the leader, so it is off. Turn it on only if traffic between regions is
+     * scarce.
+     */
+    LEADER,
+    /**
+     * Zone collectors, and all-to-all among the heaviest nodes. It saves those nodes a local hop
+     * per phase, but costs each of them hundreds of messages per view at 600 nodes, so it is off.
+     * Turn it on only if a dozen nodes or so hold a quorum.
+     */
+    HEAVIEST_NODES
+  }
+
+  public ReplicaConfig {
+    checkArgument(blockIntervalMs >= 0, "block_interval_ms must be >= 0, got %s", blockIntervalMs);
+    checkArgument(batchIntervalMs >= 0, "batch_interval_ms must be >= 0, got %s", batchIntervalMs);
+    checkArgument(viewTimeoutMs >= 50, "view_timeout_ms must be >= 50, got %s", viewTimeoutMs);
+    checkArgument(directSendLimit >= 0, "direct_send_limit must be >= 0, got %s", directSendLimit);
+    checkArgument(pipelineDepth >= 1, "pipeline_depth must be >= 1, got %s", pipelineDepth);
+    checkArgument(
+        minBallotGroupSize >= 1, "min_ballot_group_size must be >= 1, got %s", minBallotGroupSize);
+    bootstrapPeerIds = List.copyOf(bootstrapPeerIds);
+  }
+}

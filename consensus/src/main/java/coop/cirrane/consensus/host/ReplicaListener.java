@@ -1,0 +1,34 @@
+package coop.cirrane.consensus.host;
+
+import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Rejection;
+import java.util.Optional;
+
+/**
+ * Receives a replica's results on the replica thread. A method must not call back into the replica.
+ */
+public interface ReplicaListener {
+  /** The block is final and in the store. Without {@code head}, a later block's head covers it. */
+  default void onCommitted(ExecutedBlock block, Optional<Head> head) {}
+
+  /** Called at start and after each boundary, before any message of that epoch is sent. */
+  default void onEpochStarted(Epoch epoch) {}
+
+  /**
+   * This node stopped forwarding a proposal that it had accepted and that no final block opened.
+   */
+  default void onProposalDropped(Digest proposalId, Rejection rejection) {}
+
+  /** Describes a recovery step, a nullified window or an invalid peer message, for the log. */
+  default void onEvent(String description) {}
+
+  /**
+   * The replica saw two finalizations that are not on one chain, and has stopped. The host must
+   * keep both durably and serve nothing more.
+   */
+  default void onFork(EpochCertificate first, EpochCertificate second) {}
+}

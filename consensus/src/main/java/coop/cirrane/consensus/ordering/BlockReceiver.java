@@ -1,0 +1,95 @@
+package coop.cirrane.consensus.ordering;
+
+import coop.cirrane.consensus.dissemination.LeaderRoute;
+import coop.cirrane.consensus.dissemination.Relay;
+import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.sync.BlockFetcher;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.Views;
+
+/**
+ * Checks that a received block is from its leader, relays it if assigned, and admits it to the
+ * tree.
+ */
+public final class BlockReceiver {
+  /**
+   * Blocks further ahead are dropped and fetched later, which bounds a faulty leader's use of
+   * memory.
+   */
+  private static final int MAX_VIEW_LEAD = 12;
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Pacemaker pacemaker;
+  private final BlockFetcher fetcher;
+  private final Relay relay;
+  private final LeaderRoute leaderRoute;
+  private final EquivocationDetector detector;
+
+  public BlockReceiver(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Pacemaker pacemaker,
+      BlockFetcher fetcher,
+      Relay relay,
+      LeaderRoute leaderRoute,
+      EquivocationDetector detector) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.pacemaker = pacemaker;
+    this.fetcher = fetcher;
+    this.relay = relay;
+    this.leaderRoute = leaderRoute;
+    this.detector = detector;
+  }
+
+  /** Requires that the certificates of {@code proposal} have been added. */
+  public void onBlock(int senderIndex, Message.BlockProposal proposal) {
+    SignedBlock signed = proposal.block();
+    BlockHeader header = signed.block().header();
+    long window = Views.getWindow(header.view());
+    if (header.view() <= certificates.getCommittedView()
+        || tree.find(signed.block().hash()) != null) {
+      return;
+    }
+    if (header.epoch() != context.getEpochNumber()
+        || header.leaderIndex() != context.schedule.getLeader(window)
+        || !signed.toClaim().verify(context.replica.scheme(), context.epoch)) {
+      context.ignoreNode(
+          senderIndex, "the block at view " + header.view() + " is not signed by its leader");
+      return;
+    }
+    long currentWindow = certificates.getCurrentWindow();
+    if (window <= currentWindow + 1) {
+      relay.forwardBlock(signed);
+      detector.addVote(header.leaderIndex(), signed.toClaim());
+    }
+    long leadStartView =
+        window > currentWindow
+            ? Views.getFirstView(currentWindow + 1)
+            : certificates.getCurrentView();
+    boolean isExpected =
+        header.view() < leadStartView + MAX_VIEW_LEAD
+            && !tree.hasBlockAt(header.view())
+            && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
+    if (isExpected || fetcher.isRequested(signed.block().hash())) {
+      pacemaker.onHeartbeat(header.leaderIndex());
+      PendingBlock pending = new PendingBlock(signed);
+      if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
+        leaderRoute.onBlockReceived(pending.block(), senderIndex);
+      }
+      tree.add(pending);
+      fetcher.onBlockReceived(senderIndex, pending);
+    }
+  }
+}

@@ -1,0 +1,326 @@
+package coop.cirrane.consensus.ordering;
+
+import coop.cirrane.consensus.ballot.SheetPool;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.safety.TailBlocks;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds this node's blocks while it leads, only when there is work, and without waiting for votes.
+ */
+public final class Proposer {
+  /** After this many nullified windows an empty block shortens the next leader's justification. */
+  private static final int MAX_EMPTY_WINDOW_COUNT = 4;
+
+  /**
+   * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
+   */
+  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.28;
+
+  /** The single records that cost as much as an aggregate. */
+  private static final int RECORDS_PER_AGGREGATE = 20;
+
+  private static final long MIN_BLOCK_INTERVAL_MS = 25;
+  private static final int NODES_PER_INTERVAL_MS = 10;
+  private static final long POLL_INTERVAL_MS = 5;
+  private static final double RECORD_COUNT_DECAY = 0.95;
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Voter voter;
+  private final Pacemaker pacemaker;
+  private final Mempool mempool;
+  private final SheetPool sheetPool;
+  private final Consumer<PendingBlock> onProposed;
+  private final Runnable onProgress;
+
+  private @Nullable PendingBlock lastProposal;
+  private long lastAbandonedWindow = -1;
+  private boolean isSigning;
+  private boolean isWakeUpScheduled;
+  private long lastBlockMs = ReplicaContext.NEVER_MS;
+  private long lastBatchMs = ReplicaContext.NEVER_MS;
+  private double recordsPerBatch;
+
+  public Proposer(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Voter voter,
+      Pacemaker pacemaker,
+      Mempool mempool,
+      SheetPool sheetPool,
+      Consumer<PendingBlock> onProposed,
+      Runnable onProgress) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.voter = voter;
+    this.pacemaker = pacemaker;
+    this.mempool = mempool;
+    this.sheetPool = sheetPool;
+    this.onProposed = onProposed;
+    this.onProgress = onProgress;
+  }
+
+  /** Notes a possible proposal from before the restart. This node does not continue that window. */
+  public void onEarlierProposal(long window) {
+    lastAbandonedWindow = Math.max(lastAbandonedWindow, window);
+  }
+
+  public void onCommitted(Block block) {
+    if (block.header().batchSize() > 0) {
+      recordsPerBatch *= RECORD_COUNT_DECAY;
+    }
+    // A batch's records arrive in two blocks or more. The estimate rises at once, before a backlog
+    // forms.
+    for (BatchBallots ballots : block.getBody().ballots()) {
+      recordsPerBatch =
+          Math.max(
+              recordsPerBatch,
+              Math.min(
+                  context.getNodeCount(),
+                  2
+                      * ballots.records().stream()
+                          .mapToInt(
+                              record ->
+                                  record.attestation() instanceof Attestation.Single
+                                      ? 1
+                                      : RECORDS_PER_AGGREGATE)
+                          .sum()));
+    }
+  }
+
+  /** Returns the newest proposal of this node while it awaits notarization. */
+  Optional<Statement> findOutstandingProposal() {
+    return Optional.ofNullable(lastProposal)
+        .filter(proposal -> proposal.view() >= certificates.getCurrentView())
+        .map(proposal -> proposal.signed.toClaim().statement());
+  }
+
+  /**
+   * Returns whether the next block is decided by a timer or the signer, whatever arrives meanwhile.
+   */
+  public boolean isWaiting() {
+    return isWakeUpScheduled || isSigning;
+  }
+
+  /** Proposes the next block if one is due, or ends the window if that is all there is to do. */
+  public void propose() {
+    if (!voter.isEnabled() || voter.hasNullifiedCurrentWindow() || isSigning) {
+      return;
+    }
+    long window = certificates.getCurrentWindow();
+    if (context.isLeader(window) && !canLeadCurrentWindow()) {
+      voter.nullify();
+      return;
+    }
+    PendingBlock handoffBlock = findHandoffBlock(window);
+    if (handoffBlock != null) {
+      PendingBlock previous = findLastProposal(window + 1);
+      extendChain(window + 1, previous != null ? previous : handoffBlock);
+    } else if (context.isLeader(window)) {
+      extendChain(window, findLastProposal(window));
+    }
+  }
+
+  private boolean canLeadCurrentWindow() {
+    long window = certificates.getCurrentWindow();
+    if (lastProposal == null || Views.getWindow(lastProposal.view()) < window) {
+      return window > lastAbandonedWindow
+          && Views.isWindowStart(certificates.getCurrentView())
+          && !certificates.isLagging();
+    }
+    // The first block may extend a block that was not notarized after all.
+    return tree.getCandidates().stream()
+        .noneMatch(
+            block -> Views.isWindowStart(block.view()) && !voter.hasSafeParent(block.header()));
+  }
+
+  /**
+   * Returns the last block of {@code window} if this node leads the next one. Extending it before
+   * its notarization closes the gap at a leader change; voters still wait for that notarization.
+   */
+  private @Nullable PendingBlock findHandoffBlock(long window) {
+    if (!context.isLeader(window + 1) || window < lastAbandonedWindow) {
+      return null;
+    }
+    return tree.getCandidates().stream()
+        .filter(
+            block ->
+                block.view() == Views.getLastView(window)
+                    && block.executed != null
+                    && !block.isInvalid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns this node's newest proposal, unless it precedes {@code window}. */
+  private @Nullable PendingBlock findLastProposal(long window) {
+    return lastProposal != null && Views.getWindow(lastProposal.view()) >= window
+        ? lastProposal
+        : null;
+  }
+
+  /** Extends {@code previous}, or the highest notarized block if it is null. */
+  private void extendChain(long window, @Nullable PendingBlock previous) {
+    long view = previous == null ? certificates.getCurrentView() : previous.view() + 1;
+    if (view > Views.getLastView(window)
+        || view < certificates.getCurrentView()
+        || view - certificates.getCurrentView() >= context.replica.config().pipelineDepth()) {
+      return;
+    }
+    long parentView = previous == null ? certificates.getNotarizedView() : previous.view();
+    if (parentView == certificates.getCommittedView()) {
+      proposeIfDue(context.replica.getFinalizedState(), parentView, view);
+      return;
+    }
+    PendingBlock parent =
+        tree.find(
+            previous != null
+                ? previous.hash()
+                : certificates.findNotarization(parentView).orElseThrow().blockHash());
+    if (parent == null || parent.executed == null) {
+      return;
+    }
+    if (!parent.header().closesEpoch()) {
+      proposeIfDue(parent.executed.state(), parentView, view);
+    } else if (isEmptyBlockDue(parentView, view)) {
+      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.executed, true);
+    }
+  }
+
+  private void proposeIfDue(LedgerState parent, long parentView, long view) {
+    long timestampMs = context.replica.getBlockTimeMs(parent);
+    boolean isRequired =
+        parent.hasQueuedWork()
+            || parent.advancesExpiry(context.selfIndex, timestampMs)
+            || isEmptyBlockDue(parentView, view);
+    long batchDueMs = mempool.hasProposals() ? lastBatchMs + getBatchIntervalMs() : Long.MAX_VALUE;
+    long workDueMs =
+        isRequired || mempool.hasOtherItems()
+            ? ReplicaContext.NEVER_MS
+            : Math.min(batchDueMs, sheetPool.getDueMs(parent));
+    if (workDueMs == Long.MAX_VALUE) {
+      boolean isSettled = parentView == certificates.getCommittedView();
+      if (isSettled && (pacemaker.isWindowEndRequested() || parent.hasDueExpiry(timestampMs))) {
+        voter.nullify();
+      }
+      return;
+    }
+    long nowMs = context.getNowMs();
+    long blockIntervalMs = getBlockIntervalMs();
+    long dueMs = Math.max(lastBlockMs + blockIntervalMs, workDueMs);
+    if (nowMs < dueMs) {
+      // Past the block interval, a sheet or proposal that arrives can make a block due earlier.
+      scheduleWakeUp(
+          nowMs < lastBlockMs + blockIntervalMs
+              ? lastBlockMs + blockIntervalMs - nowMs
+              : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
+      return;
+    }
+    BlockBuilder builder =
+        context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    boolean isChecked =
+        !context.verificationOrder.isCheckDeferred() && !mempool.hasUncheckedProposals();
+    boolean hasContent = mempool.takeOtherItems(builder);
+    // The next leader lacks the sheets that were sent before the handoff began.
+    boolean isLastBlock = view == Views.getLastView(Views.getWindow(view));
+    hasContent |= sheetPool.takeSheets(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
+    // Waiting for the next block would delay the batch by more than opening it now advances it.
+    if (!builder.isBoundary()
+        && nowMs + blockIntervalMs / 2 >= batchDueMs
+        && mempool.takeProposals(builder, parent, timestampMs)) {
+      hasContent = true;
+      lastBatchMs = nowMs;
+    }
+    if (!hasContent && !isRequired) {
+      scheduleWakeUp(POLL_INTERVAL_MS); // Due sheets may be with the worker.
+    } else {
+      lastBlockMs = nowMs;
+      ExecutedBlock executed = builder.build();
+      sign(executed.block(), executed, isChecked);
+    }
+  }
+
+  private long getBlockIntervalMs() {
+    int configuredMs = context.replica.config().blockIntervalMs();
+    return configuredMs > 0
+        ? configuredMs
+        : MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / NODES_PER_INTERVAL_MS;
+  }
+
+  private long getBatchIntervalMs() {
+    int configuredMs = context.replica.config().batchIntervalMs();
+    return configuredMs > 0
+        ? configuredMs
+        : Math.max(getBlockIntervalMs(), (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));
+  }
+
+  /** A notarized block that gets no finalization becomes final through a child. */
+  private boolean isEmptyBlockDue(long parentView, long view) {
+    boolean isFinalizationLate =
+        view == certificates.getCurrentView()
+            && parentView > certificates.getFinalizedView()
+            && (view > parentView + 1 || pacemaker.getWaitMs() >= pacemaker.getTimeoutMs() / 2);
+    return isFinalizationLate
+        || Views.getWindow(view) - Views.getWindow(parentView + 1) >= MAX_EMPTY_WINDOW_COUNT;
+  }
+
+  private void scheduleWakeUp(long delayMs) {
+    if (!isWakeUpScheduled) {
+      isWakeUpScheduled = true;
+      context.runLater(
+          delayMs,
+          () -> {
+            isWakeUpScheduled = false;
+            onProgress.run();
+          });
+    }
+  }
+
+  private void sign(Block block, ExecutedBlock executed, boolean isChecked) {
+    isSigning = true;
+    Statement statement = new Statement(VoteKind.PROPOSE, block.view(), block.hash());
+    context.sign(
+        new SigningRequest.SignVote(context.epoch.id(), statement, Optional.empty()),
+        result -> {
+          isSigning = false;
+          PendingBlock pending =
+              new PendingBlock(new SignedBlock(block, result.ed25519().orElseThrow()));
+          pending.executed = executed;
+          pending.hasValidSignatures = isChecked;
+          if (context.getNowMs() - lastBlockMs > getBlockIntervalMs() / 4) {
+            // A leader that is short of CPU time checks and votes only if the quorum needs it.
+            pending.checkStartMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
+          }
+          lastProposal = pending;
+          onProposed.accept(pending);
+        },
+        () -> {
+          isSigning = false;
+          onEarlierProposal(statement.window());
+          lastProposal = null;
+        });
+  }
+}

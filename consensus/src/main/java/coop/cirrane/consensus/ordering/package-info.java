@@ -1,0 +1,2 @@
+/** Proposing, receiving and voting on blocks, and collecting votes into certificates. */
+package coop.cirrane.consensus.ordering;

@@ -1,0 +1,357 @@
+package coop.cirrane.consensus.protocol;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519Signature;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A message between nodes. The transport authenticates the sender. {@code epoch} is the sender's.
+ */
+public sealed interface Message extends Encodable {
+  /**
+   * Covers a chain segment: one full body, one request's worth of smaller ones, and the headers.
+   */
+  int MAX_BYTE_COUNT = 12 << 20;
+
+  int MAX_CERTIFICATE_COUNT = 64;
+  int MAX_CLAIM_COUNT = 64;
+
+  long epoch();
+
+  /** Returns the unverified certificates of {@link #epoch} that this message lists. */
+  default List<Certificate> certificates() {
+    return List.of();
+  }
+
+  static Message read(ByteReader reader) {
+    int tag = reader.readTag(19);
+    long epoch = reader.readLong();
+    return switch (tag) {
+      case 0 -> new BlockProposal(epoch, SignedBlock.read(reader), readCertificates(reader));
+      case 1 -> new RelayAck(epoch, reader.readLong());
+      case 2 -> new Vote(epoch, Statement.read(reader), reader.readUncompressedBlsSignature());
+      case 3 -> new Certificates(epoch, readCertificates(reader));
+      case 4 ->
+          new SheetVote(
+              epoch,
+              Sheet.read(reader),
+              reader.readUncompressedBlsSignature(),
+              reader.readEd25519Signature());
+      case 5 -> new Submission(epoch, BlockBody.read(reader));
+      case 6 ->
+          new Status(
+              epoch,
+              reader.readLong(),
+              readCertificates(reader),
+              reader.readOptional(Statement::read));
+      case 7 -> new BlockRequest(epoch, Digest.read(reader));
+      case 8 -> new CertificateRequest(epoch, reader.readLong());
+      case 9 -> new ChainRequest(epoch, reader.readLong());
+      case 10 -> new ChainResponse(epoch, reader.readOptional(ChainSegment::read));
+      case 11 -> new BarrierQuery(epoch, reader.readLong());
+      case 12 -> new BarrierReply(epoch, reader.readLong(), reader.readOptional(Certificate::read));
+      case 13 -> new RecoveryQuery(epoch, reader.readLong());
+      case 14 ->
+          new RecoveryReply(
+              epoch,
+              reader.readLong(),
+              reader.readBoolean(),
+              readCertificates(reader),
+              readClaims(reader));
+      case 15 -> new Claims(epoch, readClaims(reader));
+      case 17 ->
+          new HeadAnnouncement(
+              epoch,
+              reader.readList(
+                  ChainSegment.MAX_BLOCK_COUNT + ChainSegment.MAX_HEADER_COUNT, BlockHeader::read),
+              Head.read(reader));
+      case 18 ->
+          new RelayAssignment(epoch, reader.readLong(), NodeSet.read(reader), NodeSet.read(reader));
+      default ->
+          new SheetBundle(
+              epoch,
+              Digest.read(reader),
+              reader.readList(SheetBundle.MAX_ITEM_COUNT, SheetBundle.Item::read));
+    };
+  }
+
+  private static List<Certificate> readCertificates(ByteReader reader) {
+    return reader.readList(MAX_CERTIFICATE_COUNT, Certificate::read);
+  }
+
+  private static List<SignedClaim> readClaims(ByteReader reader) {
+    return reader.readList(MAX_CLAIM_COUNT, SignedClaim::read);
+  }
+
+  /**
+   * A block, from its leader, a relay or a node that was asked for it.
+   *
+   * @param certificates for the first block of a window, those that justify its parent
+   */
+  record BlockProposal(long epoch, SignedBlock block, List<Certificate> certificates)
+      implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(0).writeLong(epoch).write(block).writeList(certificates);
+    }
+  }
+
+  /**
+   * A leader asks the receiver to forward its blocks from {@code firstView} to the end of that
+   * window. This replaces any earlier assignment for the window.
+   *
+   * @param relays other relays, which get each block first
+   * @param targets the receiver's group
+   */
+  record RelayAssignment(long epoch, long firstView, NodeSet relays, NodeSet targets)
+      implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(18).writeLong(epoch).writeLong(firstView).write(relays).write(targets);
+    }
+  }
+
+  /**
+   * A relay has forwarded the block of {@code view}, or accepts an assignment from the next view
+   * on.
+   */
+  record RelayAck(long epoch, long view) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(1).writeLong(epoch).writeLong(view);
+    }
+  }
+
+  /** The sender's own vote, with an uncompressed signature. */
+  record Vote(long epoch, Statement statement, BlsSignature signature) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(2).writeLong(epoch).write(statement).writeFixed(signature.toBytes());
+    }
+  }
+
+  /** Certificates, from a collector or in reply to a request. */
+  record Certificates(long epoch, List<Certificate> certificates) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(3).writeLong(epoch).writeList(certificates);
+    }
+  }
+
+  /** The sender's own sheet, with an uncompressed BLS signature and an Ed25519 signature. */
+  record SheetVote(
+      long epoch, Sheet sheet, BlsSignature blsSignature, Ed25519Signature ed25519Signature)
+      implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(4)
+          .writeLong(epoch)
+          .write(sheet)
+          .writeFixed(blsSignature.toBytes())
+          .writeFixed(ed25519Signature.toBytes());
+    }
+  }
+
+  /** Other nodes' sheets for one batch, which a relay passes on without verifying them. */
+  record SheetBundle(long epoch, Digest openingHash, List<Item> items) implements Message {
+    public static final int MAX_ITEM_COUNT = 64;
+
+    /** One node's choices, signed as in {@link SheetVote}. */
+    public record Item(
+        int signerIndex,
+        ChoiceVector choices,
+        BlsSignature blsSignature,
+        Ed25519Signature ed25519Signature)
+        implements Encodable {
+      static Item read(ByteReader reader) {
+        return new Item(
+            reader.readCount(Limits.MAX_NODE_COUNT - 1),
+            ChoiceVector.read(reader),
+            reader.readUncompressedBlsSignature(),
+            reader.readEd25519Signature());
+      }
+
+      @Override
+      public void write(ByteWriter writer) {
+        writer
+            .writeCount(signerIndex)
+            .write(choices)
+            .writeFixed(blsSignature.toBytes())
+            .writeFixed(ed25519Signature.toBytes());
+      }
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(16).writeLong(epoch).write(openingHash).writeList(items);
+    }
+  }
+
+  /** Proposals, withdrawals, evidence and rejoin records for a leader's next blocks. */
+  record Submission(long epoch, BlockBody items) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(5).writeLong(epoch).write(items);
+    }
+  }
+
+  /**
+   * The sender's progress: a leader's heartbeat, a stalled node's resend, or a hint to a node that
+   * is behind.
+   *
+   * @param proposal the leader's newest block, while it is not notarized
+   */
+  record Status(
+      long epoch,
+      long finalizedHeight,
+      List<Certificate> certificates,
+      Optional<Statement> proposal)
+      implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(6)
+          .writeLong(epoch)
+          .writeLong(finalizedHeight)
+          .writeList(certificates)
+          .writeOptional(proposal);
+    }
+  }
+
+  /** Asks for a block that is not final, or became final recently. */
+  record BlockRequest(long epoch, Digest blockHash) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(7).writeLong(epoch).write(blockHash);
+    }
+  }
+
+  /**
+   * Asks for the receiver's highest certificates, and those that bear on the views from {@code
+   * fromView} on.
+   */
+  record CertificateRequest(long epoch, long fromView) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(8).writeLong(epoch).writeLong(fromView);
+    }
+  }
+
+  /** Asks for finalized blocks. */
+  record ChainRequest(long epoch, long fromHeight) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(9).writeLong(epoch).writeLong(fromHeight);
+    }
+  }
+
+  /** Finalized blocks, or none if the sender lacks them or is busy. */
+  record ChainResponse(long epoch, Optional<ChainSegment> segment) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(10).writeLong(epoch).writeOptional(segment);
+    }
+  }
+
+  /**
+   * A head for the receiver to compare with its chain. {@code epoch} is that of the head.
+   *
+   * @param headers none, or the chain's headers from a disputed height up to that of {@code head}
+   */
+  record HeadAnnouncement(long epoch, List<BlockHeader> headers, Head head) implements Message {
+    public HeadAnnouncement(ChainSegment segment) {
+      this(segment.head().header().epoch(), segment.listHeaders(), segment.head());
+    }
+
+    public HeadAnnouncement(Head head) {
+      this(head.header().epoch(), List.of(), head);
+    }
+
+    public boolean isLinked() {
+      return headers.isEmpty() || head.isLinkedTo(headers);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(17).writeLong(epoch).writeList(headers).write(head);
+    }
+  }
+
+  /** Asks a ready node for its highest notarized view. */
+  record BarrierQuery(long epoch, long nonce) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(11).writeLong(epoch).writeLong(nonce);
+    }
+  }
+
+  /** The notarization or finalization of the sender's highest notarized view in its epoch. */
+  record BarrierReply(long epoch, long nonce, Optional<Certificate> certificate)
+      implements Message {
+    @Override
+    public List<Certificate> certificates() {
+      return certificate.stream().toList();
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(12).writeLong(epoch).writeLong(nonce).writeOptional(certificate);
+    }
+  }
+
+  /** Asks any node what the sender may have signed before its restart. */
+  record RecoveryQuery(long epoch, long nonce) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(13).writeLong(epoch).writeLong(nonce);
+    }
+  }
+
+  /**
+   * The sender's highest certificates, and the newest signatures of the asking node that it holds.
+   */
+  record RecoveryReply(
+      long epoch,
+      long nonce,
+      boolean isReady,
+      List<Certificate> certificates,
+      List<SignedClaim> claims)
+      implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(14)
+          .writeLong(epoch)
+          .writeLong(nonce)
+          .writeBoolean(isReady)
+          .writeList(certificates)
+          .writeList(claims);
+    }
+  }
+
+  /** Signed claims that disagree with the chain, passed on so that they meet their other halves. */
+  record Claims(long epoch, List<SignedClaim> claims) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(15).writeLong(epoch).writeList(claims);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package coop.cirrane.consensus.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The leaders and vote collectors of an epoch, which every node derives from the snapshot alone.
+ */
+public final class Schedule {
+  private static final int MAX_ZONE_COUNT = 8;
+  private static final int COLLECTORS_PER_ZONE = 2;
+  private static final int MAX_DRAW_COUNT = 16;
+  private static final int LEADER_CACHE_SIZE = 8;
+  private static final int MAX_QUORUM_NODE_PERCENT = 25;
+
+  /** Nodes that are near each other: one region, or all of the lightest regions of many. */
+  public record Zone(int[] nodesByWeight, WeightedSampler roleSampler) {}
+
+  private final EpochId epochId;
+  private final Snapshot snapshot;
+  private final int[] nodesByWeight;
+  private final int[] quorumNodes;
+  private final WeightedSampler weightSampler;
+  private final List<Zone> zones = new ArrayList<>();
+  private final int[] zoneIndexes;
+  private final long[] cachedWindows = new long[LEADER_CACHE_SIZE];
+  private final int[] cachedLeaders = new int[LEADER_CACHE_SIZE];
+
+  public Schedule(Epoch epoch) {
+    snapshot = epoch.snapshot();
+    epochId = epoch.id();
+    nodesByWeight =
+        IntStream.range(0, snapshot.nodeCount())
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> -snapshot.getWeight(index)))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    int[] heaviestNodes = streamHeaviestNodes(epoch.getCommitQuorum()).toArray();
+    quorumNodes =
+        100 * heaviestNodes.length <= MAX_QUORUM_NODE_PERCENT * snapshot.nodeCount()
+            ? heaviestNodes
+            : new int[0];
+    weightSampler = new WeightedSampler(nodesByWeight, snapshot::getWeight);
+    zoneIndexes = new int[snapshot.nodeCount()];
+    Map<String, Integer> zonesByRegion = new HashMap<>();
+    for (int nodeIndex : nodesByWeight) {
+      zonesByRegion.putIfAbsent(
+          snapshot.getNode(nodeIndex).region(), Math.min(zonesByRegion.size(), MAX_ZONE_COUNT - 1));
+      zoneIndexes[nodeIndex] =
+          requireNonNull(zonesByRegion.get(snapshot.getNode(nodeIndex).region()));
+    }
+    // Roles follow weight, since most nodes may be faulty by count. The cap keeps them from
+    // piling up on the few nodes whose votes every quorum waits for.
+    long roleWeightCap = Math.ceilDiv(2 * snapshot.totalWeight(), snapshot.nodeCount());
+    for (int zoneIndex = 0;
+        zoneIndex < Math.min(zonesByRegion.size(), MAX_ZONE_COUNT);
+        zoneIndex++) {
+      int currentZoneIndex = zoneIndex;
+      int[] members =
+          Arrays.stream(nodesByWeight)
+              .filter(index -> zoneIndexes[index] == currentZoneIndex)
+              .toArray();
+      zones.add(
+          new Zone(
+              members,
+              new WeightedSampler(
+                  members, index -> Math.min(snapshot.getWeight(index), roleWeightCap))));
+    }
+    Arrays.fill(cachedWindows, Long.MIN_VALUE);
+  }
+
+  public int getLeader(long window) {
+    int slot = Math.floorMod(window, LEADER_CACHE_SIZE);
+    if (cachedWindows[slot] != window) {
+      cachedWindows[slot] = window;
+      cachedLeaders[slot] = weightSampler.sample(draw(VoteKind.PROPOSE, window, 0));
+    }
+    return cachedLeaders[slot];
+  }
+
+  /**
+   * Returns the nodes that aggregate a statement's votes and send the certificate to their zones.
+   */
+  public IntStream streamCollectors(Statement statement) {
+    int leader = getLeader(statement.window());
+    return IntStream.range(0, zones.size())
+        .flatMap(
+            zoneIndex -> {
+              Zone zone = zones.get(zoneIndex);
+              if (zone.nodesByWeight().length <= COLLECTORS_PER_ZONE) {
+                return Arrays.stream(zone.nodesByWeight());
+              }
+              return IntStream.range(0, MAX_DRAW_COUNT)
+                  .map(
+                      draw ->
+                          zone.roleSampler()
+                              .sample(
+                                  draw(
+                                      statement.kind(),
+                                      statement.view(),
+                                      zoneIndex * MAX_DRAW_COUNT + draw)))
+                  .filter(nodeIndex -> nodeIndex != leader)
+                  .distinct()
+                  .limit(COLLECTORS_PER_ZONE);
+            });
+  }
+
+  /**
+   * Returns further collectors for a late certificate, drawn by full weight. They send it to all
+   * nodes.
+   */
+  public IntStream streamBackupCollectors(Statement statement, int drawCount) {
+    return IntStream.rangeClosed(1, drawCount)
+        .map(draw -> weightSampler.sample(draw(statement.kind(), statement.view(), -draw)));
+  }
+
+  public IntStream streamNodesByWeight() {
+    return Arrays.stream(nodesByWeight);
+  }
+
+  /** Returns the fewest nodes that hold {@code weight} together, or all nodes. */
+  public IntStream streamHeaviestNodes(long weight) {
+    int count = 0;
+    for (long sum = 0; sum < weight && count < nodesByWeight.length; count++) {
+      sum += snapshot.getWeight(nodesByWeight[count]);
+    }
+    return Arrays.stream(nodesByWeight, 0, count);
+  }
+
+  /**
+   * Returns the smallest commit quorum if it has few of the nodes, and otherwise none. Most
+   * collectors and relays can then be faulty, so these nodes get certificates and blocks on further
+   * paths.
+   */
+  public IntStream streamQuorumNodes() {
+    return Arrays.stream(quorumNodes);
+  }
+
+  public int sampleByWeight(long randomBits) {
+    return weightSampler.sample(randomBits);
+  }
+
+  public List<Zone> getZones() {
+    return zones;
+  }
+
+  public Zone getZone(int nodeIndex) {
+    return zones.get(zoneIndexes[nodeIndex]);
+  }
+
+  private long draw(VoteKind kind, long viewOrWindow, int drawIndex) {
+    return epochId
+        .startMessage(Domain.SCHEDULE)
+        .writeEnum(kind)
+        .writeLong(viewOrWindow)
+        .writeInt(drawIndex)
+        .toDigest()
+        .word0();
+  }
+}

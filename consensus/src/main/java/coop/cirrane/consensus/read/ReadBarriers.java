@@ -1,0 +1,213 @@
+package coop.cirrane.consensus.read;
+
+import coop.cirrane.consensus.EpochInstance;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Views;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Orders reads after every commit that a client has seen. A round asks a commit quorum for their
+ * highest notarized view, and completes when the stored head reaches it. A read shares only a round
+ * that started after it arrived.
+ */
+public final class ReadBarriers {
+  private static final long TIMEOUT_MS = 2_500;
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+  private static final long FIRST_RETRY_MS = 120;
+  private static final long RETRY_INTERVAL_MS = 500;
+
+  /** The first queries go to the heaviest nodes, up to this much more than a quorum. */
+  private static final int SPARE_WEIGHT_PERCENT = 13;
+
+  private record Read(long deadlineMs, Consumer<BarrierResult> onResult) {}
+
+  private static final class Round {
+    final EpochInstance instance;
+    final long nonce;
+    final List<Read> reads;
+
+    /** A probe waits for all nodes and for no block. */
+    final boolean isProbe;
+
+    final BitSet answeredNodes = new BitSet();
+    long answeredWeight;
+    long requiredView = Views.BASE_VIEW;
+    long retryMs;
+
+    Round(EpochInstance instance, List<Read> reads, boolean isProbe) {
+      this.instance = instance;
+      this.nonce = instance.context.nextRandomLong();
+      this.reads = new ArrayList<>(reads);
+      this.isProbe = isProbe;
+    }
+
+    boolean hasEnoughAnswers() {
+      Epoch epoch = instance.context.epoch;
+      return answeredWeight >= (isProbe ? epoch.snapshot().totalWeight() : epoch.getCommitQuorum());
+    }
+
+    BarrierResult toResult(boolean isComplete) {
+      return new BarrierResult(
+          isComplete,
+          new Reachability(
+              instance.context.epoch, new NodeSet(instance.context.getNodeCount(), answeredNodes)));
+    }
+  }
+
+  private final ReplicaContext replica;
+  private final Supplier<EpochInstance> getInstance;
+  private final Map<Long, Round> roundsByNonce = new LinkedHashMap<>();
+  private final List<Read> waitingReads = new ArrayList<>();
+  private long lastRoundMs = ReplicaContext.NEVER_MS;
+
+  public ReadBarriers(ReplicaContext replica, Supplier<EpochInstance> getInstance) {
+    this.replica = replica;
+    this.getInstance = getInstance;
+  }
+
+  public void startBarrier(Consumer<BarrierResult> onResult) {
+    addRead(new Read(replica.getNowMs() + TIMEOUT_MS, onResult));
+  }
+
+  /** A probe reports nothing about the ledger, so it may join one that has started. */
+  public void startProbe(Consumer<Reachability> onResult) {
+    Read read =
+        new Read(
+            replica.getNowMs() + PROBE_TIMEOUT_MS,
+            result -> onResult.accept(result.reachability()));
+    roundsByNonce.values().stream()
+        .filter(round -> round.isProbe)
+        .findFirst()
+        .ifPresentOrElse(round -> round.reads.add(read), () -> startRound(List.of(read), true));
+  }
+
+  /** Spaces the rounds, since each costs two messages for every node that it asks. */
+  private void addRead(Read read) {
+    if (waitingReads.isEmpty()) {
+      long intervalMs = 2L + getInstance.get().context.getNodeCount() / 12;
+      replica
+          .host()
+          .schedule(
+              Math.max(0, lastRoundMs + intervalMs - replica.getNowMs()),
+              () -> {
+                List<Read> reads = List.copyOf(waitingReads);
+                waitingReads.clear();
+                lastRoundMs = replica.getNowMs();
+                startRound(reads, false);
+              });
+    }
+    waitingReads.add(read);
+  }
+
+  private void startRound(List<Read> reads, boolean isProbe) {
+    Round round = new Round(getInstance.get(), reads, isProbe);
+    roundsByNonce.put(round.nonce, round);
+    EpochContext context = round.instance.context;
+    long totalWeight = context.epoch.snapshot().totalWeight();
+    long queriedWeight =
+        isProbe
+            ? totalWeight
+            : context.epoch.getCommitQuorum() + totalWeight * SPARE_WEIGHT_PERCENT / 100;
+    query(round, context.schedule.streamHeaviestNodes(queriedWeight), FIRST_RETRY_MS);
+  }
+
+  private void query(Round round, IntStream nodeIndexes, long retryDelayMs) {
+    EpochContext context = round.instance.context;
+    round.retryMs = replica.getNowMs() + retryDelayMs;
+    context.send(nodeIndexes, new Message.BarrierQuery(context.getEpochNumber(), round.nonce));
+  }
+
+  /** Requires a reply of the current epoch. One of another epoch says nothing about this one. */
+  public void onReply(int senderIndex, Message.BarrierReply reply) {
+    Round round = roundsByNonce.get(reply.nonce());
+    if (round == null
+        || round.instance != getInstance.get()
+        || round.hasEnoughAnswers()
+        || round.answeredNodes.get(senderIndex)) {
+      return;
+    }
+    EpochInstance instance = round.instance;
+    long view = reply.certificate().map(Certificate::view).orElse(Views.BASE_VIEW);
+    instance.addCertificates(senderIndex, reply.certificate().stream().toList());
+    if (view <= instance.certificates.getNotarizedView()) {
+      round.answeredNodes.set(senderIndex);
+      round.answeredWeight += instance.context.getWeight(senderIndex);
+      round.requiredView = Math.max(round.requiredView, view);
+    }
+    instance.advance();
+    completeRounds();
+  }
+
+  /** Ends the rounds that the stored head satisfies, and repeats those of a closed epoch. */
+  public void completeRounds() {
+    for (Round round : List.copyOf(roundsByNonce.values())) {
+      if (round.isProbe ? round.hasEnoughAnswers() : isSatisfied(round)) {
+        roundsByNonce.remove(round.nonce);
+        round.reads.forEach(read -> finish(read, round.toResult(true)));
+      } else if (round.instance != getInstance.get()) {
+        roundsByNonce.remove(round.nonce);
+        startRound(round.reads, round.isProbe);
+      }
+    }
+  }
+
+  private boolean isSatisfied(Round round) {
+    if (round.instance != getInstance.get()
+        || !round.instance.context.isOpen()
+        || !round.hasEnoughAnswers()) {
+      return false;
+    }
+    long epochNumber = round.instance.context.getEpochNumber();
+    return round.requiredView == Views.BASE_VIEW
+        || replica
+            .ledger()
+            .findLatestHead()
+            .map(Head::header)
+            .filter(
+                header ->
+                    header.epoch() == epochNumber
+                        && header.view() >= round.requiredView
+                        && !header.closesEpoch())
+            .isPresent();
+  }
+
+  public void tick() {
+    long nowMs = replica.getNowMs();
+    for (Round round : List.copyOf(roundsByNonce.values())) {
+      List<Read> expiredReads =
+          round.reads.stream().filter(read -> nowMs >= read.deadlineMs()).toList();
+      round.reads.removeIf(read -> nowMs >= read.deadlineMs());
+      expiredReads.forEach(read -> finish(read, round.toResult(false)));
+      if (round.reads.isEmpty()) {
+        roundsByNonce.remove(round.nonce);
+      } else if (!round.hasEnoughAnswers() && nowMs >= round.retryMs) {
+        query(
+            round,
+            round
+                .instance
+                .context
+                .schedule
+                .streamNodesByWeight()
+                .filter(index -> !round.answeredNodes.get(index)),
+            RETRY_INTERVAL_MS);
+      }
+    }
+  }
+
+  private void finish(Read read, BarrierResult result) {
+    replica.host().schedule(0, () -> read.onResult().accept(result));
+  }
+}

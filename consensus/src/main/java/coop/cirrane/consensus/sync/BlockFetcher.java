@@ -1,0 +1,205 @@
+package coop.cirrane.consensus.sync;
+
+import com.google.common.collect.Iterables;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Asks peers for the blocks and certificates that dissemination did not deliver. */
+public final class BlockFetcher {
+
+  private static final long MAX_RETRY_INTERVAL_MS = 1_000;
+  private static final int MAX_MISSING_COUNT = 16;
+  private static final int MAX_REQUESTED_COUNT = 4;
+
+  private static final class MissingBlock {
+    final long view;
+    final Optional<NodeSet> holders;
+    long requestMs;
+    int attempt;
+
+    MissingBlock(long view, Optional<NodeSet> holders, long requestMs) {
+      this.view = view;
+      this.holders = holders;
+      this.requestMs = requestMs;
+    }
+  }
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Pacemaker pacemaker;
+  private Map<Digest, MissingBlock> missingBlocks = new LinkedHashMap<>();
+  private Optional<Statement> announcedProposal = Optional.empty();
+  private long certificateRequestMs = ReplicaContext.NEVER_MS;
+  private int certificateRequestCount;
+
+  public BlockFetcher(
+      EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
+    this.context = context;
+    this.pacemaker = pacemaker;
+    this.certificates = certificates;
+    this.tree = tree;
+  }
+
+  /** Notes the block that the current leader says it has sent. */
+  public void onProposalAnnounced(Statement proposal) {
+    announcedProposal = Optional.of(proposal);
+  }
+
+  /** Returns whether the current leader has announced a block that this node lacks. */
+  public boolean isProposalMissing() {
+    return announcedProposal
+        .filter(proposal -> proposal.view() >= certificates.getCurrentView())
+        .isPresent();
+  }
+
+  public boolean isRequested(Digest blockHash) {
+    return missingBlocks.containsKey(blockHash);
+  }
+
+  /** A peer that had a requested block has its parent too, so that request leaves at once. */
+  public void onBlockReceived(int senderIndex, PendingBlock pending) {
+    MissingBlock received = missingBlocks.get(pending.hash());
+    if (received != null && received.attempt > 0) {
+      updateMissingBlocks();
+      MissingBlock parent = missingBlocks.get(pending.header().parentHash());
+      if (parent != null && parent.attempt == 0) {
+        request(senderIndex, pending.header().parentHash(), parent);
+      }
+    }
+  }
+
+  public void requestMissingBlocks() {
+    updateMissingBlocks();
+    // Copies of many blocks would deepen the congestion that delays them.
+    missingBlocks.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().view))
+        .limit(certificates.isLagging() ? 1 : MAX_REQUESTED_COUNT)
+        .filter(entry -> context.getNowMs() >= entry.getValue().requestMs)
+        .forEach(
+            entry -> request(selectHolder(entry.getValue()), entry.getKey(), entry.getValue()));
+  }
+
+  /** Asks for the certificates from {@code fromView} on, at most once per {@code intervalMs}. */
+  public void requestCertificates(long fromView, long intervalMs, boolean isStalled) {
+    if (context.getNowMs() - certificateRequestMs >= intervalMs) {
+      certificateRequestMs = context.getNowMs();
+      int peerIndex = context.samplePeer(certificateRequestCount++);
+      context.send(peerIndex, new Message.CertificateRequest(context.getEpochNumber(), fromView));
+      if (isStalled) {
+        // Peers are drawn by weight, so none may ask a light node that alone holds a certificate.
+        context.send(
+            peerIndex,
+            new Message.Certificates(
+                context.getEpochNumber(), certificates.getCertificatesFrom(fromView)));
+      }
+    }
+  }
+
+  private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
+    missing.requestMs =
+        context.getNowMs()
+            + Math.min(MAX_RETRY_INTERVAL_MS, getRetryIntervalMs() * (1 + missing.attempt / 4));
+    missing.attempt++;
+    context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
+  }
+
+  /** A block that is only late arrives within this time. It grows when the network is congested. */
+  private long getRequestDelayMs() {
+    return pacemaker.getTimeoutMs() / 4;
+  }
+
+  /**
+   * Grows more slowly than the timeout, so that a longer view allows more attempts past peers that
+   * withhold.
+   */
+  private long getRetryIntervalMs() {
+    return (long)
+            Math.sqrt((double) pacemaker.getTimeoutMs() * context.replica.config().viewTimeoutMs())
+        / 4;
+  }
+
+  private int selectHolder(MissingBlock missing) {
+    if (missing.attempt % 4 == 3) {
+      return context.schedule.getLeader(Views.getWindow(missing.view));
+    }
+    // Most near nodes may be faulty, so only the first attempt ignores weight.
+    int samplingAttempt = Math.min(missing.attempt, 1);
+    int peer = context.samplePeer(samplingAttempt);
+    for (int draw = 0;
+        draw < 8 && missing.holders.isPresent() && !missing.holders.get().contains(peer);
+        draw++) {
+      peer = context.samplePeer(samplingAttempt);
+    }
+    return peer;
+  }
+
+  private void updateMissingBlocks() {
+    Map<Digest, MissingBlock> found = new LinkedHashMap<>();
+    for (Certificate certificate :
+        Iterables.concat(
+            certificates.findHighestNotarization().stream().toList(),
+            certificates.getUncommittedFinalizations())) {
+      findMissingAncestor(
+          certificate.view(), certificate.blockHash(), Optional.of(certificate.signers()), found);
+    }
+    for (PendingBlock candidate : tree.getCandidates()) {
+      findMissingAncestor(candidate.view(), candidate.hash(), Optional.empty(), found);
+    }
+    announcedProposal =
+        announcedProposal.filter(
+            proposal ->
+                proposal.view() >= certificates.getCurrentView()
+                    && !tree.hasBlockAt(proposal.view()));
+    announcedProposal.ifPresent(
+        proposal ->
+            findMissingAncestor(proposal.view(), proposal.blockHash(), Optional.empty(), found));
+    missingBlocks = found;
+  }
+
+  private void findMissingAncestor(
+      long startView,
+      Digest startHash,
+      Optional<NodeSet> holders,
+      Map<Digest, MissingBlock> found) {
+    long view = startView;
+    Digest blockHash = startHash;
+    for (PendingBlock pending = tree.find(blockHash);
+        pending != null;
+        pending = tree.find(blockHash)) {
+      if (pending.executed != null || pending.isInvalid) {
+        return;
+      }
+      view = pending.header().parentView();
+      blockHash = pending.header().parentHash();
+    }
+    // A node that is far behind gets the final blocks in bulk, through catch-up.
+    boolean isBulkFaster =
+        view <= certificates.getFinalizedView()
+            && certificates.getFinalizedView() - certificates.getCommittedView()
+                > 2 * Views.WINDOW_LENGTH;
+    if (view > certificates.getCommittedView()
+        && !isBulkFaster
+        && found.size() < MAX_MISSING_COUNT) {
+      found.putIfAbsent(
+          blockHash,
+          missingBlocks.getOrDefault(
+              blockHash,
+              new MissingBlock(view, holders, context.getNowMs() + getRequestDelayMs())));
+    }
+  }
+}

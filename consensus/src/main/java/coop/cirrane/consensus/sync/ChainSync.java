@@ -1,0 +1,132 @@
+package coop.cirrane.consensus.sync;
+
+import coop.cirrane.consensus.EpochInstance;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.ChainSegment;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches finalized blocks in bulk when this node is behind. A peer's claim to be ahead is only a
+ * hint: the node trusts certificates alone, and asks a random peer after each request that fails.
+ */
+public final class ChainSync {
+  /** Ordinary dissemination closes a gap within this time. */
+  private static final long HINT_DELAY_MS = 300;
+
+  private static final long NEXT_EPOCH_HINT_DELAY_MS = 100;
+  private static final long POLL_INTERVAL_MS = 500;
+  private static final long MIN_TIMEOUT_MS = 500;
+  private static final long MAX_TIMEOUT_MS = 8_000;
+
+  private record Hint(Optional<String> peerId, long height, long dueMs) {}
+
+  private final ReplicaContext replica;
+  private final Supplier<EpochInstance> getInstance;
+  private final ForkDetector forkDetector;
+  private final Consumer<ChainSegment> commitSegment;
+  private @Nullable Hint hint;
+  private @Nullable String awaitedPeerId;
+  private long requestMs = ReplicaContext.NEVER_MS;
+  private long timeoutMs = MIN_TIMEOUT_MS;
+  private int failureCount;
+
+  public ChainSync(
+      ReplicaContext replica,
+      Supplier<EpochInstance> getInstance,
+      ForkDetector forkDetector,
+      Consumer<ChainSegment> commitSegment) {
+    this.replica = replica;
+    this.getInstance = getInstance;
+    this.forkDetector = forkDetector;
+    this.commitSegment = commitSegment;
+  }
+
+  public void onHeightClaimed(String peerId, long height) {
+    addHint(Optional.of(peerId), height, HINT_DELAY_MS);
+  }
+
+  public void onLaterEpochClaimed(String peerId) {
+    addHint(Optional.of(peerId), getHeight() + 1, NEXT_EPOCH_HINT_DELAY_MS);
+  }
+
+  private void addHint(Optional<String> peerId, long height, long delayMs) {
+    long dueMs = replica.getNowMs() + delayMs;
+    if (height > getHeight()
+        && (hint == null || hint.height() <= getHeight() || dueMs < hint.dueMs())) {
+      hint = new Hint(peerId, height, dueMs);
+    }
+  }
+
+  /** {@code isPolling} is for a node that may get no message that would show it to be behind. */
+  public void tick(boolean isPolling) {
+    long nowMs = replica.getNowMs();
+    CertificateStore certificates = getInstance.get().certificates;
+    if (certificates.getFinalizedView() > certificates.getCommittedView()) {
+      addHint(Optional.empty(), getHeight() + 1, HINT_DELAY_MS);
+    }
+    if (awaitedPeerId != null) {
+      if (nowMs - requestMs < timeoutMs) {
+        return;
+      }
+      awaitedPeerId = null;
+      failureCount++;
+      timeoutMs = Math.min(MAX_TIMEOUT_MS, timeoutMs * 5 / 4);
+    }
+    if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
+      Optional<String> hintedPeerId = hint.peerId().filter(_ -> failureCount % 3 == 0);
+      hint = null;
+      request(hintedPeerId.orElseGet(this::samplePeerId));
+    } else if (isPolling && nowMs - requestMs >= POLL_INTERVAL_MS) {
+      request(samplePeerId());
+    }
+  }
+
+  public void onResponse(String peerId, Optional<ChainSegment> segment) {
+    if (!peerId.equals(awaitedPeerId)) {
+      return;
+    }
+    awaitedPeerId = null;
+    timeoutMs = Math.clamp(4 * (replica.getNowMs() - requestMs), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    long previousHeight = getHeight();
+    segment
+        .filter(found -> found.verify(replica.scheme(), replica.getFinalizedState().epoch()))
+        .ifPresent(commitSegment);
+    if (getHeight() == previousHeight) {
+      segment.ifPresent(
+          found -> forkDetector.onAnnouncement(peerId, new Message.HeadAnnouncement(found.head())));
+      failureCount++;
+    } else {
+      // A peer that serves one block at a time must not keep this node's attention.
+      boolean isSubstantial = getHeight() - previousHeight > 1;
+      request(isSubstantial && replica.host().getRandom().nextInt(4) > 0 ? peerId : samplePeerId());
+    }
+  }
+
+  private void request(String peerId) {
+    awaitedPeerId = peerId;
+    requestMs = replica.getNowMs();
+    replica.send(
+        peerId,
+        new Message.ChainRequest(replica.getFinalizedState().epoch().number(), getHeight() + 1));
+  }
+
+  private String samplePeerId() {
+    List<String> bootstrapPeerIds = replica.config().bootstrapPeerIds();
+    if (!bootstrapPeerIds.isEmpty() && replica.host().getRandom().nextBoolean()) {
+      return bootstrapPeerIds.get(replica.host().getRandom().nextInt(bootstrapPeerIds.size()));
+    }
+    EpochContext context = getInstance.get().context;
+    return context.getNodeId(context.samplePeer(failureCount));
+  }
+
+  private long getHeight() {
+    return replica.getFinalizedState().height();
+  }
+}

@@ -1,0 +1,165 @@
+package coop.cirrane.consensus.protocol;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import coop.cirrane.consensus.protocol.Message.BarrierQuery;
+import coop.cirrane.consensus.protocol.Message.BarrierReply;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.Message.BlockRequest;
+import coop.cirrane.consensus.protocol.Message.CertificateRequest;
+import coop.cirrane.consensus.protocol.Message.Certificates;
+import coop.cirrane.consensus.protocol.Message.ChainRequest;
+import coop.cirrane.consensus.protocol.Message.ChainResponse;
+import coop.cirrane.consensus.protocol.Message.Claims;
+import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
+import coop.cirrane.consensus.protocol.Message.RecoveryReply;
+import coop.cirrane.consensus.protocol.Message.RelayAck;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Status;
+import coop.cirrane.consensus.protocol.Message.Submission;
+import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
+import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
+import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
+import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
+import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.codec.RandomValues;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.crypto.BlsSignature;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+  private static final int SEED_COUNT = 50;
+  private static final int MUTATIONS_PER_VALUE = 60;
+
+  @Test
+  void everyMessageRoundTripsAndRejectsNonCanonicalBytes() {
+    assertCodec(Message.class, MessageCodecTest::createMessages, Message::read);
+  }
+
+  @Test
+  void everyJournalRecordRoundTripsAndRejectsNonCanonicalBytes() {
+    assertCodec(
+        JournalRecord.class,
+        values ->
+            List.of(
+                new JournalRecord.Floor(createEpochView(values)),
+                new JournalRecord.SignedVote(
+                    values.nextCounter(),
+                    values.nextCertificate().statement(),
+                    createCertificates(values).stream().findFirst()),
+                new JournalRecord.SignedSheet(createEpochView(values), values.nextSheet()),
+                new JournalRecord.Stale()),
+        JournalRecord::read);
+  }
+
+  @Test
+  void everySigningRequestRoundTripsAndRejectsNonCanonicalBytes() {
+    assertCodec(
+        SigningRequest.class,
+        values -> {
+          EpochId epochId =
+              new EpochId(values.nextDigest(), values.nextCounter(), values.nextDigest());
+          return List.of(
+              new SignVote(
+                  epochId,
+                  values.nextCertificate().statement(),
+                  createCertificates(values).stream().findFirst()),
+              new SignSheet(epochId, values.nextHeader(values.nextDigest()), values.nextChoices(9)),
+              new SignRejoin(epochId, values.nextDigest()),
+              new RaiseFloor(createEpochView(values), values.nextList(0, 3, values::nextDigest)),
+              new MarkStale());
+        },
+        SigningRequest::read);
+  }
+
+  @Test
+  void refusesTooManyCertificates() {
+    Certificate certificate = new RandomValues(new Random(1)).nextCertificate();
+    byte[] bytes =
+        new Certificates(0, Collections.nCopies(Message.MAX_CERTIFICATE_COUNT + 1, certificate))
+            .encode();
+    assertThrows(DecodingException.class, () -> ByteReader.decode(bytes, Message::read));
+  }
+
+  private static <T extends Encodable> void assertCodec(
+      Class<T> sealedType,
+      Function<RandomValues, List<T>> createValues,
+      Function<ByteReader, T> read) {
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      List<T> values = createValues.apply(new RandomValues(random));
+      assertEquals(
+          Set.of(sealedType.getPermittedSubclasses()),
+          values.stream().map(Object::getClass).collect(Collectors.toSet()));
+      for (T value : values) {
+        CodecAssertions.assertRoundTrip(value, read, random);
+        CodecAssertions.assertMutationsAreRejectedOrCanonical(
+            value, read, random, MUTATIONS_PER_VALUE);
+      }
+    }
+  }
+
+  private static List<Message> createMessages(RandomValues values) {
+    long epoch = values.nextCounter();
+    long number = values.nextCounter();
+    boolean isPresent = values.random().nextBoolean();
+    Statement statement = values.nextCertificate().statement();
+    BlsSignature signature =
+        BlsSignature.fromBytes(values.nextBytes(BlsSignature.UNCOMPRESSED_LENGTH));
+    List<Certificate> certificates = createCertificates(values);
+    List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
+    return List.of(
+        new BlockProposal(epoch, values.nextSignedBlock(), certificates),
+        new Message.RelayAssignment(epoch, number, values.nextNodeSet(), values.nextNodeSet()),
+        new RelayAck(epoch, number),
+        new Vote(epoch, statement, signature),
+        new Certificates(epoch, certificates),
+        new SheetVote(epoch, values.nextSheet(), signature, values.nextEd25519Signature()),
+        new Message.SheetBundle(
+            epoch,
+            values.nextDigest(),
+            List.of(
+                new Message.SheetBundle.Item(
+                    7, values.nextSheet().choices(), signature, values.nextEd25519Signature()))),
+        new Submission(epoch, values.nextBody()),
+        new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
+        new BlockRequest(epoch, values.nextDigest()),
+        new CertificateRequest(epoch, number),
+        new ChainRequest(epoch, number),
+        new Message.HeadAnnouncement(
+            epoch, values.nextSegment().listHeaders(), values.nextSegment().head()),
+        new ChainResponse(epoch, Optional.of(values.nextSegment()).filter(_ -> isPresent)),
+        new BarrierQuery(epoch, number),
+        new BarrierReply(epoch, number, certificates.stream().findFirst()),
+        new RecoveryQuery(epoch, number),
+        new RecoveryReply(epoch, number, isPresent, certificates, claims),
+        new Claims(epoch, claims));
+  }
+
+  private static List<Certificate> createCertificates(RandomValues values) {
+    return values.nextList(0, 2, values::nextCertificate);
+  }
+
+  private static EpochView createEpochView(RandomValues values) {
+    return new EpochView(values.nextCounter(), values.nextCounter());
+  }
+}
