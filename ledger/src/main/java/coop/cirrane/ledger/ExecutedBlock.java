@@ -4,6 +4,8 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
 import java.util.Optional;
 

@@ -60,7 +60,7 @@ public final class LedgerLimits {
   }
 
   /** Returns an upper bound on the encoded size, without encoding. */
-  static int getByteCount(BallotRecord record) {
+  public static int getByteCount(BallotRecord record) {
     int bitmapByteCount =
         record.attestation() instanceof Attestation.Aggregate aggregate
             ? Math.ceilDiv(aggregate.signers().nodeCount(), 8)
@@ -69,7 +69,7 @@ public final class LedgerLimits {
   }
 
   /** Returns an upper bound on the encoded size. */
-  static int getByteCount(SignedProposal signed) {
+  public static int getByteCount(SignedProposal signed) {
     Proposal proposal = signed.proposal();
     return 132
         + proposal.memberId().length()

@@ -6,6 +6,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.Collection;
 import java.util.Optional;
 

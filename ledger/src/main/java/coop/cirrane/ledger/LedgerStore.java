@@ -4,6 +4,9 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
+import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.List;
 import java.util.Optional;
 

@@ -14,6 +14,19 @@ import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.checkpoint.CheckpointException;
+import coop.cirrane.ledger.checkpoint.CheckpointExport;
+import coop.cirrane.ledger.checkpoint.CheckpointImport;
+import coop.cirrane.ledger.checkpoint.CheckpointOffer;
+import coop.cirrane.ledger.checkpoint.CheckpointSource;
+import coop.cirrane.ledger.checkpoint.HistoryBackfill;
+import coop.cirrane.ledger.checkpoint.RowRequest;
+import coop.cirrane.ledger.execution.StateMachine;
+import coop.cirrane.ledger.state.StateLog;
+import coop.cirrane.ledger.table.Namespaces;
+import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -110,8 +123,8 @@ class CheckpointTest {
 
   private void assertSameState(LedgerStore imported) {
     assertEquals(
-        listRows(chain.store(), StateKeys.COMMITTED_START, StateKeys.COMMITTED_END),
-        listRows(imported, StateKeys.COMMITTED_START, StateKeys.COMMITTED_END));
+        listRows(chain.store(), StateKeys.forCommittedStart(), StateKeys.forCommittedEnd()),
+        listRows(imported, StateKeys.forCommittedStart(), StateKeys.forCommittedEnd()));
     byte[] fromKey = StateKeys.forOpenedId(OpenedId.createFirst(chain.getState().timestampMs()));
     byte[] toKey = StateKeys.forOpenedId(OpenedId.createFirst(Long.MAX_VALUE));
     assertEquals(listRows(chain.store(), fromKey, toKey), listRows(imported, fromKey, toKey));
@@ -314,7 +327,8 @@ class CheckpointTest {
       chain.approveProposals(proposals);
       chain.advanceTime(5_000);
       int rowCount =
-          listRows(chain.store(), StateKeys.COMMITTED_START, StateKeys.COMMITTED_END).size();
+          listRows(chain.store(), StateKeys.forCommittedStart(), StateKeys.forCommittedEnd())
+              .size();
       List<byte[]> items = new ArrayList<>();
       StateTable.openActive(chain.store())
           .scanState(

@@ -3,6 +3,7 @@ package coop.cirrane.ledger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.ledger.state.ChainState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

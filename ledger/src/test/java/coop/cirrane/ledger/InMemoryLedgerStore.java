@@ -6,6 +6,8 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

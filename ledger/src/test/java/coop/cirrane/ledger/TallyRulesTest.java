@@ -16,6 +16,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.execution.StateMachine;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -27,7 +27,7 @@ class PlantedFaultTest {
   void countingBallotsOfAnOldEpochIsCaught() {
     assertCaught(
         "WRONG_OUTCOME",
-        "ledger.StateRoot",
+        "ledger.state.StateRoot",
         "boundaryHeight",
         replaceBody(code -> code.lconst_0().lreturn()));
   }
@@ -76,7 +76,7 @@ class PlantedFaultTest {
     assertCaught(
         Optional.of(BehaviorKind.INVALID_BLOCKS),
         "WRONG_OUTCOME",
-        "ledger.StateMachine",
+        "ledger.execution.StateMachine",
         "verifySignatures",
         replaceBody(code -> code.iconst_1().ireturn()));
   }

@@ -11,7 +11,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
-import coop.cirrane.ledger.ProposalRules;
+import coop.cirrane.ledger.state.ProposalRules;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.ledger.ProposalRules;
+import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.node.config.MemberKey;
 import java.security.SecureRandom;
 import java.time.Duration;

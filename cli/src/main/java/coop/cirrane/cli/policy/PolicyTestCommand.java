@@ -9,7 +9,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
-import coop.cirrane.ledger.KeyValue;
+import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.policy.Action;
 import coop.cirrane.node.policy.PolicyFile;
 import coop.cirrane.node.policy.PolicyInput;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.KeyValue;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Optional;
 

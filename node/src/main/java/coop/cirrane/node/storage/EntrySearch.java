@@ -1,10 +1,10 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.ledger.StateReader;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.table.StateReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

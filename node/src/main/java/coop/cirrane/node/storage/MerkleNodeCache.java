@@ -1,7 +1,7 @@
 package coop.cirrane.node.storage;
 
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.ledger.MerkleNode;
+import coop.cirrane.ledger.table.MerkleNode;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package coop.cirrane.node.sync;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.ChainSegment;
-import coop.cirrane.ledger.HistoryBackfill;
+import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;

@@ -3,11 +3,11 @@ package coop.cirrane.node.sync;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import coop.cirrane.ledger.CheckpointException;
-import coop.cirrane.ledger.CheckpointImport;
-import coop.cirrane.ledger.CheckpointOffer;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.StateMachine;
+import coop.cirrane.ledger.checkpoint.CheckpointException;
+import coop.cirrane.ledger.checkpoint.CheckpointImport;
+import coop.cirrane.ledger.checkpoint.CheckpointOffer;
+import coop.cirrane.ledger.execution.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,9 +2,9 @@ package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.epoch.EpochTransition;
-import coop.cirrane.ledger.CheckpointException;
-import coop.cirrane.ledger.CheckpointSource;
-import coop.cirrane.ledger.RowRequest;
+import coop.cirrane.ledger.checkpoint.CheckpointException;
+import coop.cirrane.ledger.checkpoint.CheckpointSource;
+import coop.cirrane.ledger.checkpoint.RowRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

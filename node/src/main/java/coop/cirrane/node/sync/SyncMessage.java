@@ -6,8 +6,8 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.EpochTransition;
-import coop.cirrane.ledger.CheckpointOffer;
-import coop.cirrane.ledger.RowRequest;
+import coop.cirrane.ledger.checkpoint.CheckpointOffer;
+import coop.cirrane.ledger.checkpoint.RowRequest;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,7 +2,7 @@ package coop.cirrane.node.policy;
 
 import static coop.cirrane.crypto.Microbenchmark.printCost;
 
-import coop.cirrane.ledger.KeyValue;
+import coop.cirrane.ledger.table.KeyValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

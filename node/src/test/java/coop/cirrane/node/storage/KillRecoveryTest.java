@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.ledger.HistoryBackfill;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.LedgerRestorer;
 import java.io.IOException;

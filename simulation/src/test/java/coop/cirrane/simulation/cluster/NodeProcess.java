@@ -19,7 +19,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
-import coop.cirrane.ledger.StateMachine;
+import coop.cirrane.ledger.execution.StateMachine;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package coop.cirrane.node.storage.database;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.ledger.StateChange;
-import coop.cirrane.ledger.StateReader;
-import coop.cirrane.ledger.StateSnapshot;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
+import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.database.RocksDatabase.Table;
 import java.io.Flushable;

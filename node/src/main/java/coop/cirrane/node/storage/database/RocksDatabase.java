@@ -3,9 +3,9 @@ package coop.cirrane.node.storage.database;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.ledger.StateChange;
-import coop.cirrane.ledger.StateReader;
-import coop.cirrane.ledger.StateSnapshot;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
+import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.node.disk.StorageException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package coop.cirrane.node.storage.database;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
-import coop.cirrane.ledger.StateChange;
-import coop.cirrane.ledger.StateReader;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

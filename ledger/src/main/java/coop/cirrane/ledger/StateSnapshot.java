@@ -1,7 +1,0 @@
-package coop.cirrane.ledger;
-
-/** The state table as it was at one instant between two writes. */
-public interface StateSnapshot extends StateReader, AutoCloseable {
-  @Override
-  void close();
-}

@@ -1,0 +1,2 @@
+/** Exports, verifies and imports the state at one head, and restores the skipped history. */
+package coop.cirrane.ledger.checkpoint;

@@ -1,0 +1,263 @@
+package coop.cirrane.ledger.execution;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.state.BatchIndex;
+import coop.cirrane.ledger.state.BatchSummary;
+import coop.cirrane.ledger.state.BatchView;
+import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.EntryLog;
+import coop.cirrane.ledger.state.OpenProposals;
+import coop.cirrane.ledger.state.OpenedList;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.state.RecentLeaders;
+import coop.cirrane.ledger.state.StateLog;
+import coop.cirrane.ledger.state.StateRoot;
+import coop.cirrane.ledger.state.Tip;
+import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Applies a block's admitted inputs. The constructor computes all that the header commits to, and
+ * {@link #finish} adds what depends on the header.
+ */
+final class BlockExecution {
+  private static final long ID_DELETION_INTERVAL_MS = 60_000;
+
+  private final ChainState parent;
+  private final Overlay overlay;
+  private final int leaderIndex;
+  private final long timestampMs;
+  private final long height;
+  private final NewBatch newBatch;
+  private final EntryLog.Appender appender;
+  private final OutcomeEvaluator evaluator;
+  private final List<BatchSummary> previousBatches = new ArrayList<>();
+  private final List<Batch> votedBatches = new ArrayList<>();
+  private final List<Long> removedHeights = new ArrayList<>();
+  private final Optional<OpenProposals> openedProposals;
+  private final Optional<Snapshot> nextSnapshot;
+  private final byte[] logSegment;
+  private final StateRoot root;
+  private BatchIndex batches;
+
+  BlockExecution(
+      ChainState parent,
+      Overlay overlay,
+      int leaderIndex,
+      long timestampMs,
+      NewBatch newBatch,
+      BallotInputs ballots,
+      List<Entry.Offense> offenses) {
+    this.parent = parent;
+    this.overlay = overlay;
+    this.leaderIndex = leaderIndex;
+    this.timestampMs = timestampMs;
+    this.newBatch = newBatch;
+    height = parent.height() + 1;
+    batches = parent.batches;
+    RecentLeaders leaders = parent.root.leaders().addBlock(leaderIndex, timestampMs);
+    long expiryTimeMs = leaders.getExpiryTimeMs(parent.epoch().snapshot());
+    appender = new EntryLog.Appender(parent.root.entries(), parent.epoch().number(), timestampMs);
+    evaluator = new OutcomeEvaluator(parent, overlay, appender, timestampMs, expiryTimeMs);
+
+    completeParentRow();
+    registerExpiredBatches(ballots, expiryTimeMs);
+    ballots.getUpdates().forEach(this::updateBatch);
+    newBatch.replacedBatches.forEach(this::removeBatch);
+    removeDecidedBatches(ballots);
+    offenses.forEach(appender::appendEntry);
+    openedProposals =
+        newBatch.proposals.isEmpty() ? Optional.empty() : Optional.of(newBatch.writeRows(height));
+    boolean isBoundary = parent.hasPendingChanges();
+    nextSnapshot = isBoundary ? Optional.of(closeEpoch()) : Optional.empty();
+
+    StateLog.Extension extension = parent.root.log().appendSegment(overlay, height, timestampMs);
+    logSegment = extension.segment();
+    root =
+        new StateRoot(
+            appender.toLog(),
+            isBoundary ? RecentLeaders.EMPTY : leaders,
+            isBoundary ? height : parent.root.boundaryHeight(),
+            isBoundary ? List.of() : evaluator.pendingChanges.listChanges(),
+            timestampMs - timestampMs % ID_DELETION_INTERVAL_MS,
+            extension.log());
+  }
+
+  /** See {@link BatchSummary#encodeOpeningRow}. */
+  private void completeParentRow() {
+    BatchSummary batch = batches.byHeight().get(parent.height());
+    if (batch != null) {
+      overlay.updateRow(StateKeys.forBatch(batch.height()), batch.encodeRow());
+    }
+  }
+
+  private void registerExpiredBatches(BallotInputs ballots, long expiryTimeMs) {
+    int batchCount = 0;
+    int proposalCount = 0;
+    for (BatchIndex.Timer deadline : batches.deadlines()) {
+      if (deadline.timeMs() >= expiryTimeMs
+          || batchCount++ == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
+          || proposalCount >= Limits.MAX_BATCH_SIZE) {
+        return;
+      }
+      proposalCount +=
+          ballots.registerUpdate(batches.getBatch(deadline.height())).batch.open().count();
+    }
+  }
+
+  private void updateBatch(BatchUpdate update) {
+    BatchSummary batch = update.batch;
+    previousBatches.add(batch);
+    if (!update.records.isEmpty()) {
+      overlay.insertRow(
+          StateKeys.forBallotRecords(batch.height(), batch.recordRowCount()),
+          new ByteWriter(
+                  update.records.size() * LedgerLimits.getByteCount(update.records.getFirst()))
+              .writeList(update.records)
+              .toBytes());
+      batch = batch.addRecordRow();
+      parent.context.batchCache.putTally(batch, update.getTally());
+    }
+    batch = evaluator.decideBatch(batch, update);
+    overlay.updateRow(StateKeys.forBatch(batch.height()), batch.encodeRow());
+    batches = batches.putBatch(batch);
+    if (!update.records.isEmpty()) {
+      votedBatches.add(new BatchView(batch, overlay, parent.context.batchCache));
+    }
+  }
+
+  /** Keeps a batch for which this block records ballots, so that the block's readers find it. */
+  private void removeDecidedBatches(BallotInputs ballots) {
+    for (BatchIndex.Timer decision : batches.decisionTimes()) {
+      if (timestampMs - decision.timeMs() <= LedgerLimits.LATE_SHEET_INTERVAL_MS
+          || removedHeights.size() >= LedgerLimits.MAX_CLOSED_BATCHES_PER_BLOCK) {
+        return;
+      }
+      BatchSummary batch = batches.getBatch(decision.height());
+      if (!ballots.hasRecords(batch.hash())) {
+        removeBatch(batch);
+      }
+    }
+  }
+
+  private void removeBatch(BatchSummary batch) {
+    batches = batches.removeBatch(batch);
+    previousBatches.add(batch);
+    removedHeights.add(batch.height());
+    overlay.deleteRow(StateKeys.forBatch(batch.height()));
+    overlay.deleteRow(StateKeys.forCarriedProposals(batch.height()));
+    for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
+      overlay.deleteRow(StateKeys.forBallotRecords(batch.height(), rowIndex));
+    }
+  }
+
+  private Snapshot closeEpoch() {
+    Snapshot snapshot = evaluator.pendingChanges.getSnapshot();
+    appender.appendEntry(new Entry.EpochChange(snapshot.hash()));
+    overlay.updateRow(StateKeys.forSnapshot(), snapshot.encode());
+    batches = batches.clearDeadlines();
+    return snapshot;
+  }
+
+  BlockHeader createHeader(long view, Digest bodyHash) {
+    return new BlockHeader(
+        parent.epoch().number(),
+        parent.epoch().snapshot().hash(),
+        view,
+        height,
+        parent.view(),
+        parent.blockHash(),
+        leaderIndex,
+        timestampMs,
+        bodyHash,
+        newBatch.proposals.size(),
+        new MerkleTree(Lists.transform(newBatch.proposals, SignedProposal::id)).computeRoot(),
+        root.entries().size(),
+        root.entries().computeRoot(),
+        root.computeHash(),
+        nextSnapshot.map(Snapshot::hash).orElse(Digest.ZERO),
+        Digest.ZERO);
+  }
+
+  /** Requires that the header of {@code block} is the result of {@link #createHeader}. */
+  BlockResult finish(Block block) {
+    overlay.setBlock(block);
+    Optional<BatchSummary> opened =
+        openedProposals.map(open -> BatchSummary.createOpened(block, open));
+    if (opened.isPresent()) {
+      batches = batches.putBatch(opened.get());
+      parent.context.batchCache.putProposals(opened.get(), List.copyOf(newBatch.proposals));
+    }
+    Epoch nextEpoch =
+        nextSnapshot
+            .map(snapshot -> new Epoch(parent.context.genesis, snapshot))
+            .orElse(parent.epoch());
+    ChainState state =
+        new ChainState(parent.context, overlay, block.header(), nextEpoch, root, batches);
+    return new BlockResult(
+        block,
+        parent.epoch(),
+        state,
+        Collections.unmodifiableList(appender.entries),
+        Collections.unmodifiableList(evaluator.decisions),
+        opened.map(state::createView),
+        Collections.unmodifiableList(votedBatches),
+        Collections.unmodifiableList(appender.nodes),
+        nextSnapshot
+            .map(next -> SnapshotChange.computeDifference(parent.epoch().snapshot(), next))
+            .orElse(List.of()),
+        listStateChanges(block.header()),
+        previousBatches);
+  }
+
+  private List<StateChange> listStateChanges(BlockHeader header) {
+    StateTable table = parent.context.table;
+    List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
+    if (root.idFloorMs() > parent.root.idFloorMs()) {
+      changes.add(
+          table.createDeleteRange(
+              StateKeys.forOpenedId(OpenedId.createFirst(parent.root.idFloorMs())),
+              StateKeys.forOpenedId(OpenedId.createFirst(root.idFloorMs()))));
+    }
+    for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {
+      if (Overlay.isDeleted(row.getValue())) {
+        changes.add(table.createDelete(row.getKey()));
+      } else {
+        changes.add(table.createPut(row.getKey(), row.getValue()));
+      }
+    }
+    for (OpenedId id : overlay.getOpenedIds()) {
+      if (!OpenedList.isNear(id.deadlineMs(), timestampMs)) {
+        changes.add(OpenedList.createIndexRow(table, id));
+      }
+    }
+    removedHeights.forEach(
+        removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
+    for (long old = parent.root.log().storedHeight(); old < root.log().storedHeight(); old++) {
+      changes.add(table.createDelete(StateKeys.forLogSegment(old)));
+    }
+    changes.add(table.createPut(StateKeys.forLogSegment(height), logSegment));
+    changes.add(table.createPut(StateKeys.forTip(), new Tip(header, root).encode()));
+    return Collections.unmodifiableList(changes);
+  }
+}

@@ -1,0 +1,175 @@
+package coop.cirrane.ledger.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.state.BatchSummary;
+import coop.cirrane.ledger.state.BatchView;
+import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.EntryLog;
+import coop.cirrane.ledger.state.OpenProposals;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.state.PendingChanges;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.KeyVersion;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.tally.Tally;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the open proposals of one block's batches, and applies those that pass. */
+final class OutcomeEvaluator {
+  final List<DecidedProposal> decisions = new ArrayList<>();
+  final PendingChanges pendingChanges;
+  private final ChainState parent;
+  private final Overlay overlay;
+  private final EntryLog.Appender appender;
+  private final long timestampMs;
+  private final long expiryTimeMs;
+  private final Map<String, Long> requiredWeightsByType = new HashMap<>();
+
+  OutcomeEvaluator(
+      ChainState parent,
+      Overlay overlay,
+      EntryLog.Appender appender,
+      long timestampMs,
+      long expiryTimeMs) {
+    this.parent = parent;
+    this.overlay = overlay;
+    this.appender = appender;
+    this.timestampMs = timestampMs;
+    this.expiryTimeMs = expiryTimeMs;
+    pendingChanges = new PendingChanges(parent);
+    for (ProposalType type : parent.epoch().genesis().types()) {
+      requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
+    }
+  }
+
+  /** Appends the batch's new outcomes, and returns {@code batch} without those proposals. */
+  BatchSummary decideBatch(BatchSummary batch, BatchUpdate update) {
+    if (!batch.hasOpenProposals()) {
+      return batch;
+    }
+    List<SignedProposal> proposals = parent.getProposals(batch);
+    BitSet remaining = (BitSet) batch.open().positions().clone();
+    Outcome[] outcomes = new Outcome[proposals.size()];
+    for (int position = remaining.nextSetBit(0);
+        position >= 0;
+        position = remaining.nextSetBit(position + 1)) {
+      Outcome outcome = findOutcome(update, position, proposals.get(position).proposal());
+      if (outcome != null) {
+        outcomes[position] = outcome;
+        remaining.clear(position);
+      }
+    }
+    if (remaining.cardinality() == batch.open().count()) {
+      return batch;
+    }
+    BatchSummary decided =
+        batch.withOpen(
+            OpenProposals.create(proposals, remaining, batch.header().timestampMs()), timestampMs);
+    Batch view = new BatchView(decided, overlay, parent.context.batchCache);
+    IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
+    for (int position = 0; position < outcomes.length; position++) {
+      if (outcomes[position] != null) {
+        appendDecision(
+            update,
+            view,
+            position,
+            proposals.get(position),
+            outcomes[position],
+            ballotsHasher.apply(position));
+      }
+    }
+    return decided;
+  }
+
+  private @Nullable Outcome findOutcome(BatchUpdate update, int position, Proposal proposal) {
+    Tally tally = update.getTally();
+    long requiredWeight = requireNonNull(requiredWeightsByType.get(proposal.type()));
+    if (tally.getWeight(position, Choice.YES) >= requiredWeight) {
+      return Outcome.PASSED;
+    }
+    long dissentWeight =
+        tally.getWeight(position, Choice.NO) + tally.getWeight(position, Choice.ABSTAIN);
+    if (parent.epoch().snapshot().totalWeight() - dissentWeight < requiredWeight) {
+      return Outcome.REJECTED;
+    }
+    if (update.withdrawalsByPosition.containsKey(position)) {
+      return Outcome.WITHDRAWN;
+    }
+    // A proposal that is carried over after its deadline still gets three leaders for its ballots.
+    return Math.max(proposal.deadlineMs(), update.batch.header().timestampMs()) < expiryTimeMs
+        ? Outcome.EXPIRED
+        : null;
+  }
+
+  private void appendDecision(
+      BatchUpdate update,
+      Batch view,
+      int position,
+      SignedProposal signed,
+      Outcome outcome,
+      Digest ballotsHash) {
+    Application application =
+        outcome == Outcome.PASSED ? applyProposal(signed.proposal()) : Application.NONE;
+    Tally tally = update.getTally();
+    Entry entry =
+        appender.appendEntry(
+            new Entry.Decision(
+                signed.id(),
+                application.refusal.isEmpty() ? outcome : Outcome.SUPERSEDED,
+                application.refusal,
+                update.batch.hash(),
+                position,
+                ballotsHash,
+                tally.getWeight(position, Choice.YES),
+                tally.getWeight(position, Choice.NO),
+                tally.getWeight(position, Choice.ABSTAIN),
+                application.keyVersion));
+    Withdrawal withdrawal =
+        outcome == Outcome.WITHDRAWN ? update.withdrawalsByPosition.get(position) : null;
+    decisions.add(
+        new DecidedProposal(
+            entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex));
+  }
+
+  /** The result of applying an approved proposal; {@code refusal} is empty if it took effect. */
+  private record Application(String refusal, long keyVersion, long previousIndex) {
+    static final Application NONE = new Application("", 0, -1);
+  }
+
+  private Application applyProposal(Proposal proposal) {
+    byte[] key = StateKeys.forValue(proposal.type(), proposal.key());
+    Digest keyHash = Digest.hash(key);
+    KeyVersion previous = overlay.getVersion(key, keyHash);
+    Optional<String> refusal = pendingChanges.applyProposal(proposal, previous.version());
+    if (refusal.isPresent()) {
+      return new Application(refusal.get(), 0, -1);
+    }
+    KeyVersion next = new KeyVersion(previous.version() + 1, appender.getNextIndex());
+    overlay.putVersion(keyHash, next);
+    byte[] row = KeyValue.encodeRow(proposal, next);
+    if (previous.version() == 0) {
+      overlay.insertRow(key, row);
+    } else {
+      overlay.updateRow(key, row);
+    }
+    return new Application("", next.version(), previous.ledgerIndex());
+  }
+}

@@ -1,0 +1,207 @@
+package coop.cirrane.ledger.execution;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.state.BatchSummary;
+import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.StateContext;
+import java.util.Optional;
+
+/** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
+public final class StateMachine implements Ledger {
+  private volatile ChainState finalizedState;
+
+  /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
+  public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
+    this(new StateContext(genesis, scheme, store));
+  }
+
+  public StateMachine(StateContext context) {
+    finalizedState = loadState(context);
+  }
+
+  private static ChainState loadState(StateContext context) {
+    ChainState state = ChainState.load(context);
+    context.finalizedHeight = state.height();
+    context.openedIndex.loadIds(state.timestampMs());
+    context.epochs.cacheEpoch(state.epoch());
+    return state;
+  }
+
+  /** Continues from the checkpoint that the store has installed. */
+  public void reloadState() {
+    StateContext context = getContext();
+    finalizedState = loadState(new StateContext(context.genesis, context.scheme, context.store));
+  }
+
+  public StateContext getContext() {
+    return finalizedState.context;
+  }
+
+  @Override
+  public LedgerState getFinalizedState() {
+    return finalizedState;
+  }
+
+  @Override
+  public Optional<Head> findLatestHead() {
+    return getContext().store.findLatestHead();
+  }
+
+  @Override
+  public Optional<Epoch> findEpoch(long epochNumber) {
+    Epoch current = finalizedState.epoch();
+    if (epochNumber < 0 || epochNumber > current.number()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        epochNumber == current.number() ? current : getContext().epochs.getEpoch(epochNumber));
+  }
+
+  @Override
+  public Optional<Head> findClosingHead(long epochNumber) {
+    return epochNumber < 0
+        ? Optional.empty()
+        : getContext().store.findTransition(epochNumber).map(EpochTransition::closingHead);
+  }
+
+  @Override
+  public ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException {
+    ChainState state = checkCurrent(parent);
+    BlockHeader header = block.header();
+    if (!header.parentHash().equals(state.blockHash())
+        || header.parentView() != state.view()
+        || header.epoch() != state.epoch().number()) {
+      throw new InvalidBlockException(block + " is not a child of block " + state.blockHash());
+    }
+    Optional<String> error = checkPosition(state, header.leaderIndex(), header.timestampMs());
+    if (error.isPresent()) {
+      throw new InvalidBlockException(error.get());
+    }
+    BlockBody body;
+    try {
+      body = block.getBody();
+    } catch (DecodingException e) {
+      throw new InvalidBlockException("the body is malformed: " + e.getMessage());
+    }
+    return new BlockAssembler(state, header.view(), header.leaderIndex(), header.timestampMs())
+        .replayBlock(block, body);
+  }
+
+  @Override
+  public BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs) {
+    ChainState state = checkCurrent(parent);
+    Optional<String> error = checkPosition(state, leaderIndex, timestampMs);
+    checkArgument(error.isEmpty(), "%s", error.orElse(""));
+    return new BlockAssembler(state, view, leaderIndex, timestampMs);
+  }
+
+  private static Optional<String> checkPosition(
+      ChainState parent, int leaderIndex, long timestampMs) {
+    if (timestampMs < parent.timestampMs()) {
+      return Optional.of(
+          "timestampMs " + timestampMs + " is before the parent's " + parent.timestampMs());
+    }
+    return leaderIndex < 0 || leaderIndex >= parent.epoch().snapshot().nodeCount()
+        ? Optional.of("leaderIndex " + leaderIndex + " names no node")
+        : Optional.empty();
+  }
+
+  private ChainState checkCurrent(LedgerState parent) {
+    ChainState state = (ChainState) parent;
+    checkArgument(
+        state.context.equals(getContext())
+            && state.overlay.descendsFrom(state.blockHash(), finalizedState.blockHash()),
+        "the state at height %s does not descend from the finalized state at height %s",
+        state.height(),
+        finalizedState.height());
+    return state;
+  }
+
+  @Override
+  public boolean verifySignatures(Epoch epoch, Block block) {
+    BlockBody body;
+    try {
+      body = block.getBody();
+    } catch (DecodingException e) {
+      return false;
+    }
+    SignatureScheme scheme = getContext().scheme;
+    Digest ledgerId = getContext().genesis.ledgerId();
+    long ballotCost =
+        body.ballots().stream()
+            .flatMap(batch -> batch.records().stream())
+            .mapToLong(LedgerLimits::getVerificationCost)
+            .sum();
+    return ballotCost <= LedgerLimits.MAX_BALLOT_COST
+        && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
+        && BatchBallots.verifyAll(scheme, epoch, body.ballots())
+        && body.withdrawals().stream().allMatch(withdrawal -> withdrawal.verify(scheme, ledgerId))
+        && body.rejoins().stream().allMatch(rejoin -> rejoin.verify(scheme, epoch))
+        && body.evidence().stream().allMatch(evidence -> verifyEvidence(epoch, evidence));
+  }
+
+  private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
+    Optional<Epoch> offenseEpoch =
+        evidence.epoch() >= epoch.number() ? Optional.of(epoch) : findEpoch(evidence.epoch());
+    return offenseEpoch.isPresent() && evidence.verify(getContext().scheme, offenseEpoch.get());
+  }
+
+  @Override
+  public void commit(ExecutedBlock block, Optional<Head> head) {
+    BlockResult result = (BlockResult) block;
+    ChainState state = result.state();
+    BlockHeader header = result.block().header();
+    checkArgument(
+        state.context.equals(getContext())
+            && header.parentHash().equals(finalizedState.blockHash()),
+        "%s is not a child of the finalized block %s",
+        result.block(),
+        finalizedState.blockHash());
+    checkArgument(
+        head.isPresent()
+            ? head.get().header().computeChainHash().equals(state.blockHash())
+            : !header.closesEpoch(),
+        "head must finalize %s, and is required for a boundary block",
+        result.block());
+    getContext().storeBlock.accept(result, head);
+    getContext().finalizedHeight = state.height();
+    state.overlay.release(state.timestampMs());
+    for (BatchSummary previous : result.previousBatches()) {
+      getContext()
+          .batchCache
+          .evictReplaced(previous, state.batches.byHeight().get(previous.height()));
+    }
+    getContext()
+        .batchCache
+        .evictIdleTallies(state.batches, finalizedState.timestampMs(), state.timestampMs());
+    getContext().epochs.cacheEpoch(state.epoch());
+    finalizedState = state;
+  }
+
+  @Override
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    return getContext().store.readChain(fromHeight, maxByteCount);
+  }
+}

@@ -1,0 +1,136 @@
+package coop.cirrane.ledger.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the proposals and tallies of batches, and keeps the recent ones within a memory bound. */
+public final class BatchCache {
+  private static final int MAX_PROPOSAL_BYTES = 8 << 20;
+  private static final int MAX_TALLY_BYTES = 16 << 20;
+  private static final int OBJECT_BYTES_PER_PROPOSAL = 240;
+
+  /** The sheets of running nodes are recorded within this time after the last outcome. */
+  private static final long DECIDED_TALLY_LIFETIME_MS = 2_000;
+
+  private final Cache<Digest, List<SignedProposal>> proposals =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_PROPOSAL_BYTES)
+          .weigher((Digest _, List<SignedProposal> list) -> estimateByteCount(list))
+          .build();
+  private final Cache<Object, Tally> tallies =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_TALLY_BYTES)
+          .weigher((Object _, Tally tally) -> tally.estimateByteCount())
+          .build();
+
+  List<SignedProposal> getProposals(BatchSummary batch, Overlay overlay) {
+    List<SignedProposal> list = proposals.getIfPresent(batch.hash());
+    if (list == null) {
+      list = loadProposals(batch, overlay);
+      putProposals(batch, list);
+    }
+    return list;
+  }
+
+  /** The caller must not modify the result. */
+  Tally getTally(BatchSummary batch, Overlay overlay) {
+    Tally tally = tallies.getIfPresent(batch.tallyKey());
+    if (tally == null) {
+      tally =
+          new Tally(
+              overlay.getEpoch(batch.header().epoch()).snapshot(), batch.header().batchSize());
+      for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
+        readRecords(batch, rowIndex, overlay).forEach(tally::addRecord);
+      }
+      putTally(batch, tally);
+    }
+    return tally;
+  }
+
+  public void putProposals(BatchSummary batch, List<SignedProposal> list) {
+    proposals.put(batch.hash(), list);
+  }
+
+  public void putTally(BatchSummary batch, Tally tally) {
+    tallies.put(batch.tallyKey(), tally);
+  }
+
+  /** Evicts what no descendant of the finalized state needs, given a batch before and after it. */
+  public void evictReplaced(BatchSummary previous, @Nullable BatchSummary current) {
+    if (current == null || !current.tallyKey().equals(previous.tallyKey())) {
+      tallies.invalidate(previous.tallyKey());
+    }
+    if (current == null || !current.hasOpenProposals()) {
+      proposals.invalidate(previous.hash());
+    }
+  }
+
+  /**
+   * Evicts the tallies that have become idle between two block times. A later sheet reloads its
+   * tally.
+   */
+  public void evictIdleTallies(BatchIndex batches, long previousTimeMs, long timeMs) {
+    for (BatchIndex.Timer decision =
+            batches
+                .decisionTimes()
+                .ceiling(new BatchIndex.Timer(previousTimeMs - DECIDED_TALLY_LIFETIME_MS, 0));
+        decision != null && decision.timeMs() < timeMs - DECIDED_TALLY_LIFETIME_MS;
+        decision = batches.decisionTimes().higher(decision)) {
+      tallies.invalidate(batches.getBatch(decision.height()).tallyKey());
+    }
+  }
+
+  static List<BallotRecord> readRecords(BatchSummary batch, int rowIndex, Overlay overlay) {
+    return ByteReader.decode(
+        overlay.getRequiredRow(StateKeys.forBallotRecords(batch.height(), rowIndex)),
+        reader -> reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BallotRecord::read));
+  }
+
+  private static List<SignedProposal> loadProposals(BatchSummary batch, Overlay overlay) {
+    Optional<Block> block = overlay.findBlock(batch.height());
+    checkState(
+        block.isPresent() && block.get().hash().equals(batch.hash()),
+        "the store lacks block %s at height %s, which opened a batch",
+        batch.hash(),
+        batch.height());
+    BlockBody body = block.get().getBody();
+    if (body.carryOverCount() == 0) {
+      return body.proposals();
+    }
+    List<SignedProposal> carried =
+        ByteReader.decode(
+            overlay.getRequiredRow(StateKeys.forCarriedProposals(batch.height())),
+            reader -> reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
+    return ImmutableList.copyOf(Iterables.concat(carried, body.proposals()));
+  }
+
+  private static int estimateByteCount(List<SignedProposal> list) {
+    int byteCount = 0;
+    for (SignedProposal signed : list) {
+      byteCount +=
+          OBJECT_BYTES_PER_PROPOSAL
+              + signed.proposal().keyByteCount()
+              + signed.proposal().valueByteCount()
+              + signed.signatureByteCount();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,325 @@
+package coop.cirrane.ledger.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Collections2;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenProposal;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateReader;
+import coop.cirrane.ledger.tally.Tally;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+
+/** The immutable state after one block. */
+public final class ChainState implements LedgerState {
+  public final StateContext context;
+  public final Overlay overlay;
+  public final StateRoot root;
+  public final BatchIndex batches;
+  private final @Nullable BlockHeader header;
+  private final Digest blockHash;
+  private final Epoch epoch;
+
+  /** Where an open proposal is. */
+  public record Location(BatchSummary batch, int position) {}
+
+  public ChainState(
+      StateContext context,
+      Overlay overlay,
+      @Nullable BlockHeader header,
+      Epoch epoch,
+      StateRoot root,
+      BatchIndex batches) {
+    this.context = context;
+    this.overlay = overlay;
+    this.header = header;
+    this.epoch = epoch;
+    this.root = root;
+    this.batches = batches;
+    blockHash = header == null ? context.genesis.ledgerId() : header.computeHash();
+  }
+
+  /** Reads the finalized state: the tip row, the snapshot and one row per batch. */
+  public static ChainState load(StateContext context) {
+    Genesis genesis = context.genesis;
+    Optional<Tip> tip = Tip.find(context.table);
+    if (tip.isEmpty()) {
+      Epoch epoch = Epoch.createFirst(genesis);
+      return new ChainState(
+          context,
+          new Overlay(context, 0, epoch, null),
+          null,
+          epoch,
+          StateRoot.createInitial(genesis.ledgerId()),
+          BatchIndex.EMPTY);
+    }
+    BlockHeader header = tip.get().header();
+    StateRoot root = tip.get().root();
+    byte[] snapshotRow = context.table.getState(StateKeys.forSnapshot());
+    Snapshot snapshot =
+        snapshotRow == null ? genesis.snapshot() : ByteReader.decode(snapshotRow, Snapshot::read);
+    checkState(
+        snapshot
+            .hash()
+            .equals(header.closesEpoch() ? header.nextSnapshotHash() : header.snapshotHash()),
+        "the state at height %s does not belong to this genesis file, or its snapshot is corrupt",
+        header.height());
+    Epoch epoch = new Epoch(genesis, snapshot);
+    BatchIndex batches = BatchIndex.EMPTY;
+    for (BatchSummary batch : readBatches(context.table, header)) {
+      batches = batches.putBatch(batch);
+      if (batch.height() <= root.boundaryHeight()) {
+        batches = batches.clearDeadlines();
+      }
+    }
+    return new ChainState(
+        context, new Overlay(context, header.height(), epoch, null), header, epoch, root, batches);
+  }
+
+  public static List<BatchSummary> readBatches(StateReader table, BlockHeader tipHeader) {
+    List<BatchSummary> summaries = new ArrayList<>();
+    table.scanState(
+        StateKeys.forBatch(0),
+        StateKeys.forBatch(Long.MAX_VALUE),
+        (_, row) -> summaries.add(BatchSummary.decodeRow(row, tipHeader)));
+    return summaries;
+  }
+
+  @Override
+  public Epoch epoch() {
+    return epoch;
+  }
+
+  @Override
+  public long height() {
+    return header == null ? 0 : header.height();
+  }
+
+  @Override
+  public Digest blockHash() {
+    return blockHash;
+  }
+
+  @Override
+  public long view() {
+    return header == null || header.closesEpoch() ? Views.BASE_VIEW : header.view();
+  }
+
+  @Override
+  public long timestampMs() {
+    return header == null ? 0 : header.timestampMs();
+  }
+
+  @Override
+  public long ledgerSize() {
+    return root.entries().size();
+  }
+
+  @Override
+  public long getOldestReferencedHeight() {
+    return batches.byHeight().isEmpty() ? height() : batches.byHeight().firstKey();
+  }
+
+  @Override
+  public int getOpenProposalCount() {
+    return batches.openProposalCount();
+  }
+
+  @Override
+  public Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs) {
+    long blockTimeMs = Math.max(timestampMs, timestampMs());
+    // A proposal stays open for a while after its deadline, and a retry must still get its outcome.
+    if (proposal.proposal().deadlineMs() < blockTimeMs && findLocation(proposal.id()).isPresent()) {
+      return ProposalRules.reject(
+          Rejection.Code.DUPLICATE, "proposal %s is already open", proposal.id());
+    }
+    return ProposalRules.checkProposal(this, proposal, blockTimeMs)
+        .or(() -> ProposalRules.checkCapacity(batches, proposal.proposal().memberId(), 0, 0));
+  }
+
+  @Override
+  public Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
+    return checkWithdrawal(withdrawal, findLocation(withdrawal.proposalId()));
+  }
+
+  public Optional<Rejection> checkWithdrawal(Withdrawal withdrawal, Optional<Location> location) {
+    Digest proposalId = withdrawal.proposalId();
+    if (location.isEmpty()) {
+      return ProposalRules.reject(Rejection.Code.NOT_OPEN, "proposal %s is not open", proposalId);
+    }
+    BatchSummary batch = location.get().batch;
+    String memberId = getProposals(batch).get(location.get().position).proposal().memberId();
+    if (!epoch
+        .snapshot()
+        .findMember(memberId)
+        .map(MemberInfo::key)
+        .equals(Optional.of(withdrawal.memberKey()))) {
+      return ProposalRules.reject(
+          Rejection.Code.NOT_OPEN,
+          "member_key %s is not the current key of member %s, which signed proposal %s",
+          withdrawal.memberKey(),
+          memberId,
+          proposalId);
+    }
+    return isVoid(batch)
+        ? ProposalRules.reject(
+            Rejection.Code.OVERLOADED,
+            "proposal %s waits to be opened in epoch %s",
+            proposalId,
+            epoch.number())
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<OpenProposal> findOpenProposal(Digest proposalId) {
+    return findLocation(proposalId)
+        .map(
+            location ->
+                new OpenProposal(
+                    getProposals(location.batch).get(location.position),
+                    findBatch(location.batch.hash()),
+                    location.position));
+  }
+
+  @Override
+  public Optional<String> findSupersededReason(Proposal proposal) {
+    long keyVersion = findValue(proposal.type(), proposal.key()).map(KeyValue::version).orElse(0L);
+    return new PendingChanges(this).applyProposal(proposal, keyVersion);
+  }
+
+  /** Scans 8 bytes per open proposal, which spares the hot path an index by ID. */
+  public Optional<Location> findLocation(Digest proposalId) {
+    return batches.byHeight().values().stream()
+        .filter(batch -> batch.open().containsPrefixOf(proposalId))
+        .flatMap(
+            batch -> {
+              List<SignedProposal> proposals = getProposals(batch);
+              return batch.open().positions().stream()
+                  .filter(position -> proposals.get(position).id().equals(proposalId))
+                  .mapToObj(position -> new Location(batch, position));
+            })
+        .findFirst();
+  }
+
+  @Override
+  public boolean containsProposal(SignedProposal proposal) {
+    return overlay.hasOpened(OpenedId.of(proposal));
+  }
+
+  @Override
+  public boolean isNewEvidence(Evidence evidence) {
+    return !listNewOffenders(evidence).isEmpty();
+  }
+
+  /** Returns the IDs of the offenders that have no entry for the evidence's epoch and kind. */
+  public List<String> listNewOffenders(Evidence evidence) {
+    if (evidence.epoch() > epoch.number()) {
+      return List.of();
+    }
+    Snapshot snapshot =
+        (evidence.epoch() == epoch.number() ? epoch : overlay.getEpoch(evidence.epoch()))
+            .snapshot();
+    if (!evidence.first().attestation().fitsNodeCount(snapshot.nodeCount())
+        || !evidence.second().attestation().fitsNodeCount(snapshot.nodeCount())) {
+      return List.of();
+    }
+    OffenseKind kind = evidence.kind();
+    return evidence
+        .streamOffenders()
+        .mapToObj(nodeIndex -> snapshot.getNode(nodeIndex).nodeId())
+        .filter(
+            nodeId ->
+                overlay.getState(StateKeys.forOffense(nodeId, evidence.epoch(), kind)) == null)
+        .toList();
+  }
+
+  @Override
+  public boolean hasOffense(String nodeId) {
+    return overlay.getState(StateKeys.forOffender(nodeId)) != null;
+  }
+
+  @Override
+  public Optional<Batch> findBatch(Digest openingHash) {
+    return findActiveBatch(openingHash).map(this::createView);
+  }
+
+  public Optional<BatchSummary> findActiveBatch(Digest openingHash) {
+    return batches.findBatch(openingHash).filter(batch -> !isVoid(batch));
+  }
+
+  @Override
+  public Collection<Batch> getBatches() {
+    PSortedMap<Long, BatchSummary> all = batches.byHeight();
+    return Collections2.transform(
+        (hasVoidBatch() ? all.tailMap(root.boundaryHeight(), false) : all).values(),
+        this::createView);
+  }
+
+  @Override
+  public Optional<KeyValue> findValue(String type, String key) {
+    return KeyValue.findInTable(overlay, type, key);
+  }
+
+  @Override
+  public boolean hasQueuedWork() {
+    return hasPendingChanges() || hasVoidBatch();
+  }
+
+  @Override
+  public boolean hasDueExpiry(long timestampMs) {
+    return batches.hasDeadlineBetween(0, timestampMs);
+  }
+
+  @Override
+  public boolean advancesExpiry(int leaderIndex, long timestampMs) {
+    return hasDueExpiry(root.leaders().getExpiryTimeMs(epoch.snapshot()))
+        || batches.hasDeadlineBetween(root.leaders().getLastTimeMs(leaderIndex), timestampMs);
+  }
+
+  public boolean hasPendingChanges() {
+    return !root.pendingChanges().isEmpty();
+  }
+
+  /** Returns whether the batch belongs to an earlier epoch, so that no ballot counts for it. */
+  public boolean isVoid(BatchSummary batch) {
+    return batch.height() <= root.boundaryHeight();
+  }
+
+  private boolean hasVoidBatch() {
+    return !batches.byHeight().isEmpty() && batches.byHeight().firstKey() <= root.boundaryHeight();
+  }
+
+  public List<SignedProposal> getProposals(BatchSummary batch) {
+    return context.batchCache.getProposals(batch, overlay);
+  }
+
+  public Tally getTally(BatchSummary batch) {
+    return context.batchCache.getTally(batch, overlay);
+  }
+
+  public Batch createView(BatchSummary batch) {
+    return new BatchView(batch, overlay, context.batchCache);
+  }
+}

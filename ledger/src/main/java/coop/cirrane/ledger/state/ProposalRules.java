@@ -1,0 +1,117 @@
+package coop.cirrane.ledger.state;
+
+import com.google.errorprone.annotations.FormatMethod;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.governance.Governance;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for opening a proposal. */
+public final class ProposalRules {
+  private ProposalRules() {}
+
+  /** Returns why the value does not suit the proposal's type. Needs no state; thread-safe. */
+  public static Optional<Rejection> checkValue(Proposal proposal) {
+    try {
+      JsonSyntax.checkValue(proposal.value());
+      if (Governance.isGovernanceType(proposal.type())) {
+        Governance.parseEffect(proposal);
+      }
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage());
+    }
+  }
+
+  /**
+   * Returns the edit of {@code snapshot} that the proposal makes, if its type makes one. Throws
+   * {@link IllegalArgumentException} if the edit does not apply.
+   */
+  public static Optional<SnapshotChange> findChange(
+      Proposal proposal, Snapshot snapshot, SignatureScheme scheme) {
+    return Governance.isGovernanceType(proposal.type())
+        ? Optional.of(Governance.parseEffect(proposal).createChange(snapshot, scheme))
+        : Optional.empty();
+  }
+
+  /** Checks everything except the caps on open proposals. */
+  public static Optional<Rejection> checkProposal(
+      ChainState state, SignedProposal signed, long timestampMs) {
+    Proposal proposal = signed.proposal();
+    if (proposal.deadlineMs() < timestampMs) {
+      return reject(
+          Rejection.Code.DEADLINE_PASSED,
+          "deadline_ms %s is before the ledger time %s",
+          proposal.deadlineMs(),
+          timestampMs);
+    }
+    if (state.containsProposal(signed)) {
+      return reject(Rejection.Code.DUPLICATE, "the chain already holds proposal %s", signed.id());
+    }
+    if (proposal.deadlineMs() - timestampMs > Limits.MAX_DEADLINE_INTERVAL_MS) {
+      return reject(
+          Rejection.Code.DEADLINE_TOO_FAR,
+          "deadline_ms %s is more than %s ms after the ledger time %s",
+          proposal.deadlineMs(),
+          Limits.MAX_DEADLINE_INTERVAL_MS,
+          timestampMs);
+    }
+    Optional<MemberInfo> member = state.epoch().snapshot().findMember(proposal.memberId());
+    if (member.isEmpty()) {
+      return reject(Rejection.Code.UNKNOWN_MEMBER, "unknown member_id %s", proposal.memberId());
+    }
+    if (!member.get().key().equals(proposal.memberKey())) {
+      return reject(
+          Rejection.Code.UNKNOWN_MEMBER,
+          "member_key %s is not the key of member %s in epoch %s",
+          proposal.memberKey(),
+          proposal.memberId(),
+          state.epoch().number());
+    }
+    if (state.epoch().genesis().findType(proposal.type()).isEmpty()) {
+      return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.type());
+    }
+    return checkValue(proposal);
+  }
+
+  /** Checks the caps, given the proposals that the block has opened so far. */
+  public static Optional<Rejection> checkCapacity(
+      BatchIndex batches, String memberId, int addedCount, int memberAddedCount) {
+    BatchIndex.Usage usage = batches.getUsage(memberId);
+    if (usage.proposalCount() + memberAddedCount >= LedgerLimits.MAX_OPEN_PROPOSALS_PER_MEMBER) {
+      return rejectAtLimit(
+          "open proposals of member " + memberId, LedgerLimits.MAX_OPEN_PROPOSALS_PER_MEMBER);
+    }
+    if (usage.batchCount() >= LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER) {
+      return rejectAtLimit(
+          "batches with open proposals of member " + memberId,
+          LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER);
+    }
+    if (batches.openProposalCount() + addedCount >= LedgerLimits.MAX_OPEN_PROPOSALS) {
+      return rejectAtLimit("open proposals", LedgerLimits.MAX_OPEN_PROPOSALS);
+    }
+    return batches.byHeight().size() >= LedgerLimits.MAX_BATCHES
+        ? rejectAtLimit("batches", LedgerLimits.MAX_BATCHES)
+        : Optional.empty();
+  }
+
+  private static Optional<Rejection> rejectAtLimit(String subject, int limit) {
+    return reject(
+        Rejection.Code.OVERLOADED, "the number of %s is at its limit of %s", subject, limit);
+  }
+
+  @FormatMethod
+  static Optional<Rejection> reject(
+      Rejection.Code code, String format, @Nullable Object... arguments) {
+    return Optional.of(new Rejection(code, String.format(Locale.ROOT, format, arguments)));
+  }
+}

@@ -1,0 +1,47 @@
+package coop.cirrane.ledger.state;
+
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.table.StateTable;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** What all states of one state machine share. */
+public final class StateContext {
+  public final Genesis genesis;
+  public final SignatureScheme scheme;
+  public final LedgerStore store;
+  public final StateTable table;
+  public final BiConsumer<ExecutedBlock, Optional<Head>> storeBlock;
+  public final EpochHistory epochs;
+  public final OpenedIndex openedIndex;
+  final VersionCache versionCache;
+  public final BatchCache batchCache = new BatchCache();
+
+  /** The height up to which {@link #table} holds the overlays' rows. */
+  public long finalizedHeight;
+
+  /** Opens the active state of {@code store}. */
+  public StateContext(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
+    this(genesis, scheme, store, StateTable.openActive(store), store::append);
+  }
+
+  public StateContext(
+      Genesis genesis,
+      SignatureScheme scheme,
+      LedgerStore store,
+      StateTable table,
+      BiConsumer<ExecutedBlock, Optional<Head>> storeBlock) {
+    this.storeBlock = storeBlock;
+    this.genesis = genesis;
+    this.scheme = scheme;
+    this.store = store;
+    this.table = table;
+    openedIndex = new OpenedIndex(table);
+    versionCache = new VersionCache(store.getVersionCacheKeyCount());
+    epochs = new EpochHistory(genesis, store);
+  }
+}

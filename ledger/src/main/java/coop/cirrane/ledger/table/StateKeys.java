@@ -1,0 +1,130 @@
+package coop.cirrane.ledger.table;
+
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.evidence.OffenseKind;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The key layout of the state table. Rows from {@link #forCommittedStart} to {@link
+ * #forCommittedEnd} are covered by the {@link StateLog}. The others follow from those or from the
+ * tip's header.
+ */
+public final class StateKeys {
+  private static final byte TIP = 0x01;
+  private static final byte LOG_SEGMENT = 0x02;
+  private static final byte OPENED_ID = 0x03;
+  private static final byte IMPORTED_BLOCK = 0x04;
+  private static final byte EXPECTED_HASH = 0x05;
+  private static final byte BATCH = 0x10;
+  private static final byte CARRIED_PROPOSALS = 0x11;
+  private static final byte BALLOT_RECORDS = 0x12;
+  private static final byte NEAR_OPENED_LIST = 0x13;
+  private static final byte VALUE = 0x14;
+  private static final byte OFFENSE = 0x15;
+  private static final byte OFFENDER = 0x16;
+  private static final byte REJOIN = 0x17;
+  private static final byte SNAPSHOT = 0x18;
+  private static final byte FAR_OPENED_LIST = 0x19;
+
+  public static byte[] forCommittedStart() {
+    return new byte[] {BATCH};
+  }
+
+  public static byte[] forCommittedEnd() {
+    return new byte[] {0x20};
+  }
+
+  private StateKeys() {}
+
+  public static byte[] forTip() {
+    return new byte[] {TIP};
+  }
+
+  public static byte[] forLogSegment(long height) {
+    return createKey(LOG_SEGMENT, height);
+  }
+
+  /** The deadline comes first, so that one range deletion drops the IDs that cannot recur. */
+  public static byte[] forOpenedId(OpenedId id) {
+    return new ByteWriter(1 + OpenedId.BYTE_COUNT).writeByte(OPENED_ID).write(id).toBytes();
+  }
+
+  public static byte[] forImportedBlock(long height) {
+    return createKey(IMPORTED_BLOCK, height);
+  }
+
+  public static boolean isImportedBlock(byte[] key) {
+    return key.length == 9 && key[0] == IMPORTED_BLOCK;
+  }
+
+  /** Holds the hash that a row must have, while a checkpoint is staged. */
+  public static byte[] forExpectedHash(byte[] key) {
+    return ByteBuffer.allocate(1 + key.length).put(EXPECTED_HASH).put(key).array();
+  }
+
+  public static byte[] forBatch(long height) {
+    return createKey(BATCH, height);
+  }
+
+  public static byte[] forCarriedProposals(long height) {
+    return createKey(CARRIED_PROPOSALS, height);
+  }
+
+  public static byte[] forBallotRecords(long height, int rowIndex) {
+    return ByteBuffer.allocate(13).put(BALLOT_RECORDS).putLong(height).putInt(rowIndex).array();
+  }
+
+  public static byte[] forOpenedList(boolean isNear, long lastDeadlineMs, long height) {
+    return ByteBuffer.allocate(17)
+        .put(isNear ? NEAR_OPENED_LIST : FAR_OPENED_LIST)
+        .putLong(lastDeadlineMs)
+        .putLong(height)
+        .array();
+  }
+
+  /** Returns whether the row lists only proposals whose deadline is before {@code timestampMs}. */
+  public static boolean isObsolete(byte[] key, long timestampMs) {
+    return (key[0] == NEAR_OPENED_LIST || key[0] == FAR_OPENED_LIST)
+        && ByteBuffer.wrap(key).getLong(1) < timestampMs;
+  }
+
+  public static byte[] forValue(String type, String key) {
+    return startKey(VALUE, type).writeFixed(key.getBytes(StandardCharsets.UTF_8)).toBytes();
+  }
+
+  public static byte[] forOffense(String nodeId, long epoch, OffenseKind kind) {
+    return startKey(OFFENSE, nodeId).writeLong(epoch).writeEnum(kind).toBytes();
+  }
+
+  public static byte[] forOffender(String nodeId) {
+    return startKey(OFFENDER, nodeId).toBytes();
+  }
+
+  public static byte[] forRejoin(String nodeId) {
+    return startKey(REJOIN, nodeId).toBytes();
+  }
+
+  public static byte[] forSnapshot() {
+    return new byte[] {SNAPSHOT};
+  }
+
+  /** Returns the least key above {@code key}. */
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Returns the number that follows the prefix of a batch, block or log segment key. */
+  public static long readHeight(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  private static byte[] createKey(byte prefix, long number) {
+    return ByteBuffer.allocate(9).put(prefix).putLong(number).array();
+  }
+
+  private static ByteWriter startKey(byte prefix, String identifier) {
+    return new ByteWriter(64).writeByte(prefix).writeString(identifier);
+  }
+}
