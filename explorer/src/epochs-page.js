@@ -48,5 +48,11 @@ function describeChange(change) {
       return `${change.member_id}: added or given a new key`;
     case "remove_member":
       return `${change.member_id}: removed`;
+    case "set_rules_version":
+      return `Rules version ${change.rules_version}`;
+    case "put_type":
+      return `${change.name}: threshold set to ${change.threshold_percent}%`;
+    case "set_quotas":
+      return `Budget per member: ${formatInteger(change.budget_bytes)} bytes, refilled by ${formatInteger(change.refill_bytes_per_day)} a day`;
   }
 }

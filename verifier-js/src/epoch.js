@@ -1,13 +1,14 @@
 import { fromHex } from "./bytes.js";
-import { checkEqual, checkProof } from "./errors.js";
-import { encodeTag, hashTagged, HEADER, I64, SHEET, SNAPSHOT, STATEMENT, ZERO_HASH } from "./formats.js";
+import { checkEqual, checkProof, UnsupportedRulesError } from "./errors.js";
+import { encodeTag, hashTagged, HEADER, I64, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
 import { decodeBlsKey, verifyBlsAggregate, verifyEd25519 } from "./primitives.js";
-import { applyChanges, sumWeights, validateSnapshot } from "./snapshot.js";
+import { applyChanges, hashSnapshot, sumWeights, validateSnapshot } from "./snapshot.js";
 
 /** @import { Attestation, Head, Header, Node, Sheet, Snapshot, Statement, Transition } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
+const LATEST_RULES_VERSION = 2;
 
 /**
  * Decompressing a key costs a square root, so the epochs of one chain share the results.
@@ -38,7 +39,10 @@ export class Epoch {
     this.#genesis = genesis;
     this.#blsKeys = blsKeys;
     this.snapshot = snapshot;
-    this.snapshotHash = hashTagged("snapshot", SNAPSHOT.encode(snapshot));
+    this.snapshotHash = hashSnapshot(snapshot);
+    this.rulesVersion = snapshot.rulesVersion;
+    const types = snapshot.charter?.types ?? genesis.types;
+    this.thresholdPercentByType = new Map(types.map((type) => [type.name, type.threshold_percent]));
     this.totalWeight = sumWeights(snapshot.nodes);
     this.#scope = genesis.ledgerId + I64.encode(snapshot.epoch) + this.snapshotHash;
   }
@@ -109,7 +113,8 @@ export class Epoch {
    * @returns {Node[]} the signers
    */
   #verifyAttestation(path, messageHex, attestation) {
-    const { nodes } = this.snapshot;
+    const { epoch, nodes } = this.snapshot;
+    if (this.rulesVersion > LATEST_RULES_VERSION) throw new UnsupportedRulesError(epoch, this.rulesVersion);
     const message = fromHex(messageHex);
     const signature = fromHex(attestation.signature);
     if ("signer_index" in attestation) {

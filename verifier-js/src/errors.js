@@ -4,6 +4,17 @@ export class FormatError extends Error {}
 /** The input is well formed, and a verification step failed. */
 export class VerificationError extends Error {}
 
+/** The proof needs a later rules version than this verifier implements. It is not a verdict. */
+export class UnsupportedRulesError extends Error {
+  /**
+   * @param {number} epochNumber
+   * @param {number} rulesVersion
+   */
+  constructor(epochNumber, rulesVersion) {
+    super(`epoch ${epochNumber} has rules_version ${rulesVersion}, which needs a newer verifier`);
+  }
+}
+
 /**
  * @param {unknown} condition
  * @param {string} failureMessage

@@ -24,6 +24,7 @@ import { sha256 } from "./primitives.js";
 
 export const ZERO_HASH = "00".repeat(32);
 export const MAX_NODE_COUNT = 2048;
+export const MAX_TYPE_COUNT = 64;
 const MAX_BATCH_SIZE = 4096;
 
 export const I32 = defineI32();
@@ -51,15 +52,26 @@ const NODE_FIELDS = {
 const MEMBER = defineRecord(MEMBER_FIELDS);
 export const NODE = defineRecord(NODE_FIELDS);
 const MEMBERSHIP_FIELDS = { members: defineList(MEMBER, MAX_NODE_COUNT), nodes: defineList(NODE, MAX_NODE_COUNT) };
-export const SNAPSHOT = defineRecord({ epoch: I64, ...MEMBERSHIP_FIELDS });
+export const MEMBERSHIP = defineRecord({ epoch: I64, ...MEMBERSHIP_FIELDS });
 
-const CHARTER_FIELDS = {
-  name: IDENTIFIER,
-  commit_quorum_percent: defineOptional(PERCENT, 0),
-  types: defineList(defineRecord({ name: IDENTIFIER, threshold_percent: PERCENT }), 64),
-};
-export const HASHED_GENESIS = defineRecord({ ...CHARTER_FIELDS, snapshot_hash: HASH });
-export const GENESIS = defineRecord({ version: VERSION, ...CHARTER_FIELDS, ...MEMBERSHIP_FIELDS });
+const RULES_VERSION = defineU8(2, 127);
+const TYPE_FIELDS = { name: IDENTIFIER, threshold_percent: PERCENT };
+const TYPES = defineList(defineRecord(TYPE_FIELDS), MAX_TYPE_COUNT + 1);
+const QUOTA_BYTES = defineI64(2 ** 20, 2 ** 50);
+const QUOTA_FIELDS = { budget_bytes: QUOTA_BYTES, refill_bytes_per_day: QUOTA_BYTES };
+export const QUOTAS = defineRecord(QUOTA_FIELDS);
+export const CHARTER = defineRecord({ types: TYPES, quotas: QUOTAS });
+
+const GENESIS_FIELDS = { name: IDENTIFIER, commit_quorum_percent: defineOptional(PERCENT, 0), types: TYPES };
+export const HASHED_GENESIS = defineRecord({ ...GENESIS_FIELDS, snapshot_hash: HASH });
+const GENESIS_FILE_FIELDS = { version: VERSION, ...GENESIS_FIELDS, ...MEMBERSHIP_FIELDS };
+export const GENESIS = defineUnion(
+  {
+    version1: defineRecord(GENESIS_FILE_FIELDS),
+    later: defineRecord({ ...GENESIS_FILE_FIELDS, rules_version: RULES_VERSION, quotas: QUOTAS }),
+  },
+  (object) => ("rules_version" in object ? "later" : "version1"),
+);
 
 const PROPOSAL_FIELDS = {
   member_id: IDENTIFIER,
@@ -150,6 +162,9 @@ const CHANGE = defineUnion({
   remove_node: defineRecord({ kind: defineEnum(["remove_node"], 2), node_id: IDENTIFIER }),
   put_member: defineRecord({ kind: defineEnum(["put_member"], 3), ...MEMBER_FIELDS }),
   remove_member: defineRecord({ kind: defineEnum(["remove_member"], 4), member_id: IDENTIFIER }),
+  set_rules_version: defineRecord({ kind: defineEnum(["set_rules_version"], 5), rules_version: RULES_VERSION }),
+  put_type: defineRecord({ kind: defineEnum(["put_type"], 6), ...TYPE_FIELDS }),
+  set_quotas: defineRecord({ kind: defineEnum(["set_quotas"], 7), ...QUOTA_FIELDS }),
 });
 const TRANSITION = defineRecord({ closing_head: HEAD, changes: defineList(CHANGE, 4 * MAX_NODE_COUNT) });
 const TRANSITIONS = defineList(TRANSITION);
@@ -188,7 +203,8 @@ export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS }
 /**
  * @typedef {ValueOf<typeof MEMBER>} Member
  * @typedef {ValueOf<typeof NODE>} Node
- * @typedef {ValueOf<typeof SNAPSHOT>} Snapshot
+ * @typedef {ValueOf<typeof CHARTER>} Charter
+ * @typedef {ValueOf<typeof MEMBERSHIP> & {rulesVersion: number, charter?: Charter}} Snapshot
  * @typedef {ValueOf<typeof HEADER>} Header
  * @typedef {ValueOf<typeof HEAD>} Head
  * @typedef {ValueOf<typeof CHANGE>} Change

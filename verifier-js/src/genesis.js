@@ -1,14 +1,14 @@
-import { checkProof, FormatError, VerificationError } from "./errors.js";
-import { GENESIS, HASHED_GENESIS, hashTagged, SNAPSHOT } from "./formats.js";
+import { FormatError, VerificationError } from "./errors.js";
+import { GENESIS, HASHED_GENESIS, hashTagged } from "./formats.js";
 import { parseStrictJson } from "./json.js";
-import { checkDistinct, sortById, validateSnapshot } from "./snapshot.js";
+import { hashSnapshot, sortById, validateSnapshot, validateTypes } from "./snapshot.js";
 
 /**
  * @typedef {object} Genesis
  * @property {string} name
  * @property {string} ledgerId the genesis hash
  * @property {number} commitQuorumPercent 0 if absent
- * @property {Map<string, number>} thresholdPercentByType
+ * @property {import("./formats.js").Charter["types"]} types
  * @property {import("./formats.js").Snapshot} snapshot
  */
 
@@ -21,26 +21,24 @@ export function parseGenesis(bytes) {
   const document = GENESIS.parse(parseStrictJson(bytes), "genesis");
   const types = sortById(document.types, "name");
   const snapshot = {
+    rulesVersion: "rules_version" in document ? document.rules_version : 1,
+    charter: "quotas" in document ? { types, quotas: document.quotas } : undefined,
     epoch: 0,
     members: sortById(document.members, "member_id"),
     nodes: sortById(document.nodes, "node_id"),
   };
   try {
-    checkProof(types.length > 0, "types is empty");
-    checkDistinct(
-      "type",
-      types.map((type) => type.name),
-    );
+    validateTypes(types, snapshot.rulesVersion);
     validateSnapshot(snapshot);
   } catch (cause) {
     throw cause instanceof VerificationError ? new FormatError(`invalid genesis: ${cause.message}`, { cause }) : cause;
   }
-  const snapshotHash = hashTagged("snapshot", SNAPSHOT.encode(snapshot));
+  const snapshotHash = hashSnapshot(snapshot);
   return {
     name: document.name,
     ledgerId: hashTagged("genesis", HASHED_GENESIS.encode({ ...document, types, snapshot_hash: snapshotHash })),
     commitQuorumPercent: document.commit_quorum_percent ?? 0,
-    thresholdPercentByType: new Map(types.map((type) => [type.name, type.threshold_percent])),
+    types,
     snapshot,
   };
 }

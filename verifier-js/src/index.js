@@ -6,7 +6,7 @@ import { EPOCH_CHAIN, EVIDENCE_PROOF, HEAD, RECEIPT } from "./formats.js";
 import { parseStrictJson } from "./json.js";
 import { verifyReceipt } from "./receipt.js";
 
-export { FormatError, VerificationError } from "./errors.js";
+export { FormatError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
 export { MAX_DOCUMENT_BYTES } from "./json.js";
 

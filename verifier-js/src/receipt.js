@@ -34,8 +34,11 @@ export function verifyReceipt(genesis, receipt, requiredHead) {
   verifyProposal(genesis, receipt);
 
   checkEqual("the hash of opening_header", hashHeader(opening_header), entry.opening_hash);
-  checkEqual("opening_header.epoch", opening_header.epoch, entry.epoch);
-  checkEqual("opening_header.snapshot_hash", opening_header.snapshot_hash, epoch.snapshotHash);
+  const isCarried = epoch.rulesVersion > 1 && opening_header.epoch < entry.epoch;
+  if (!isCarried) {
+    checkEqual("opening_header.epoch", opening_header.epoch, entry.epoch);
+    checkEqual("opening_header.snapshot_hash", opening_header.snapshot_hash, epoch.snapshotHash);
+  }
   const batchRoot = computeRoot(
     "batch_path",
     entry.proposal_id,
@@ -49,8 +52,8 @@ export function verifyReceipt(genesis, receipt, requiredHead) {
   );
 
   verifyBallots(epoch, receipt);
-  const thresholdPercent = genesis.thresholdPercentByType.get(proposal.type);
-  checkProof(thresholdPercent, `the genesis has no proposal type ${proposal.type}`);
+  const thresholdPercent = epoch.thresholdPercentByType.get(proposal.type);
+  checkProof(thresholdPercent, `epoch ${entry.epoch} has no proposal type ${proposal.type}`);
   const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
   const isJustified = {
     passed: entry.yes_weight >= requiredWeight,

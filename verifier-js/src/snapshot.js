@@ -1,7 +1,7 @@
 import { checkProof } from "./errors.js";
-import { MAX_NODE_COUNT, NODE } from "./formats.js";
+import { CHARTER, hashTagged, MAX_NODE_COUNT, MAX_TYPE_COUNT, MEMBERSHIP, NODE, QUOTAS } from "./formats.js";
 
-/** @import { Change, Node, Snapshot } from "./formats.js" */
+/** @import { Change, Charter, Node, Snapshot } from "./formats.js" */
 
 const MAX_WEIGHT = 10_000;
 const ADDRESS = /^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f]*:[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$/;
@@ -36,7 +36,39 @@ export function sumWeights(nodes) {
 }
 
 /** @param {Snapshot} snapshot */
-export function validateSnapshot({ members, nodes }) {
+export function encodeSnapshot(snapshot) {
+  const prefix = snapshot.charter ? (0x80 + snapshot.rulesVersion).toString(16) + CHARTER.encode(snapshot.charter) : "";
+  return prefix + MEMBERSHIP.encode(snapshot);
+}
+
+/** @param {Snapshot} snapshot */
+export function hashSnapshot(snapshot) {
+  return hashTagged("snapshot", encodeSnapshot(snapshot));
+}
+
+/**
+ * @param {Charter["types"]} types
+ * @param {number} rulesVersion
+ */
+export function validateTypes(types, rulesVersion) {
+  const maxCount = rulesVersion === 1 ? MAX_TYPE_COUNT : MAX_TYPE_COUNT + 1;
+  checkProof(types.length > 0 && types.length <= maxCount, `there are ${types.length} types, expected 1..${maxCount}`);
+  checkDistinct(
+    "type",
+    types.map((type) => type.name),
+  );
+  const highestPercent = Math.max(...types.map((type) => type.threshold_percent));
+  checkProof(
+    rulesVersion === 1 ||
+      types.some((type) => type.name === "charter_change" && type.threshold_percent === highestPercent),
+    "types must hold charter_change at the highest threshold_percent",
+  );
+}
+
+/** @param {Snapshot} snapshot */
+export function validateSnapshot({ rulesVersion, charter, members, nodes }) {
+  checkProof(!charter === (rulesVersion === 1), "a snapshot has a charter exactly if its rules_version is above 1");
+  if (charter) validateTypes(charter.types, rulesVersion);
   checkProof(
     nodes.length >= 4 && nodes.length <= MAX_NODE_COUNT,
     `a snapshot has ${nodes.length} nodes, expected 4..${MAX_NODE_COUNT}`,
@@ -66,11 +98,25 @@ export function validateSnapshot({ members, nodes }) {
 }
 
 /** @param {Snapshot} snapshot */
-function indexById({ members, nodes }) {
+function createDraft({ rulesVersion, charter, members, nodes }) {
   return {
+    rulesVersion,
+    types: new Map(charter?.types.map((type) => [type.name, type])),
+    quotas: charter?.quotas,
     members: new Map(members.map((member) => [member.member_id, member])),
     nodes: new Map(nodes.map((node) => [node.node_id, node])),
   };
+}
+
+/**
+ * @param {Change} change
+ * @returns {string} the section number and the subject, which sort in the order of a difference
+ */
+function getSortKey(change) {
+  if (change.kind === "set_rules_version") return "0 rules_version";
+  if (change.kind === "put_type") return `1 type ${change.name}`;
+  if (change.kind === "set_quotas") return "2 quotas";
+  return "node_id" in change ? `4 node ${change.node_id}` : `3 member ${change.member_id}`;
 }
 
 /**
@@ -81,16 +127,21 @@ function indexById({ members, nodes }) {
  * @returns {Snapshot}
  */
 export function applyChanges(snapshot, changes) {
-  const { members, nodes } = indexById(snapshot);
+  const draft = createDraft(snapshot);
   // A list is the difference if each change has an effect, and its (section, ID) keys strictly increase.
   let previousKey = "";
   for (const change of changes) {
-    const key = "node_id" in change ? `node ${change.node_id}` : `member ${change.member_id}`;
-    checkProof(key > previousKey, `the change of ${key} is repeated or out of order`);
+    const key = getSortKey(change);
+    const subject = key.slice(2);
+    checkProof(key > previousKey, `the change of ${subject} is repeated or out of order`);
     previousKey = key;
-    checkProof(applyChange(members, nodes, change), `${change.kind} of ${key} is not the difference of the snapshots`);
+    checkProof(applyChange(draft, change), `${change.kind} of ${subject} is not the difference of the snapshots`);
   }
+  const { rulesVersion, types, quotas, members, nodes } = draft;
+  checkProof(!quotas === (types.size === 0), "a charter needs both types and quotas");
   return {
+    rulesVersion,
+    charter: quotas && { types: sortById(types.values(), "name"), quotas },
     epoch: snapshot.epoch + 1,
     members: sortById(members.values(), "member_id"),
     nodes: sortById(nodes.values(), "node_id"),
@@ -98,13 +149,24 @@ export function applyChanges(snapshot, changes) {
 }
 
 /**
- * @param {Map<string, import("./formats.js").Member>} members
- * @param {Map<string, Node>} nodes
+ * @param {ReturnType<typeof createDraft>} draft
  * @param {Change} change
  * @returns {boolean} whether the change has an effect and is of the kind that the difference requires
  */
-function applyChange(members, nodes, change) {
+function applyChange(draft, change) {
+  const { rulesVersion, types, quotas, members, nodes } = draft;
   switch (change.kind) {
+    case "set_rules_version":
+      draft.rulesVersion = change.rules_version;
+      return change.rules_version > rulesVersion;
+    case "put_type": {
+      const previousPercent = types.get(change.name)?.threshold_percent;
+      types.set(change.name, change);
+      return previousPercent !== change.threshold_percent;
+    }
+    case "set_quotas":
+      draft.quotas = change;
+      return !quotas || QUOTAS.encode(quotas) !== QUOTAS.encode(change);
     case "remove_member":
       return members.delete(change.member_id);
     case "remove_node":

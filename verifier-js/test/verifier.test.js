@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DECISION_ENTRY, EVIDENCE, HEADER, PROPOSAL, SNAPSHOT } from "../src/formats.js";
+import { DECISION_ENTRY, EVIDENCE, HEADER, PROPOSAL } from "../src/formats.js";
 import { FormatError, parseGenesis, VerificationError, verifyProof } from "../src/index.js";
-import { applyChanges } from "../src/snapshot.js";
+import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
 import { readJsonVector, readVector } from "./vectors.js";
 
 const genesis = parseGenesis(readVector("genesis.json"));
@@ -12,17 +12,21 @@ const isRefusal = (error) => error instanceof VerificationError || error instanc
 /** @param {unknown} document */
 const encodeJson = (document) => Buffer.from(JSON.stringify(document));
 
-for (const { file, kind, valid, description } of readJsonVector("cases.json")) {
-  test(`${file}: ${description}`, () => {
-    if (valid) assert.equal(verifyProof(genesis, readVector(file)).kind, kind);
-    else assert.throws(() => verifyProof(genesis, readVector(file)), isRefusal);
-  });
+for (const directory of ["", "version-1/"]) {
+  const caseGenesis = parseGenesis(readVector(`${directory}genesis.json`));
+  for (const { file, kind, valid, description } of readJsonVector(`${directory}cases.json`)) {
+    test(`${directory}${file}: ${description}`, () => {
+      const bytes = readVector(directory + file);
+      if (valid) assert.equal(verifyProof(caseGenesis, bytes).kind, kind);
+      else assert.throws(() => verifyProof(caseGenesis, bytes), isRefusal);
+    });
+  }
 }
 
 test("reproduces the intermediate encodings", () => {
   const expected = readJsonVector("encodings.json");
   const receipt = readJsonVector("valid/receipt-unanimous.json");
-  assert.equal(SNAPSHOT.encode(genesis.snapshot), expected.snapshot);
+  assert.equal(encodeSnapshot(genesis.snapshot), expected.snapshot);
   assert.equal(genesis.ledgerId, expected.ledger_id);
   assert.equal(PROPOSAL.encode(receipt.proposal), expected.proposal);
   assert.equal(HEADER.encode(receipt.opening_header), expected.opening_header);

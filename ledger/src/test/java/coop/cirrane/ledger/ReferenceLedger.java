@@ -93,7 +93,7 @@ final class ReferenceLedger {
   private Optional<Outcome> findOutcome(Poll poll, BlockBody body, Epoch epoch) {
     Snapshot snapshot = epoch.snapshot();
     long scaledThreshold =
-        epoch.genesis().findType(poll.proposal.type()).orElseThrow().thresholdPercent()
+        epoch.findType(poll.proposal.type()).orElseThrow().thresholdPercent()
             * snapshot.totalWeight();
     long reachableWeight =
         snapshot.totalWeight()

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the commands on the committed data directory and test vectors. */
 class StorageCommandsTest {
   private static final Path ROOT = Path.of(System.getProperty("cirrane.root"));
-  private static final Path VECTORS = ROOT.resolve("test-vectors");
+  private static final Path VECTORS = ROOT.resolve("test-vectors/version-1");
 
   @TempDir private Path directory;
   private Path data;

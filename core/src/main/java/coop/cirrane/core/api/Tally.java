@@ -75,7 +75,7 @@ public record Tally(
         weightsByChoice[Choice.NO.ordinal()],
         weightsByChoice[Choice.ABSTAIN.ordinal()],
         weightsByChoice[Choice.BLANK.ordinal()],
-        epoch.getRequiredWeight(epoch.genesis().findType(signed.proposal().type()).orElseThrow()),
+        epoch.getRequiredWeight(epoch.findType(signed.proposal().type()).orElseThrow()),
         snapshot.totalWeight(),
         votes);
   }

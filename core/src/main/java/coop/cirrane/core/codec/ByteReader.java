@@ -56,6 +56,13 @@ public final class ByteReader {
     return Byte.toUnsignedInt(buffer[advance(1)]);
   }
 
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    offset--;
+    return value;
+  }
+
   public boolean readBoolean() {
     return readTag(2) == 1;
   }

@@ -1,9 +1,12 @@
 package coop.cirrane.core.epoch;
 
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.crypto.BlsCheck;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,6 +23,39 @@ public record Epoch(Genesis genesis, Snapshot snapshot) {
 
   public EpochId id() {
     return new EpochId(genesis.ledgerId(), snapshot.epoch(), snapshot.hash());
+  }
+
+  public int rulesVersion() {
+    return snapshot.rulesVersion();
+  }
+
+  public boolean isVersion1() {
+    return rulesVersion() == RulesVersion.FIRST;
+  }
+
+  /** Returns the proposal types in force, sorted by name. */
+  public List<ProposalType> types() {
+    return snapshot.charter().map(Charter::types).orElse(genesis.types());
+  }
+
+  public Optional<ProposalType> findType(String typeName) {
+    for (ProposalType type : types()) {
+      if (type.name().equals(typeName)) {
+        return Optional.of(type);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Throws {@link IllegalArgumentException}, which lists the types, if there is no such type. */
+  @CanIgnoreReturnValue
+  public ProposalType getType(String typeName) {
+    return findType(typeName)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "type must be one of %s, got \"%s\""
+                        .formatted(Lists.transform(types(), ProposalType::name), typeName)));
   }
 
   public long getCommitQuorum() {

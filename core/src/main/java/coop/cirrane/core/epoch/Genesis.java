@@ -2,8 +2,6 @@ package coop.cirrane.core.epoch;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteWriter;
@@ -11,10 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The root of trust of a ledger. Its hash is the ledger ID. */
@@ -22,11 +17,13 @@ public final class Genesis implements Encodable {
   private final String name;
   private final int commitQuorumPercent;
   private final List<ProposalType> types;
-  private final Map<String, ProposalType> typesByName = new HashMap<>();
   private final Snapshot snapshot;
   private final Digest ledgerId;
 
-  /** A {@code commitQuorumPercent} of 0 selects the least quorum above two-thirds. */
+  /**
+   * A {@code commitQuorumPercent} of 0 selects the least quorum above two-thirds. If {@code
+   * snapshot} has a charter, {@code types} and {@code charter_change} replace that charter's types.
+   */
   public Genesis(
       String name, int commitQuorumPercent, Collection<ProposalType> types, Snapshot snapshot) {
     Limits.checkIdentifier("name", name);
@@ -34,19 +31,23 @@ public final class Genesis implements Encodable {
         commitQuorumPercent == 0 || (commitQuorumPercent >= 67 && commitQuorumPercent <= 100),
         "commit_quorum_percent must be absent or in 67..100, got %s",
         commitQuorumPercent);
-    checkArgument(
-        !types.isEmpty() && types.size() <= Limits.MAX_TYPE_COUNT,
-        "type count must be in 1..%s, got %s",
-        Limits.MAX_TYPE_COUNT,
-        types.size());
     checkArgument(snapshot.epoch() == 0, "genesis epoch must be 0, got %s", snapshot.epoch());
-    for (ProposalType type : types) {
-      checkArgument(typesByName.put(type.name(), type) == null, "duplicate type %s", type.name());
-    }
     this.name = name;
     this.commitQuorumPercent = commitQuorumPercent;
-    this.types = ImmutableList.sortedCopyOf(Comparator.comparing(ProposalType::name), types);
-    this.snapshot = snapshot;
+    if (snapshot.charter().isEmpty()) {
+      this.types = ProposalType.sortByName(types, Limits.MAX_TYPE_COUNT);
+      this.snapshot = snapshot;
+    } else {
+      Charter charter = Charter.create(types, snapshot.charter().get().quotas());
+      this.types = charter.types();
+      this.snapshot =
+          new Snapshot(
+              snapshot.rulesVersion(),
+              0,
+              snapshot.members(),
+              snapshot.nodes(),
+              Optional.of(charter));
+    }
     ledgerId = Domain.GENESIS.hash(this);
   }
 
@@ -63,6 +64,7 @@ public final class Genesis implements Encodable {
     return commitQuorumPercent;
   }
 
+  /** Returns the types of epoch 0. {@link Epoch#types} has those of a later epoch. */
   public List<ProposalType> types() {
     return types;
   }
@@ -78,15 +80,10 @@ public final class Genesis implements Encodable {
   /** Throws {@link IllegalArgumentException}, which lists the types, if there is no such type. */
   @CanIgnoreReturnValue
   public ProposalType getType(String typeName) {
-    return findType(typeName)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "type must be one of %s, got \"%s\""
-                        .formatted(Lists.transform(types, ProposalType::name), typeName)));
+    return Epoch.createFirst(this).getType(typeName);
   }
 
   public Optional<ProposalType> findType(String typeName) {
-    return Optional.ofNullable(typesByName.get(typeName));
+    return Epoch.createFirst(this).findType(typeName);
   }
 }

@@ -7,6 +7,11 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** A kind of proposal and the share of the total weight that passes it. */
 public record ProposalType(String name, int thresholdPercent) implements Encodable {
@@ -15,6 +20,7 @@ public record ProposalType(String name, int thresholdPercent) implements Encodab
   public static final String NODE_BAN = "node_ban";
   public static final String WEIGHT_CHANGE = "weight_change";
   public static final String MEMBERSHIP_CHANGE = "membership_change";
+  public static final String CHARTER_CHANGE = "charter_change";
 
   public static final ImmutableList<ProposalType> DEFAULTS =
       ImmutableList.of(
@@ -31,6 +37,18 @@ public record ProposalType(String name, int thresholdPercent) implements Encodab
         "threshold_percent of type %s must be above two-thirds (67..100), got %s",
         name,
         thresholdPercent);
+  }
+
+  /** Throws {@link IllegalArgumentException} for a repeated name or a count out of range. */
+  static List<ProposalType> sortByName(Collection<ProposalType> types, int maxCount) {
+    checkArgument(
+        !types.isEmpty() && types.size() <= maxCount,
+        "type count must be in 1..%s, got %s",
+        maxCount,
+        types.size());
+    Set<String> names = new HashSet<>();
+    types.forEach(type -> checkArgument(names.add(type.name), "duplicate type %s", type.name));
+    return ImmutableList.sortedCopyOf(Comparator.comparing(ProposalType::name), types);
   }
 
   public static ProposalType read(ByteReader reader) {

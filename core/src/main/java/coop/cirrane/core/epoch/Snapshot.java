@@ -22,10 +22,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes, members, keys and weights of one epoch. Both lists are sorted by ID, and a node's
- * index is its position in the list. The constructor checks every rule that needs no cryptography.
+ * The rules version, charter, nodes, members, keys and weights of one epoch. Both lists are sorted
+ * by ID, and a node's index is its position in the list. The constructor checks every rule that
+ * needs no cryptography.
  */
 public final class Snapshot implements Encodable {
+  /** Marks the byte that holds a later version than 1, whose encoding starts with the epoch. */
+  private static final int VERSION_FLAG = 0x80;
+
+  private final int rulesVersion;
+  private final Optional<Charter> charter;
   private final long epoch;
   private final List<MemberInfo> members;
   private final List<NodeInfo> nodes;
@@ -35,7 +41,27 @@ public final class Snapshot implements Encodable {
   private final long totalWeight;
   private final Digest hash;
 
+  /** Creates a snapshot of the latest rules version, with the default charter. */
   public Snapshot(long epoch, Collection<MemberInfo> members, Collection<NodeInfo> nodes) {
+    this(RulesVersion.LATEST, epoch, members, nodes, Optional.of(Charter.DEFAULT));
+  }
+
+  public Snapshot(
+      int rulesVersion,
+      long epoch,
+      Collection<MemberInfo> members,
+      Collection<NodeInfo> nodes,
+      Optional<Charter> charter) {
+    checkArgument(
+        rulesVersion >= RulesVersion.FIRST && rulesVersion <= RulesVersion.MAX,
+        "rules_version must be in %s..%s, got %s",
+        RulesVersion.FIRST,
+        RulesVersion.MAX,
+        rulesVersion);
+    checkArgument(
+        charter.isEmpty() == (rulesVersion == RulesVersion.FIRST),
+        "a snapshot has a charter exactly if its rules_version is above 1, got %s",
+        rulesVersion);
     checkArgument(epoch >= 0, "epoch must be >= 0, got %s", epoch);
     checkArgument(
         nodes.size() >= Limits.MIN_NODE_COUNT && nodes.size() <= Limits.MAX_NODE_COUNT,
@@ -48,6 +74,8 @@ public final class Snapshot implements Encodable {
         "member count must be <= %s, got %s",
         Limits.MAX_MEMBER_COUNT,
         members.size());
+    this.rulesVersion = rulesVersion;
+    this.charter = charter;
     this.epoch = epoch;
     this.members = ImmutableList.sortedCopyOf(Comparator.comparing(MemberInfo::memberId), members);
     this.nodes = ImmutableList.sortedCopyOf(Comparator.comparing(NodeInfo::nodeId), nodes);
@@ -55,6 +83,11 @@ public final class Snapshot implements Encodable {
     totalWeight = Arrays.stream(weights).asLongStream().sum();
     buildIndexes();
     hash = Domain.SNAPSHOT.hash(this);
+  }
+
+  public static Snapshot createVersion1(
+      long epoch, Collection<MemberInfo> members, Collection<NodeInfo> nodes) {
+    return new Snapshot(RulesVersion.FIRST, epoch, members, nodes, Optional.empty());
   }
 
   private void buildIndexes() {
@@ -89,10 +122,13 @@ public final class Snapshot implements Encodable {
   }
 
   public static Snapshot read(ByteReader reader) {
+    boolean hasCharter = reader.peekByte() >= VERSION_FLAG;
+    int rulesVersion = hasCharter ? reader.readByte() - VERSION_FLAG : RulesVersion.FIRST;
+    Optional<Charter> charter = hasCharter ? Optional.of(Charter.read(reader)) : Optional.empty();
     long epoch = reader.readLong();
     List<MemberInfo> members = reader.readList(Limits.MAX_MEMBER_COUNT, MemberInfo::read);
     List<NodeInfo> nodes = reader.readList(Limits.MAX_NODE_COUNT, NodeInfo::read);
-    Snapshot snapshot = new Snapshot(epoch, members, nodes);
+    Snapshot snapshot = new Snapshot(rulesVersion, epoch, members, nodes, charter);
     checkArgument(
         members.equals(snapshot.members) && nodes.equals(snapshot.nodes),
         "members and nodes must be sorted by ID");
@@ -101,6 +137,7 @@ public final class Snapshot implements Encodable {
 
   @Override
   public void write(ByteWriter writer) {
+    charter.ifPresent(value -> writer.writeByte(VERSION_FLAG + rulesVersion).write(value));
     writer.writeLong(epoch).writeList(members).writeList(nodes);
   }
 
@@ -110,6 +147,15 @@ public final class Snapshot implements Encodable {
   public void verifyKeys(SignatureScheme scheme) {
     members.forEach(member -> member.verifyKey(scheme));
     nodes.forEach(node -> node.verifyKeys(scheme));
+  }
+
+  public int rulesVersion() {
+    return rulesVersion;
+  }
+
+  /** Empty for rules version 1, whose types are those of the genesis. */
+  public Optional<Charter> charter() {
+    return charter;
   }
 
   public long epoch() {

@@ -6,22 +6,25 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** One edit of a snapshot: the effect of a passed governance proposal. */
 public sealed interface SnapshotChange extends Encodable {
   static SnapshotChange read(ByteReader reader) {
-    return switch (reader.readTag(5)) {
+    return switch (reader.readTag(8)) {
       case 0 -> new SetWeight(reader.readString(Limits.MAX_IDENTIFIER_LENGTH), reader.readInt());
       case 1 -> new PutNode(NodeInfo.read(reader));
       case 2 -> new RemoveNode(reader.readString(Limits.MAX_IDENTIFIER_LENGTH));
       case 3 -> new PutMember(MemberInfo.read(reader));
-      default -> new RemoveMember(reader.readString(Limits.MAX_IDENTIFIER_LENGTH));
+      case 4 -> new RemoveMember(reader.readString(Limits.MAX_IDENTIFIER_LENGTH));
+      case 5 -> new SetRulesVersion(reader.readByte());
+      case 6 -> new PutType(ProposalType.read(reader));
+      default -> new SetQuotas(Quotas.read(reader));
     };
   }
 
@@ -34,8 +37,23 @@ public sealed interface SnapshotChange extends Encodable {
     Map<String, NodeInfo> nodes = new HashMap<>();
     base.members().forEach(member -> members.put(member.memberId(), member));
     base.nodes().forEach(node -> nodes.put(node.nodeId(), node));
+    int rulesVersion = base.rulesVersion();
+    Map<String, ProposalType> types = new HashMap<>();
+    base.charter()
+        .ifPresent(charter -> charter.types().forEach(type -> types.put(type.name(), type)));
+    Optional<Quotas> quotas = base.charter().map(Charter::quotas);
     for (SnapshotChange change : changes) {
       switch (change) {
+        case SetRulesVersion(int nextVersion) -> {
+          checkArgument(
+              nextVersion > rulesVersion,
+              "rules_version must be above %s, got %s",
+              rulesVersion,
+              nextVersion);
+          rulesVersion = nextVersion;
+        }
+        case PutType(ProposalType type) -> types.put(type.name(), type);
+        case SetQuotas(Quotas nextQuotas) -> quotas = Optional.of(nextQuotas);
         case SetWeight(String nodeId, int weight) ->
             checkArgument(
                 nodes.computeIfPresent(nodeId, (_, node) -> node.withWeight(weight)) != null,
@@ -49,12 +67,19 @@ public sealed interface SnapshotChange extends Encodable {
             checkArgument(members.remove(memberId) != null, "unknown member_id %s", memberId);
       }
     }
-    return new Snapshot(epoch, members.values(), nodes.values());
+    checkArgument(types.isEmpty() == quotas.isEmpty(), "a charter needs both types and quotas");
+    return new Snapshot(
+        rulesVersion,
+        epoch,
+        members.values(),
+        nodes.values(),
+        quotas.map(value -> Charter.create(types.values(), value)));
   }
 
   /**
    * Returns the one list of changes that a transition from {@code base} to {@code next} may hold:
-   * one change per differing member, then one per differing node, each in the order of the IDs.
+   * the rules version, each type by name and the quotas, as far as they differ; then one change per
+   * differing member, then one per differing node, each in the order of the IDs.
    */
   static List<SnapshotChange> computeDifference(Snapshot base, Snapshot next) {
     Map<String, SnapshotChange> memberChanges = new TreeMap<>();
@@ -84,7 +109,28 @@ public sealed interface SnapshotChange extends Encodable {
             isWeightOnly ? new SetWeight(node.nodeId(), node.weight()) : new PutNode(node));
       }
     }
-    return Stream.concat(memberChanges.values().stream(), nodeChanges.values().stream()).toList();
+    List<SnapshotChange> changes = computeCharterDifference(base, next);
+    changes.addAll(memberChanges.values());
+    changes.addAll(nodeChanges.values());
+    return List.copyOf(changes);
+  }
+
+  private static List<SnapshotChange> computeCharterDifference(Snapshot base, Snapshot next) {
+    List<SnapshotChange> changes = new ArrayList<>();
+    if (next.rulesVersion() != base.rulesVersion()) {
+      changes.add(new SetRulesVersion(next.rulesVersion()));
+    }
+    List<ProposalType> baseTypes = base.charter().map(Charter::types).orElse(List.of());
+    for (ProposalType type : next.charter().map(Charter::types).orElse(List.of())) {
+      if (!baseTypes.contains(type)) {
+        changes.add(new PutType(type));
+      }
+    }
+    Optional<Quotas> quotas = next.charter().map(Charter::quotas);
+    if (!quotas.equals(base.charter().map(Charter::quotas))) {
+      changes.add(new SetQuotas(quotas.orElseThrow()));
+    }
+    return changes;
   }
 
   /** Changes the weight of an existing node. */
@@ -124,6 +170,39 @@ public sealed interface SnapshotChange extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(4).writeString(memberId);
+    }
+  }
+
+  /** Raises the rules version. */
+  record SetRulesVersion(int rulesVersion) implements SnapshotChange {
+    public SetRulesVersion {
+      checkArgument(
+          rulesVersion >= RulesVersion.SECOND && rulesVersion <= RulesVersion.MAX,
+          "rules_version must be in %s..%s, got %s",
+          RulesVersion.SECOND,
+          RulesVersion.MAX,
+          rulesVersion);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(5).writeByte(rulesVersion);
+    }
+  }
+
+  /** Adds a proposal type, or changes its threshold. {@code charter_change} follows the highest. */
+  record PutType(ProposalType type) implements SnapshotChange {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(6).write(type);
+    }
+  }
+
+  /** Replaces the quotas. */
+  record SetQuotas(Quotas quotas) implements SnapshotChange {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(7).write(quotas);
     }
   }
 }

@@ -1,14 +1,19 @@
 package coop.cirrane.core.json;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.crypto.BlsPublicKey;
+import java.util.List;
+import java.util.Optional;
 
 /** The JSON forms of the genesis, snapshots and epoch transitions. */
 final class EpochForms {
@@ -17,7 +22,10 @@ final class EpochForms {
     PUT_NODE,
     REMOVE_NODE,
     PUT_MEMBER,
-    REMOVE_MEMBER
+    REMOVE_MEMBER,
+    SET_RULES_VERSION,
+    PUT_TYPE,
+    SET_QUOTAS
   }
 
   private EpochForms() {}
@@ -27,12 +35,10 @@ final class EpochForms {
     if (genesis.commitQuorumPercent() != 0) {
       out.put("commit_quorum_percent", genesis.commitQuorumPercent());
     }
-    out.putObjects(
-        "types",
-        genesis.types(),
-        (typeOut, type) ->
-            typeOut.put("name", type.name()).put("threshold_percent", type.thresholdPercent()));
-    writeMembership(out, genesis.snapshot());
+    if (genesis.snapshot().charter().isEmpty()) {
+      out.putObjects("types", genesis.types(), EpochForms::writeType);
+    }
+    writeSnapshotFields(out, genesis.snapshot());
   }
 
   static Genesis readGenesis(FieldReader in) {
@@ -40,32 +46,67 @@ final class EpochForms {
     return new Genesis(
         in.getText("name"),
         in.has("commit_quorum_percent") ? (int) in.getInteger("commit_quorum_percent", 67, 100) : 0,
-        in.getObjects(
-            "types",
-            Limits.MAX_TYPE_COUNT,
-            type -> new ProposalType(type.getText("name"), type.getInt("threshold_percent"))),
-        readMembership(in, 0));
+        readTypes(in),
+        readSnapshotFields(in, 0));
   }
 
   static void writeSnapshot(FieldWriter out, Snapshot snapshot) {
-    writeMembership(out.putVersion().put("epoch", snapshot.epoch()), snapshot);
+    writeSnapshotFields(out.putVersion().put("epoch", snapshot.epoch()), snapshot);
   }
 
   static Snapshot readSnapshot(FieldReader in) {
     in.checkVersion();
-    return readMembership(in, in.getLong("epoch"));
+    return readSnapshotFields(in, in.getLong("epoch"));
   }
 
-  private static void writeMembership(FieldWriter out, Snapshot snapshot) {
+  private static void writeSnapshotFields(FieldWriter out, Snapshot snapshot) {
+    snapshot
+        .charter()
+        .ifPresent(
+            charter ->
+                out.put("rules_version", snapshot.rulesVersion())
+                    .putObjects("types", charter.types(), EpochForms::writeType)
+                    .putObject("quotas", charter.quotas(), EpochForms::writeQuotas));
     out.putObjects("members", snapshot.members(), EpochForms::writeMember)
         .putObjects("nodes", snapshot.nodes(), EpochForms::writeNode);
   }
 
-  private static Snapshot readMembership(FieldReader in, long epoch) {
+  private static Snapshot readSnapshotFields(FieldReader in, long epoch) {
+    boolean hasCharter = in.has("rules_version");
     return new Snapshot(
+        hasCharter ? readRulesVersion(in) : RulesVersion.FIRST,
         epoch,
         in.getObjects("members", Limits.MAX_MEMBER_COUNT, EpochForms::readMember),
-        in.getObjects("nodes", Limits.MAX_NODE_COUNT, EpochForms::readNode));
+        in.getObjects("nodes", Limits.MAX_NODE_COUNT, EpochForms::readNode),
+        hasCharter
+            ? Optional.of(
+                new Charter(readTypes(in), in.getObject("quotas", EpochForms::readQuotas)))
+            : Optional.empty());
+  }
+
+  private static int readRulesVersion(FieldReader in) {
+    return (int) in.getInteger("rules_version", RulesVersion.SECOND, RulesVersion.MAX);
+  }
+
+  private static List<ProposalType> readTypes(FieldReader in) {
+    return in.getObjects("types", Charter.MAX_TYPE_COUNT, EpochForms::readType);
+  }
+
+  private static void writeType(FieldWriter out, ProposalType type) {
+    out.put("name", type.name()).put("threshold_percent", type.thresholdPercent());
+  }
+
+  private static ProposalType readType(FieldReader in) {
+    return new ProposalType(in.getText("name"), in.getInt("threshold_percent"));
+  }
+
+  private static void writeQuotas(FieldWriter out, Quotas quotas) {
+    out.put("budget_bytes", quotas.budgetBytes())
+        .put("refill_bytes_per_day", quotas.refillBytesPerDay());
+  }
+
+  private static Quotas readQuotas(FieldReader in) {
+    return new Quotas(in.getLong("budget_bytes"), in.getLong("refill_bytes_per_day"));
   }
 
   static void writeMember(FieldWriter out, MemberInfo member) {
@@ -124,6 +165,12 @@ final class EpochForms {
           writeMember(out.put("kind", ChangeKind.PUT_MEMBER), member);
       case SnapshotChange.RemoveMember(String memberId) ->
           out.put("kind", ChangeKind.REMOVE_MEMBER).put("member_id", memberId);
+      case SnapshotChange.SetRulesVersion(int rulesVersion) ->
+          out.put("kind", ChangeKind.SET_RULES_VERSION).put("rules_version", rulesVersion);
+      case SnapshotChange.PutType(ProposalType type) ->
+          writeType(out.put("kind", ChangeKind.PUT_TYPE), type);
+      case SnapshotChange.SetQuotas(Quotas quotas) ->
+          writeQuotas(out.put("kind", ChangeKind.SET_QUOTAS), quotas);
     }
   }
 
@@ -134,6 +181,9 @@ final class EpochForms {
       case REMOVE_NODE -> new SnapshotChange.RemoveNode(in.getText("node_id"));
       case PUT_MEMBER -> new SnapshotChange.PutMember(readMember(in));
       case REMOVE_MEMBER -> new SnapshotChange.RemoveMember(in.getText("member_id"));
+      case SET_RULES_VERSION -> new SnapshotChange.SetRulesVersion(readRulesVersion(in));
+      case PUT_TYPE -> new SnapshotChange.PutType(readType(in));
+      case SET_QUOTAS -> new SnapshotChange.SetQuotas(readQuotas(in));
     };
   }
 }

@@ -8,6 +8,8 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +72,11 @@ final class EpochChainVerifier {
             transitions.isEmpty()
                 ? lastNumber
                 : transitions.getFirst().closingHead().header().epoch());
+    checkRulesVersion(epoch);
     onEpoch.accept(epoch);
     for (EpochTransition transition : transitions) {
       epoch = applyTransition(epoch, transition);
+      checkRulesVersion(epoch);
       onEpoch.accept(epoch);
     }
     check(
@@ -81,6 +85,12 @@ final class EpochChainVerifier {
         epoch.number(),
         lastNumber);
     return epoch;
+  }
+
+  private static void checkRulesVersion(Epoch epoch) {
+    if (epoch.rulesVersion() > RulesVersion.LATEST) {
+      throw new UnsupportedRulesException(epoch.number(), epoch.rulesVersion());
+    }
   }
 
   private Epoch applyTransition(Epoch epoch, EpochTransition transition) {

@@ -53,7 +53,7 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
   }
 
   /**
-   * The receipts of one batch.
+   * The receipts of one batch in one epoch.
    *
    * @param ballots the records that contribute a counted ballot to some item, in chain order
    */
@@ -63,6 +63,11 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
       checkArgument(!items.isEmpty(), "items must not be empty");
       ballots = List.copyOf(ballots);
       items = List.copyOf(items);
+    }
+
+    /** Returns the epoch of the entries and ballots. The batch may be of an earlier one. */
+    public long getEpochNumber() {
+      return items.getFirst().entry().epoch();
     }
 
     public static Group read(ByteReader reader) {

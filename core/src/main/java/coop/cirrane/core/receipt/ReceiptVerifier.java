@@ -108,16 +108,16 @@ public final class ReceiptVerifier {
   /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
   @CanIgnoreReturnValue
   public List<VerifiedReceipt> verify(ReceiptBundle bundle) {
-    Set<Long> openingEpochNumbers = new HashSet<>();
-    bundle.groups().forEach(group -> openingEpochNumbers.add(group.openingHeader().epoch()));
-    Map<Long, Epoch> openingEpochs = new HashMap<>();
+    Set<Long> entryEpochNumbers = new HashSet<>();
+    bundle.groups().forEach(group -> entryEpochNumbers.add(group.getEpochNumber()));
+    Map<Long, Epoch> entryEpochs = new HashMap<>();
     Epoch headEpoch =
         epochChain.followTransitions(
             bundle.transitions(),
             bundle.head().header().epoch(),
             epoch -> {
-              if (openingEpochNumbers.contains(epoch.number())) {
-                openingEpochs.put(epoch.number(), epoch);
+              if (entryEpochNumbers.contains(epoch.number())) {
+                entryEpochs.put(epoch.number(), epoch);
               }
             });
     epochChain.checkHead(headEpoch, bundle.head());
@@ -127,7 +127,7 @@ public final class ReceiptVerifier {
       verifyGroup(
           bundle,
           group,
-          openingEpochs.computeIfAbsent(group.openingHeader().epoch(), epochChain::getEpoch),
+          entryEpochs.computeIfAbsent(group.getEpochNumber(), epochChain::getEpoch),
           receipts);
     }
     check(
@@ -146,7 +146,9 @@ public final class ReceiptVerifier {
     Digest openingHash = opening.computeHash();
     Snapshot snapshot = epoch.snapshot();
     check(
-        opening.snapshotHash().equals(snapshot.hash()),
+        opening.epoch() == epoch.number()
+            ? opening.snapshotHash().equals(snapshot.hash())
+            : opening.epoch() < epoch.number() && !epoch.isVersion1(),
         "the opening header does not name the snapshot of epoch %s",
         epoch.number());
     for (BallotRecord record : group.ballots()) {
@@ -157,6 +159,11 @@ public final class ReceiptVerifier {
     }
     BitSet countedRecords = new BitSet();
     for (ReceiptBundle.Item item : group.items()) {
+      check(
+          item.entry().epoch() == epoch.number(),
+          "entry %s is not of its group's epoch %s",
+          item.entry().index(),
+          epoch.number());
       checkInclusion(item, opening, openingHash, bundle.head().header());
       BallotColumn column = BallotColumn.count(snapshot, group.ballots(), item.decision());
       check(
@@ -196,8 +203,8 @@ public final class ReceiptVerifier {
         decision.proposalId(),
         item.proposal().id());
     check(
-        decision.openingHash().equals(openingHash) && entry.epoch() == opening.epoch(),
-        "entry %s does not name the opening header and its epoch",
+        decision.openingHash().equals(openingHash),
+        "entry %s does not name the opening header",
         entry.index());
     check(
         MerkleProofs.verifyInclusion(
@@ -216,10 +223,12 @@ public final class ReceiptVerifier {
     Entry.Decision decision = item.decision();
     long requiredWeight =
         epoch.getRequiredWeight(
-            genesis
+            epoch
                 .findType(proposal.type())
                 .orElseThrow(
-                    () -> new VerificationException("the genesis has no type " + proposal.type())));
+                    () ->
+                        new VerificationException(
+                            "epoch " + epoch.number() + " has no type " + proposal.type())));
     switch (decision.outcome()) {
       case PASSED, SUPERSEDED ->
           check(

@@ -248,8 +248,10 @@ public record RandomValues(Random random) {
   public Snapshot nextSnapshot() {
     List<MemberInfo> members =
         nextList(1, 3, () -> new MemberInfo(nextIdentifier(), nextEd25519Key()));
-    return new Snapshot(
-        nextCounter(), members, nextList(4, 6, () -> nextNode(nextElement(members).memberId())));
+    List<NodeInfo> nodes = nextList(4, 6, () -> nextNode(nextElement(members).memberId()));
+    return random.nextBoolean()
+        ? new Snapshot(nextCounter(), members, nodes)
+        : Snapshot.createVersion1(nextCounter(), members, nodes);
   }
 
   private NodeInfo nextNode(String memberId) {

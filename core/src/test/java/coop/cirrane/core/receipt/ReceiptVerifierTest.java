@@ -41,7 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the committed test vectors, which are also the fixtures of format version 1. */
+/** Runs the committed test vectors. */
 class ReceiptVerifierTest {
   private static final Path VECTORS = Path.of(System.getProperty("cirrane.root"), "test-vectors");
 
@@ -60,6 +60,20 @@ class ReceiptVerifierTest {
     assertEquals(
         vector.valid(),
         isValid(verifier, vector.kind(), Files.readAllBytes(VECTORS.resolve(vector.file()))));
+  }
+
+  static Stream<Case> listVersion1Cases() {
+    return Stream.of(readVector("version-1/cases.json", Case[].class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listVersion1Cases")
+  void givesTheResultOfEachVersion1Vector(Case vector) throws IOException {
+    var version1Verifier =
+        new ReceiptVerifier(
+            NativeSignatureScheme.INSTANCE, readVector("version-1/genesis.json", Genesis.class));
+    byte[] proof = Files.readAllBytes(VECTORS.resolve("version-1").resolve(vector.file()));
+    assertEquals(vector.valid(), isValid(version1Verifier, vector.kind(), proof));
   }
 
   @Test

@@ -55,7 +55,7 @@ final class OutcomeEvaluator {
     this.timestampMs = timestampMs;
     this.expiryTimeMs = expiryTimeMs;
     pendingChanges = new PendingChanges(parent);
-    for (ProposalType type : parent.epoch().genesis().types()) {
+    for (ProposalType type : parent.epoch().types()) {
       requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
     }
   }

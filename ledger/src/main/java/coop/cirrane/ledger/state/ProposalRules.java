@@ -77,7 +77,7 @@ public final class ProposalRules {
           proposal.memberId(),
           state.epoch().number());
     }
-    if (state.epoch().genesis().findType(proposal.type()).isEmpty()) {
+    if (state.epoch().findType(proposal.type()).isEmpty()) {
       return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.type());
     }
     return checkValue(proposal);

@@ -78,7 +78,7 @@ final class OpenProposalRoutes {
     Epoch epoch = state.epoch();
     return new DryRunResult(
         epoch.number(),
-        epoch.getRequiredWeight(epoch.genesis().getType(proposal.type())),
+        epoch.getRequiredWeight(epoch.getType(proposal.type())),
         epoch.snapshot().totalWeight(),
         current.map(KeyValue::version).orElse(0L),
         current.map(KeyValue::value).orElse(null),

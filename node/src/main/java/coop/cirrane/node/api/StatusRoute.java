@@ -43,7 +43,7 @@ final class StatusRoute {
     long reachableWeight = reachability.getWeight();
     List<ClusterStatus.Threshold> thresholds = new ArrayList<>();
     thresholds.add(createThreshold(COMMIT_QUORUM, epoch.getCommitQuorum(), reachableWeight));
-    epoch.genesis().types().stream()
+    epoch.types().stream()
         .sorted(Comparator.comparingInt(ProposalType::thresholdPercent))
         .forEach(
             type ->

@@ -215,7 +215,7 @@ final class TallyInvariant {
 
   private static boolean reachesThreshold(Epoch epoch, Proposal proposal, long weight) {
     return 100 * weight
-        >= epoch.genesis().findType(proposal.type()).orElseThrow().thresholdPercent()
+        >= epoch.findType(proposal.type()).orElseThrow().thresholdPercent()
             * epoch.snapshot().totalWeight();
   }
 

@@ -1,0 +1,18 @@
+package coop.cirrane.core.epoch;
+
+/** The versions of the rules that select an epoch's signed formats and its valid blocks. */
+public final class RulesVersion {
+  /** Its history is verified and audited, and its last epoch is closed unaided. */
+  public static final int FIRST = 1;
+
+  /** The first version whose snapshots hold a {@link Charter}. */
+  public static final int SECOND = 2;
+
+  /** The highest version that this software implements. New ledgers start with it. */
+  public static final int LATEST = SECOND;
+
+  /** The highest version that a snapshot can name. */
+  public static final int MAX = 127;
+
+  private RulesVersion() {}
+}
