@@ -1,7 +1,9 @@
 package coop.cirrane.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Throwables;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.json.InvisibleCharacters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -63,6 +65,18 @@ record ErrorReporter(boolean isJson)
     return exitCode;
   }
 
+  /** A library that cannot load says nothing about the command's input. */
+  int handleError(Error error, CommandLine command) {
+    if (!(error instanceof LinkageError)) {
+      error.printStackTrace(command.getErr());
+    }
+    reportError(
+        command,
+        ExitCode.UNAVAILABLE,
+        "the command could not run: " + getMessage(Throwables.getRootCause(error)));
+    return ExitCode.UNAVAILABLE;
+  }
+
   private static String getMessage(Throwable cause) {
     return switch (cause) {
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
@@ -78,7 +92,12 @@ record ErrorReporter(boolean isJson)
     if (isJson) {
       command
           .getOut()
-          .println(Output.createObject().put("error", message).put("exit_code", exitCode));
+          .println(
+              InvisibleCharacters.escapeText(
+                  Output.createObject()
+                      .put("error", message)
+                      .put("exit_code", exitCode)
+                      .toString()));
     }
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +21,9 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nExit codes: 0 success, 1 negative result, 2 bad input, 3 unavailable or timed out.")
 public final class Main {
+  /** A JVM that cannot start exits with 1, so the launcher gets a negative result as this code. */
+  private static final int LAUNCHER_NEGATIVE_RESULT = 65;
+
   /**
    * The subcommands in the order of the help text, as class names relative to this package. Picocli
    * inspects a command by reflection, so only the invoked one is loaded.
@@ -30,6 +34,7 @@ public final class Main {
           .put("propose", "member.ProposeCommand")
           .put("receipt", "member.ReceiptCommand")
           .put("head", "member.HeadCommand")
+          .put("consistency", "proof.ConsistencyCommand")
           .put("sign", "member.SignCommand")
           .put("submit", "member.SubmitCommand")
           .put("withdraw", "member.WithdrawCommand")
@@ -77,6 +82,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Long launcherPid = Long.getLong("cirrane.launcherPid");
+    if (launcherPid != null) {
+      ProcessHandle.of(launcherPid)
+          .map(ProcessHandle::onExit)
+          .orElseGet(() -> CompletableFuture.completedFuture(ProcessHandle.current()))
+          .thenRun(() -> System.exit(ExitCode.UNAVAILABLE));
+    }
     int exitCode;
     try (var _ = new LibraryPreloader()) {
       exitCode =
@@ -85,7 +97,10 @@ public final class Main {
               new PrintWriter(System.err, true, StandardCharsets.UTF_8),
               arguments);
     }
-    System.exit(exitCode);
+    System.exit(
+        launcherPid != null && exitCode == ExitCode.NEGATIVE_RESULT
+            ? LAUNCHER_NEGATIVE_RESULT
+            : exitCode);
   }
 
   /** Runs one command in this process and returns its exit code. */
@@ -107,17 +122,21 @@ public final class Main {
                 + Objects.requireNonNullElse(
                     Main.class.getPackage().getImplementationVersion(), "(unpackaged)"));
     ErrorReporter errorReporter = new ErrorReporter(List.of(arguments).contains("--json"));
-    int exitCode =
-        commandLine
-            .setOut(stdout)
-            .setErr(stderr)
-            .setExpandAtFiles(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Duration.class, DurationConverter::parseDuration)
-            .registerConverter(URI.class, ConnectionOptions::parseNodeUrl)
-            .setParameterExceptionHandler(errorReporter)
-            .setExecutionExceptionHandler(errorReporter)
-            .execute(arguments);
+    commandLine
+        .setOut(stdout)
+        .setErr(stderr)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, DurationConverter::parseDuration)
+        .registerConverter(URI.class, ConnectionOptions::parseNodeUrl)
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter);
+    int exitCode;
+    try {
+      exitCode = commandLine.execute(arguments);
+    } catch (Error e) {
+      exitCode = errorReporter.handleError(e, commandLine);
+    }
     stdout.flush();
     stderr.flush();
     return exitCode;

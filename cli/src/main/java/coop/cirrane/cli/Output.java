@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import coop.cirrane.core.json.InvisibleCharacters;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,17 +43,24 @@ public final class Output {
    */
   public void printResult(JsonNode result) {
     if (isJson()) {
-      getStdout().println(result.toPrettyString());
+      printJson(result.toPrettyString());
     } else {
       printText(result, "");
     }
+  }
+
+  /** Prints JSON text, which terminals show too. */
+  public void printJson(String json) {
+    getStdout().println(InvisibleCharacters.escapeText(json));
   }
 
   public void printProgress(String message) {
     command.commandLine().getErr().println(escapeControlCharacters(message));
   }
 
-  /** Keeps users' text from moving the cursor or forging an output line. */
+  /**
+   * Keeps users' text from moving the cursor, forging an output line or looking like another text.
+   */
   public static String escapeControlCharacters(String text) {
     StringBuilder escaped = new StringBuilder();
     for (int index = 0; index < text.length(); index++) {
@@ -63,7 +71,7 @@ public final class Output {
         escaped.append(character);
       }
     }
-    return escaped.toString();
+    return InvisibleCharacters.escapeText(escaped.toString());
   }
 
   private void printText(JsonNode value, String indent) {

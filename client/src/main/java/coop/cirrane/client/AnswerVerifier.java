@@ -32,6 +32,7 @@ import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
@@ -123,16 +124,7 @@ final class AnswerVerifier {
   }
 
   static List<Digest> verifyConsistency(MerklePath proof, BlockHeader first, BlockHeader second) {
-    check(
-        MerkleProofs.verifyConsistency(
-            first.ledgerSize(),
-            first.ledgerRoot(),
-            second.ledgerSize(),
-            second.ledgerRoot(),
-            proof.path()),
-        "the proof does not link the ledger sizes %s and %s",
-        first.ledgerSize(),
-        second.ledgerSize());
+    ConsistencyProof.checkPath(first, second, proof.path());
     return proof.path();
   }
 
@@ -266,7 +258,6 @@ final class AnswerVerifier {
           query.isFiltered() ? index >= minIndex : index == minIndex,
           "entry %s is out of order",
           index);
-      checkDetails(item);
       check(query.matches(item), "entry %s does not match the query", index);
       minIndex = index + 1;
     }
@@ -278,45 +269,11 @@ final class AnswerVerifier {
         "next_index %s is out of order",
         String.valueOf(nextIndex));
     if (!list.entries().isEmpty()) {
-      checkInclusion(list.entries(), requireNonNull(list.proof(), "proof is missing"));
+      HeadProof proof = requireNonNull(list.proof(), "proof is missing");
+      verifier.verifyHead(proof.head(), proof.transitions());
+      list.checkEntries(proof.head().header());
+      context.recordVerifiedHead(proof.head());
     }
     return list;
-  }
-
-  private static void checkDetails(ProvenEntry item) {
-    Entry.Content content = item.entry().content();
-    Digest proposalId = item.proposal() == null ? null : item.proposal().id();
-    Digest evidenceHash = item.evidence() == null ? null : item.evidence().computeHash();
-    check(
-        Objects.equals(
-                proposalId,
-                content instanceof Entry.Decision decision ? decision.proposalId() : null)
-            && Objects.equals(
-                evidenceHash,
-                content instanceof Entry.Offense offense ? offense.evidenceHash() : null),
-        "entry %s does not name its proposal or evidence",
-        item.entry().index());
-  }
-
-  private void checkInclusion(List<ProvenEntry> items, HeadProof proof) {
-    verifier.verifyHead(proof.head(), proof.transitions());
-    BlockHeader header = proof.head().header();
-    Entry next = null;
-    for (ProvenEntry item : items.reversed()) {
-      Entry entry = item.entry();
-      check(
-          item.inclusionPath() == null
-              ? next != null && next.previousHash().equals(entry.computeHash())
-              : MerkleProofs.verifyInclusion(
-                  entry.computeHash(),
-                  entry.index(),
-                  header.ledgerSize(),
-                  item.inclusionPath(),
-                  header.ledgerRoot()),
-          "entry %s is not in the ledger of the head",
-          entry.index());
-      next = entry;
-    }
-    context.recordVerifiedHead(proof.head());
   }
 }

@@ -6,10 +6,11 @@ import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.cli.proof.HeadFiles;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.EpochChain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -41,7 +42,12 @@ public final class HeadCommand implements Callable<Integer> {
           throw new CommandException(
               ExitCode.NEGATIVE_RESULT, "the ledger has no block yet, so there is no head to save");
         }
-        Json.writeFile(outputFile, head);
+        HeadFiles.write(
+            outputFile,
+            new EpochChain(
+                head,
+                session.call(
+                    (client, timeout) -> client.getTransitions(response.epoch(), timeout))));
       }
       output.printResult(
           Output.createObject()

@@ -6,10 +6,10 @@ import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.cli.proof.HeadFiles;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -48,7 +48,7 @@ public final class ReceiptCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
-    Head head = headFile == null ? null : Json.readFile(headFile, Head.class);
+    Head head = headFile == null ? null : HeadFiles.read(headFile).head();
     try (ClientSession session = new ClientSession(connection)) {
       VerifiedReceipt receipt =
           session.call(

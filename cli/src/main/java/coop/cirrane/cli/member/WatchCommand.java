@@ -104,7 +104,7 @@ public final class WatchCommand implements Callable<Integer> {
   /** With --json the rows form one array, with one element per line. */
   private void printRow(ObjectNode row) {
     if (output.isJson()) {
-      output.getStdout().println((printedCount == 0 ? "[" : ",") + row);
+      output.printJson((printedCount == 0 ? "[" : ",") + row);
     } else {
       output
           .getStdout()

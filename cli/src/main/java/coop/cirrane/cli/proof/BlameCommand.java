@@ -10,7 +10,6 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -102,14 +101,12 @@ public final class BlameCommand implements Callable<Integer> {
 
   private static EpochChain readChain(Path file, List<EpochTransition> givenTransitions)
       throws IOException {
-    JsonNode document = ProofFiles.read(file, JsonNode.class);
-    if (document.has("head")) {
-      return new EpochChain(
-          Json.parse(Json.toBytes(document.get("head")), Head.class), readTransitions(document));
-    }
-    Head head = ProofFiles.read(file, Head.class);
-    return new EpochChain(
-        head, ForkAnalysis.selectTransitions(givenTransitions, head.header().epoch()));
+    EpochChain chain = HeadFiles.read(file);
+    return chain.transitions().isEmpty()
+        ? new EpochChain(
+            chain.head(),
+            ForkAnalysis.selectTransitions(givenTransitions, chain.head().header().epoch()))
+        : chain;
   }
 
   private static List<EpochTransition> readTransitions(JsonNode document) {

@@ -88,6 +88,7 @@ class MemberCommandsTest {
         "epoch 1 has started", () -> cluster.get(0, "/v1/epochs/1").statusCode() == 200);
     assertEquals("rejected", propose(1, "dispatch_rule", "no-later", "1").get("outcome").asText());
     assertEquals(1, run(0, "head", "--output", headFile).get("epoch").asInt());
+    checkConsistencyProof(receiptFile, headFile);
     assertEquals(
         passed,
         run(
@@ -231,5 +232,51 @@ class MemberCommandsTest {
     propose(2, "dispatch_rule", "undecoded-\uFFFD", "1");
     run(2, "receipt", "abc");
     run(1, "value", "--type", "dispatch_rule", "--key", "key");
+  }
+
+  private void checkConsistencyProof(Path oldReceiptFile, Path headFile) throws IOException {
+    Path proofFile = directory.resolve("consistency.json");
+    Path pageFile =
+        Files.writeString(directory.resolve("page.json"), cluster.get(0, "/v1/entries").body());
+    Path responseFile =
+        Files.writeString(directory.resolve("response.json"), cluster.get(0, "/v1/head").body());
+    assertEquals(1, verify(headFile).get("epoch").asInt());
+    assertEquals(1, verify(responseFile).get("epoch").asInt());
+    assertEquals(
+        Json.readFile(pageFile, JsonNode.class).get("entries").size(),
+        verify(pageFile).get("entry_count").asInt());
+    CommandResult.runCommand(
+            "verify", oldReceiptFile, "--genesis", cluster.getGenesisFile(), "--head", headFile)
+        .assertBadInput("nothing links");
+    run(0, "consistency", oldReceiptFile, "--head", headFile, "--output", proofFile);
+    assertEquals(verify(headFile).get("ledger_root"), verify(proofFile).get("ledger_root"));
+    assertEquals(
+        "passed",
+        verify(oldReceiptFile, "--head", headFile, "--consistency", proofFile)
+            .get("outcome")
+            .asText());
+
+    for (Path file : List.of(headFile, responseFile, pageFile, proofFile)) {
+      String text = Files.readString(file);
+      Path alteredFile = directory.resolve("altered.json");
+      String hashPrefix =
+          file.equals(proofFile)
+              ? "(\"path\"\\W+)"
+              : file.equals(pageFile) ? "(\"previous_hash\"\\W+)" : "(\"ledger_root\"\\W+)";
+      Files.writeString(
+          alteredFile, text.replaceFirst(hashPrefix + "[0-9a-f]{64}", "$1" + "1".repeat(64)));
+      CommandResult.runCommand("verify", alteredFile, "--genesis", cluster.getGenesisFile())
+          .assertExitCode(1);
+    }
+    CommandResult.runCommand(
+            "verify",
+            oldReceiptFile,
+            "--genesis",
+            cluster.getGenesisFile(),
+            "--head",
+            headFile,
+            "--consistency",
+            directory.resolve("altered.json"))
+        .assertExitCode(1);
   }
 }

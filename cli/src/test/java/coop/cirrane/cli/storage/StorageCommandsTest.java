@@ -89,7 +89,7 @@ class StorageCommandsTest {
         headFile,
         "--save-snapshot",
         snapshotFile);
-    runCommand(1, "verify", VECTORS.resolve("valid/receipt-unanimous.json"), "--head", headFile);
+    runCommand(2, "verify", VECTORS.resolve("valid/receipt-unanimous.json"), "--head", headFile);
     runCommand(
         1,
         "verify",

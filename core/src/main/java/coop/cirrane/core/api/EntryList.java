@@ -1,6 +1,13 @@
 package coop.cirrane.core.api;
 
+import static coop.cirrane.core.receipt.VerificationException.check;
+
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.merkle.MerkleProofs;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +18,40 @@ import org.jspecify.annotations.Nullable;
  * @param proof null if there are no entries
  */
 public record EntryList(
-    List<ProvenEntry> entries, @Nullable Long nextIndex, @Nullable HeadProof proof) {}
+    List<ProvenEntry> entries, @Nullable Long nextIndex, @Nullable HeadProof proof) {
+  /** Checks that the ledger of a verified head holds each entry, with its proposal or evidence. */
+  public void checkEntries(BlockHeader header) {
+    Entry next = null;
+    for (ProvenEntry item : entries.reversed()) {
+      checkDetails(item);
+      Entry entry = item.entry();
+      check(
+          item.inclusionPath() == null
+              ? next != null && next.previousHash().equals(entry.computeHash())
+              : MerkleProofs.verifyInclusion(
+                  entry.computeHash(),
+                  entry.index(),
+                  header.ledgerSize(),
+                  item.inclusionPath(),
+                  header.ledgerRoot()),
+          "entry %s is not in the ledger of the head",
+          entry.index());
+      next = entry;
+    }
+  }
+
+  private static void checkDetails(ProvenEntry item) {
+    Entry.Content content = item.entry().content();
+    Digest proposalId = item.proposal() == null ? null : item.proposal().id();
+    Digest evidenceHash = item.evidence() == null ? null : item.evidence().computeHash();
+    check(
+        Objects.equals(
+                proposalId,
+                content instanceof Entry.Decision decision ? decision.proposalId() : null)
+            && Objects.equals(
+                evidenceHash,
+                content instanceof Entry.Offense offense ? offense.evidenceHash() : null),
+        "entry %s does not name its proposal or evidence",
+        item.entry().index());
+  }
+}

@@ -24,6 +24,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
@@ -102,6 +103,12 @@ final class LedgerForms {
         ProposalForms::readWithdrawal);
     addObjectForm(
         module, BlockHeader.class, "header", VoteForms::writeHeader, VoteForms::readHeader);
+    addObjectForm(
+        module,
+        ConsistencyProof.class,
+        "proof",
+        ConsistencyForm::writeProof,
+        ConsistencyForm::readProof);
     addObjectForm(module, Head.class, "head", VoteForms::writeHead, VoteForms::readHead);
     addObjectForm(
         module,

@@ -44,7 +44,7 @@ public sealed interface ApiResponse {
   }
 
   /** Server-sent events, until the client disconnects or {@code source} throws. */
-  record EventStream(EventSource source) implements ApiResponse {}
+  record EventStream(String preamble, EventSource source) implements ApiResponse {}
 
   /** Supplies the text of an event stream. */
   @FunctionalInterface

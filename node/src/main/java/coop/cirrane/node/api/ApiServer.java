@@ -178,6 +178,7 @@ public final class ApiServer implements AutoCloseable {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     requestThreads.shutdownNow();
     requestThreads.close();
+    gateway.getQueries().close();
     receiptThread.close();
   }
 }

@@ -1,8 +1,7 @@
 package coop.cirrane.node.api;
 
-import com.google.common.base.Utf8;
+import com.google.common.base.Stopwatch;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.ProvenEntry;
@@ -14,6 +13,7 @@ import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,15 +62,22 @@ final class EntryRoutes {
     long knownEpoch = request.getKnownEpoch();
     monitor.awaitEntry(fromIndex, request.getWaitMs());
     // The last page is read again after the barrier, so that a waiting request holds no entries.
-    EntryPage page =
-        Optional.of(searchEntries(filter, fromIndex, pageSize))
-            .filter(found -> found.nextIndex().isPresent())
-            .orElseGet(
-                () -> {
-                  gateway.awaitBarrier();
-                  return searchEntries(filter, fromIndex, pageSize);
-                });
-    return ApiResponse.createJson(createList(page.entries(), page.nextIndex(), knownEpoch));
+    Optional<ApiResponse> innerPage =
+        gateway.runQuery(
+            request,
+            () ->
+                Optional.of(searchEntries(filter, fromIndex, pageSize))
+                    .filter(page -> page.nextIndex().isPresent())
+                    .map(page -> ApiResponse.createJson(createList(page, knownEpoch))));
+    if (innerPage.isPresent()) {
+      return innerPage.get();
+    }
+    gateway.awaitBarrier();
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                createList(searchEntries(filter, fromIndex, pageSize), knownEpoch)));
   }
 
   private EntryPage searchEntries(EntryFilter filter, long fromIndex, int maxCount) {
@@ -79,20 +86,10 @@ final class EntryRoutes {
         : archive.listEntries(filter, fromIndex, maxCount);
   }
 
-  private EntryList createList(List<EntryDetails> entries, OptionalLong endIndex, long knownEpoch) {
-    int count = 0;
-    for (long byteCount = 0;
-        count < entries.size() && byteCount < ApiLimits.MAX_PAGE_VALUE_BYTES;
-        count++) {
-      byteCount +=
-          entries
-              .get(count)
-              .proposal()
-              .map(signed -> Utf8.encodedLength(signed.proposal().value()))
-              .orElse(0);
-    }
-    OptionalLong next =
-        count < entries.size() ? OptionalLong.of(entries.get(count).entry().index()) : endIndex;
+  private EntryList createList(EntryPage page, long knownEpoch) {
+    List<EntryDetails> entries = page.entries();
+    int count = entries.size();
+    OptionalLong next = page.nextIndex();
     Long nextIndex = next.isPresent() ? next.getAsLong() : null;
     if (count == 0) {
       return new EntryList(List.of(), nextIndex, null);
@@ -129,33 +126,50 @@ final class EntryRoutes {
     long fromIndex =
         lastEventId == null
             ? request.getIndex("from", -1)
-            : ApiRequest.parseInteger("Last-Event-ID", lastEventId, 0, Limits.MAX_JSON_INTEGER) + 1;
+            : ApiRequest.parseInteger("Last-Event-ID", lastEventId, -1, Limits.MAX_JSON_INTEGER)
+                + 1;
     EntryFilter filter = parseFilter(request);
+    String preamble = "";
     if (fromIndex < 0) {
       gateway.awaitBarrier();
       fromIndex = archive.getLedgerSize();
+      // An ID without data is no event, but a client that reconnects resumes after it.
+      preamble = "id: " + (fromIndex - 1) + "\n\n";
     }
     AtomicLong nextIndex = new AtomicLong(fromIndex);
-    return new ApiResponse.EventStream(() -> readEvents(nextIndex, filter));
+    return new ApiResponse.EventStream(
+        preamble, () -> awaitEvents(request.clientAddress(), nextIndex, filter));
   }
 
   /** A quiet stream says nothing about the end of the ledger, so it needs no read barrier. */
-  private String readEvents(AtomicLong nextIndex, EntryFilter filter) throws InterruptedException {
-    monitor.awaitEntry(nextIndex.get(), HEARTBEAT_INTERVAL_MS);
-    StringBuilder text = new StringBuilder();
-    if (nextIndex.get() < archive.getLedgerSize()) {
-      for (EntryDetails details : archive.readEntryDetails(nextIndex.get(), EVENTS_PER_WRITE)) {
-        long ledgerIndex = nextIndex.getAndIncrement();
-        if (filter.matches(details)) {
-          text.append("id: ")
-              .append(ledgerIndex)
-              .append("\nevent: entry\ndata: ")
-              .append(
-                  new String(Json.toBytes(toProvenEntry(details, null)), StandardCharsets.UTF_8))
-              .append("\n\n");
-        }
+  private String awaitEvents(InetAddress clientAddress, AtomicLong nextIndex, EntryFilter filter)
+      throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (long waitMs = HEARTBEAT_INTERVAL_MS;
+        waitMs > 0;
+        waitMs = HEARTBEAT_INTERVAL_MS - stopwatch.elapsed().toMillis()) {
+      monitor.awaitEntry(nextIndex.get(), waitMs);
+      String text = gateway.getQueries().run(clientAddress, () -> readEvents(nextIndex, filter));
+      if (!text.isEmpty()) {
+        return text;
       }
     }
-    return text.isEmpty() ? ":\n\n" : text.toString();
+    return ":\n\n";
+  }
+
+  private String readEvents(AtomicLong nextIndex, EntryFilter filter) {
+    long ledgerSize = archive.getLedgerSize();
+    EntryPage page = searchEntries(filter, nextIndex.get(), EVENTS_PER_WRITE);
+    StringBuilder text = new StringBuilder();
+    for (EntryDetails details : page.entries()) {
+      nextIndex.set(details.entry().index() + 1);
+      text.append("id: ")
+          .append(details.entry().index())
+          .append("\nevent: entry\ndata: ")
+          .append(new String(Json.toBytes(toProvenEntry(details, null)), StandardCharsets.UTF_8))
+          .append("\n\n");
+    }
+    nextIndex.accumulateAndGet(page.nextIndex().orElse(ledgerSize), Math::max);
+    return text.toString();
   }
 }

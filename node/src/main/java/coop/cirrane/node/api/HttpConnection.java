@@ -135,7 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       switch (route.handler().handle(request)) {
         case ApiResponse.Content content ->
             awaitWrite(context, content.body().length, () -> sendContent(context, content));
-        case ApiResponse.EventStream stream -> sendEvents(context, stream.source());
+        case ApiResponse.EventStream stream -> sendEvents(context, stream);
       }
     } catch (RuntimeException e) {
       ApiResponse.Content error = ApiResponse.createError(ApiErrors.fromFailure(e));
@@ -182,17 +182,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             });
   }
 
-  private void sendEvents(ChannelHandlerContext context, ApiResponse.EventSource source)
+  private void sendEvents(ChannelHandlerContext context, ApiResponse.EventStream stream)
       throws InterruptedException {
     services.metrics().countResponse(200);
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-    addCommonHeaders(response.headers()).set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+    addCommonHeaders(response.headers())
+        .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
+        // Otherwise nginx holds events back until its buffer is full.
+        .set("x-accel-buffering", "no");
     HttpUtil.setTransferEncodingChunked(response, true);
     try {
-      boolean isOpen = context.writeAndFlush(response).await().isSuccess();
+      context.write(response);
+      boolean isOpen = sendChunk(context, stream.preamble().getBytes(StandardCharsets.UTF_8));
       while (isOpen) {
         services.monitor().checkNotHalted();
-        isOpen = sendChunk(context, source.readEvents().getBytes(StandardCharsets.UTF_8));
+        isOpen = sendChunk(context, stream.source().readEvents().getBytes(StandardCharsets.UTF_8));
       }
     } catch (RuntimeException e) {
       String error = new String(Json.toBytes(ApiErrors.fromFailure(e)), StandardCharsets.UTF_8);

@@ -68,18 +68,21 @@ final class LedgerRoutes {
             .orElse(HeadResponse.EMPTY));
   }
 
-  private ApiResponse getInclusionProof(ApiRequest request) {
+  private ApiResponse getInclusionProof(ApiRequest request) throws InterruptedException {
     long size = request.getInteger("size", 1, Limits.MAX_JSON_INTEGER);
     long index = request.getInteger("index", 0, size - 1);
     requireLedgerSize(size);
-    return ApiResponse.createJson(new MerklePath(archive.proveInclusion(index, size)));
+    return ApiResponse.createJson(
+        new MerklePath(gateway.runQuery(request, () -> archive.proveInclusion(index, size))));
   }
 
-  private ApiResponse getConsistencyProof(ApiRequest request) {
+  private ApiResponse getConsistencyProof(ApiRequest request) throws InterruptedException {
     long newSize = request.getInteger("new_size", 1, Limits.MAX_JSON_INTEGER);
     long oldSize = request.getInteger("old_size", 1, newSize);
     requireLedgerSize(newSize);
-    return ApiResponse.createJson(new MerklePath(archive.proveConsistency(oldSize, newSize)));
+    return ApiResponse.createJson(
+        new MerklePath(
+            gateway.runQuery(request, () -> archive.proveConsistency(oldSize, newSize))));
   }
 
   private void requireLedgerSize(long size) {
@@ -109,29 +112,30 @@ final class LedgerRoutes {
             readTransitions(archive, knownEpoch, epoch.number())));
   }
 
-  private ApiResponse getBlocks(ApiRequest request) {
+  private ApiResponse getBlocks(ApiRequest request) throws InterruptedException {
     long height = request.getInteger("from_height", 1, Limits.MAX_JSON_INTEGER);
-    ChainSegment segment =
-        findOrConfirmAbsence(
-            () -> readChain(height), () -> "the chain has no block at height " + height);
-    return ApiResponse.createContent(
-        200,
-        "application/octet-stream",
-        new ByteWriter().writeByte(Domain.FORMAT_VERSION).write(segment).toBytes());
+    findOrConfirmAbsence(
+        () -> archive.findLatestHead().filter(head -> head.header().height() >= height),
+        () -> "the chain has no block at height " + height);
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createContent(
+                200,
+                "application/octet-stream",
+                new ByteWriter()
+                    .writeByte(Domain.FORMAT_VERSION)
+                    .write(readChain(height))
+                    .toBytes()));
   }
 
-  private Optional<ChainSegment> readChain(long height) {
-    boolean isCovered =
-        archive.findLatestHead().filter(head -> head.header().height() >= height).isPresent();
-    return !isCovered
-        ? Optional.empty()
-        : Optional.of(
-            node.ledger()
-                .readChain(height, MAX_SEGMENT_BYTES)
-                .orElseThrow(
-                    () ->
-                        new HistoryUnavailableException(
-                            "this node does not hold the block at height " + height)));
+  private ChainSegment readChain(long height) {
+    return node.ledger()
+        .readChain(height, MAX_SEGMENT_BYTES)
+        .orElseThrow(
+            () ->
+                new HistoryUnavailableException(
+                    "this node does not hold the block at height " + height));
   }
 
   private ApiResponse getValue(ApiRequest request) throws InterruptedException {
@@ -157,12 +161,15 @@ final class LedgerRoutes {
             .findLatestHead()
             .filter(latest -> latest.header().ledgerSize() > value.ledgerIndex())
             .orElseThrow(() -> new HistoryUnavailableException("this node is catching up"));
-    return ApiResponse.createJson(
-        new ValueResponse(
-            value.value(),
-            value.version(),
-            value.ledgerIndex(),
-            archive.createReceipt(value.ledgerIndex(), head, knownEpoch)));
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                new ValueResponse(
+                    value.value(),
+                    value.version(),
+                    value.ledgerIndex(),
+                    archive.createReceipt(value.ledgerIndex(), head, knownEpoch))));
   }
 
   /** Final data needs no read barrier, but its absence does. */

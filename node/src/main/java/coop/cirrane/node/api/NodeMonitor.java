@@ -14,9 +14,8 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 
 /** Follows the replica's progress, so that other threads can read it or wait for it. */
 final class NodeMonitor implements ReplicaListener {
@@ -27,8 +26,7 @@ final class NodeMonitor implements ReplicaListener {
 
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
-  private final ReentrantLock headLock = new ReentrantLock();
-  private final Condition headAdvanced = headLock.newCondition();
+  private volatile CountDownLatch nextHead = new CountDownLatch(1);
   private volatile Epoch epoch;
   private volatile Progress progress = new Progress(0, 0, 0);
   private volatile boolean isHalted;
@@ -61,12 +59,10 @@ final class NodeMonitor implements ReplicaListener {
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
     if (head.isPresent()) {
-      headLock.lock();
-      try {
-        headAdvanced.signalAll();
-      } finally {
-        headLock.unlock();
-      }
+      // The waiters wake one another, so this thread's cost does not grow with their number.
+      CountDownLatch previous = nextHead;
+      nextHead = new CountDownLatch(1);
+      previous.countDown();
     }
   }
 
@@ -111,14 +107,11 @@ final class NodeMonitor implements ReplicaListener {
 
   /** Blocks until the archive holds the entry at {@code ledgerIndex}, or {@code waitMs} passes. */
   void awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
-    long remainingNs = TimeUnit.MILLISECONDS.toNanos(waitMs);
-    headLock.lock();
-    try {
-      while (remainingNs > 0 && archive.getLedgerSize() <= ledgerIndex) {
-        remainingNs = headAdvanced.awaitNanos(remainingNs);
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    for (CountDownLatch head = nextHead; archive.getLedgerSize() <= ledgerIndex; head = nextHead) {
+      if (!head.await(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        return;
       }
-    } finally {
-      headLock.unlock();
     }
   }
 }

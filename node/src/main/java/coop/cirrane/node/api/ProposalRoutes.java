@@ -62,7 +62,7 @@ final class ProposalRoutes {
     OptionalLong ledgerIndex =
         waitMs == 0 ? OptionalLong.empty() : awaitDecision(proposal.id(), waitMs);
     return ledgerIndex.isPresent()
-        ? createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch)
+        ? createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch)
         : ApiResponse.createJson(202, result);
   }
 
@@ -130,7 +130,7 @@ final class ProposalRoutes {
                   createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome"));
     }
     try {
-      return createReceiptResponse(ledgerIndex.getAsLong(), knownEpoch);
+      return createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch);
     } catch (HistoryUnavailableException e) {
       return fetchFromPeers(proposalId, true).orElseThrow(() -> e);
     }
@@ -170,10 +170,15 @@ final class ProposalRoutes {
     }
   }
 
-  private ApiResponse createReceiptResponse(long ledgerIndex, long knownEpoch) {
+  private ApiResponse createReceiptResponse(ApiRequest request, long ledgerIndex, long knownEpoch)
+      throws InterruptedException {
     LedgerArchive archive = node.archive();
-    return ApiResponse.createJson(
-        archive.createReceipt(ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch));
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                archive.createReceipt(
+                    ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch)));
   }
 
   private ApiResponse submitWithdrawal(ApiRequest request) {

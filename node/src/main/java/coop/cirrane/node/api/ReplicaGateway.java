@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The API's calls into the replica. No task that it runs on the replica thread is slow. */
 public final class ReplicaGateway {
@@ -24,8 +25,22 @@ public final class ReplicaGateway {
   /** Keeps a burst of queries from queueing ahead of consensus messages. */
   private final Semaphore readPermit = new Semaphore(1, true);
 
+  private final QueryExecutor queries = new QueryExecutor();
+
   ReplicaGateway(NodeAccess node) {
     this.node = node;
+  }
+
+  QueryExecutor getQueries() {
+    return queries;
+  }
+
+  /**
+   * Runs {@code query}, which loads history and builds a response, within the budget of all
+   * readers. It must not wait for a barrier or for the replica.
+   */
+  public <T> T runQuery(ApiRequest request, Supplier<T> query) throws InterruptedException {
+    return queries.runOrRefuse(request.clientAddress(), query);
   }
 
   /** Runs {@code task} on the replica thread. Its exception fails only the result. */

@@ -10,6 +10,7 @@ import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.core.json.InvisibleCharacters;
 import coop.cirrane.core.json.Json;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
@@ -60,6 +61,6 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     if (event.getThrowableProxy() != null) {
       line.put("exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
     }
-    return line + "\n";
+    return InvisibleCharacters.escapeText(line.toString()) + "\n";
   }
 }

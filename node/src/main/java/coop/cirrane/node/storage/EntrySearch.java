@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
@@ -28,6 +29,7 @@ final class EntrySearch {
   private final List<EntryDetails> matches = new ArrayList<>();
   private long nextIndex;
   private int cost;
+  private long valueByteCount;
 
   EntrySearch(DiskLedgerStore store, EntryFilter filter, long fromIndex, int maxCount) {
     index = store.getIndex();
@@ -62,7 +64,11 @@ final class EntrySearch {
   }
 
   private boolean hasCapacity() {
-    return matches.size() < maxCount && cost < MAX_COST;
+    return !isPageFull() && cost < MAX_COST;
+  }
+
+  private boolean isPageFull() {
+    return matches.size() == maxCount || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES;
   }
 
   /**
@@ -95,14 +101,14 @@ final class EntrySearch {
     }
 
     int blockCost = 1;
-    for (;
-        nextIndex < Math.min(endIndex, blockEndIndex) && matches.size() < maxCount;
-        nextIndex++) {
+    for (; nextIndex < Math.min(endIndex, blockEndIndex) && !isPageFull(); nextIndex++) {
       if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))) {
         blockCost = BLOCK_COST;
         EntryDetails details = reader.getDetails(nextIndex);
         if (filter.matches(details)) {
           matches.add(details);
+          valueByteCount +=
+              details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
         }
       }
     }

@@ -207,6 +207,26 @@ class HttpApiTest {
   }
 
   @Test
+  void resumesAnEventStreamThatEndedBeforeItsFirstEvent() {
+    String target = "/v1/events?key=first-event";
+    String lastEventId;
+    try (Stream<String> lines =
+        cluster.send(cluster.startRequest(0, target), HttpResponse.BodyHandlers.ofLines()).body()) {
+      lastEventId = lines.findFirst().orElseThrow();
+    }
+    assertTrue(lastEventId.startsWith("id: "), lastEventId);
+    long missedIndex = decide("first-event");
+    try (Stream<String> lines =
+        cluster
+            .send(
+                cluster.startRequest(1, target).header("Last-Event-ID", lastEventId.substring(4)),
+                HttpResponse.BodyHandlers.ofLines())
+            .body()) {
+      assertEquals("id: " + missedIndex, lines.findFirst().orElseThrow());
+    }
+  }
+
+  @Test
   void resumesTheEventStreamAfterTheLastEventId() {
     long firstIndex = decide("event");
     long secondIndex = decide("event");

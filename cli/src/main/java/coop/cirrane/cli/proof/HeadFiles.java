@@ -1,0 +1,48 @@
+package coop.cirrane.cli.proof;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.EpochChain;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Reads and writes a head with the transitions that let it be verified from the genesis. */
+public final class HeadFiles {
+  private HeadFiles() {}
+
+  /** Writes the fields of the head, and after epoch 0 the field {@code transitions}. */
+  public static void write(Path file, EpochChain chain) throws IOException {
+    ObjectNode document = Json.MAPPER.valueToTree(chain.head());
+    if (!chain.transitions().isEmpty()) {
+      document.set("transitions", Json.MAPPER.valueToTree(chain.transitions()));
+    }
+    Json.writeFile(file, document);
+  }
+
+  /** Reads a head file, or the head of a receipt, an epoch chain or a response of /v1/head. */
+  public static EpochChain read(Path file) throws IOException {
+    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    try {
+      return parse(document);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static EpochChain parse(JsonNode document) {
+    checkArgument(document.isObject(), "a head must be a JSON object");
+    ObjectNode chain = Json.MAPPER.createObjectNode();
+    chain.set(
+        "head",
+        document.has("head")
+            ? document.get("head")
+            : document.<ObjectNode>deepCopy().without("transitions"));
+    chain.set(
+        "transitions",
+        document.has("transitions") ? document.get("transitions") : chain.arrayNode());
+    return Json.parse(Json.toBytes(chain), EpochChain.class);
+  }
+}
