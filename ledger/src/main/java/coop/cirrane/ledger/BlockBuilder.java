@@ -1,6 +1,8 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
@@ -27,6 +29,29 @@ public interface BlockBuilder {
   boolean addEvidence(Evidence evidence);
 
   boolean addRejoin(Rejoin rejoin);
+
+  /** Offers each input of {@code body}, and returns how many were added. */
+  default int addInputs(BlockBody body) {
+    int count = 0;
+    for (SignedProposal proposal : body.proposals()) {
+      count += addProposal(proposal) ? 1 : 0;
+    }
+    for (BatchBallots batch : body.ballots()) {
+      for (BallotRecord record : batch.records()) {
+        count += addBallots(batch.openingHash(), record) ? 1 : 0;
+      }
+    }
+    for (Withdrawal withdrawal : body.withdrawals()) {
+      count += addWithdrawal(withdrawal) ? 1 : 0;
+    }
+    for (Evidence evidence : body.evidence()) {
+      count += addEvidence(evidence) ? 1 : 0;
+    }
+    for (Rejoin rejoin : body.rejoins()) {
+      count += addRejoin(rejoin) ? 1 : 0;
+    }
+    return count;
+  }
 
   ExecutedBlock build();
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
@@ -32,6 +33,9 @@ public interface Ledger {
 
   /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
   boolean verifySignatures(Epoch epoch, Block block);
+
+  /** Like {@link #verifySignatures}, for inputs that are in no block yet. */
+  boolean verifyInputs(Epoch epoch, BlockBody body);
 
   /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
   BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs);

@@ -41,7 +41,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(19);
+    int tag = reader.readTag(23);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 -> new BlockProposal(epoch, SignedBlock.read(reader), readCertificates(reader));
@@ -84,6 +84,10 @@ public sealed interface Message extends Encodable {
               Head.read(reader));
       case 18 ->
           new RelayAssignment(epoch, reader.readLong(), NodeSet.read(reader), NodeSet.read(reader));
+      case 19 -> new Escalation(epoch, BlockBody.read(reader));
+      case 20 -> new Decline(epoch, reader.readLong());
+      case 21 -> new ClockQuery(epoch, reader.readLong());
+      case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
       default ->
           new SheetBundle(
               epoch,
@@ -210,6 +214,41 @@ public sealed interface Message extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(5).writeLong(epoch).write(items);
+    }
+  }
+
+  /**
+   * One input that no block has taken in time. A monitor passes it on to the leader, and the leader
+   * puts it into its next block ahead of all queues.
+   */
+  record Escalation(long epoch, BlockBody input) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(19).writeLong(epoch).write(input);
+    }
+  }
+
+  /** The leader of {@code window} proposes no further block in it. This needs no signer. */
+  record Decline(long epoch, long window) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(20).writeLong(epoch).writeLong(window);
+    }
+  }
+
+  /** Asks for the receiver's wall time. */
+  record ClockQuery(long epoch, long nonce) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(21).writeLong(epoch).writeLong(nonce);
+    }
+  }
+
+  /** The sender's wall time when it handled a {@link ClockQuery}. */
+  record ClockReply(long epoch, long nonce, long wallTimeMs) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(22).writeLong(epoch).writeLong(nonce).writeLong(wallTimeMs);
     }
   }
 

@@ -141,6 +141,10 @@ class MessageCodecTest {
                 new Message.SheetBundle.Item(
                     7, values.nextSheet().choices(), signature, values.nextEd25519Signature()))),
         new Submission(epoch, values.nextBody()),
+        new Message.Escalation(epoch, values.nextBody()),
+        new Message.Decline(epoch, number),
+        new Message.ClockQuery(epoch, number),
+        new Message.ClockReply(epoch, number, values.nextCounter()),
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
         new BlockRequest(epoch, values.nextDigest()),
         new CertificateRequest(epoch, number),

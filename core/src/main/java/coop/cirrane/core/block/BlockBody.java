@@ -39,6 +39,28 @@ public record BlockBody(
     return new BlockBody(0, proposals, List.of(), List.of(), List.of(), List.of());
   }
 
+  public static BlockBody ofBallots(List<BatchBallots> ballots) {
+    return new BlockBody(0, List.of(), ballots, List.of(), List.of(), List.of());
+  }
+
+  public static BlockBody ofOtherInputs(
+      List<Withdrawal> withdrawals, List<Evidence> evidence, List<Rejoin> rejoins) {
+    return new BlockBody(0, List.of(), List.of(), withdrawals, evidence, rejoins);
+  }
+
+  public BlockBody removeProposals() {
+    return new BlockBody(0, List.of(), ballots, withdrawals, evidence, rejoins);
+  }
+
+  /** Counts each ballot record as one input. */
+  public int countInputs() {
+    return proposals.size()
+        + ballots.stream().mapToInt(batch -> batch.records().size()).sum()
+        + withdrawals.size()
+        + evidence.size()
+        + rejoins.size();
+  }
+
   public static BlockBody read(ByteReader reader) {
     return new BlockBody(
         reader.readCount(Limits.MAX_BATCH_SIZE),

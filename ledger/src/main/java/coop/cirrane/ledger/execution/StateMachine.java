@@ -141,12 +141,15 @@ public final class StateMachine implements Ledger {
 
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
-    BlockBody body;
     try {
-      body = block.getBody();
+      return verifyInputs(epoch, block.getBody());
     } catch (DecodingException e) {
       return false;
     }
+  }
+
+  @Override
+  public boolean verifyInputs(Epoch epoch, BlockBody body) {
     SignatureScheme scheme = getContext().scheme;
     Digest ledgerId = getContext().genesis.ledgerId();
     long ballotCost =

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
@@ -50,6 +51,11 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     return ledger.verifySignatures(epoch, block);
+  }
+
+  @Override
+  public boolean verifyInputs(Epoch epoch, BlockBody body) {
+    return ledger.verifyInputs(epoch, body);
   }
 
   @Override
