@@ -1,7 +1,6 @@
 package coop.cirrane.consensus;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.SheetPool;
 import coop.cirrane.consensus.dissemination.Disseminator;
@@ -9,9 +8,9 @@ import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
-import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.evidence.SheetClaims;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
@@ -23,69 +22,64 @@ import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.CommitRule;
 import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
+import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * One epoch's consensus. Messages change its components' state; {@link #advance} then takes every
- * step that the state allows: execute, commit, vote, cast ballots, propose.
+ * One epoch's consensus components. Messages change their state and request an advance, in which
+ * {@link StepLoop} takes every action that the state allows: execute, vote, commit, propose.
  */
-public final class EpochInstance {
+final class EpochInstance {
+  private static final int RECOVERY_CLAIM_COUNT = 1;
 
-  /** What an instance needs from the parts of the replica that outlive an epoch. */
-  interface Owner {
-    /** Commits a child of the finalized state. A boundary block closes the calling instance. */
-    void commit(ExecutedBlock block, Optional<Head> head, Optional<SignedBlock> signed);
-
-    void onCertificate(Certificate certificate);
-
-    void onViewChanged();
-
-    void halt(Certificate first, Certificate second);
-
-    /** Takes an unverified certificate of a view that is committed or skipped. */
-    void onPastCertificate(int senderIndex, Certificate certificate);
-
-    Recovery getRecovery();
-
-    /** Returns the current and upcoming leaders of the newest epoch. */
-    List<String> getAggregatorIds();
-
-    RetentionClock getRetentionClock();
+  /** What an epoch passes to the next one. */
+  record CarriedState(long timeoutMs, Map<Digest, Choice> choices, long nullifiedWindowCount) {
+    static CarriedState createInitial(ReplicaConfig config) {
+      return new CarriedState(config.viewTimeoutMs(), new HashMap<>(), 0);
+    }
   }
 
-  public final EpochContext context;
-  public final CertificateStore certificates;
-  public final BlockTree tree;
-  public final EquivocationDetector detector;
-  public final BallotCaster ballotCaster;
-  public final Pacemaker pacemaker;
-  public final Voter voter;
-  public final SheetClaims sheetClaims;
+  final EpochContext context;
+  final CertificateStore certificates;
+  final BlockTree tree;
+  private final EquivocationDetector detector;
+  private final BallotCaster ballotCaster;
+  private final Pacemaker pacemaker;
+  private final Voter voter;
+  private final SheetClaims sheetClaims;
   final ClaimExchange claimExchange;
-  public final SubmissionRouter submissions;
-  private final Owner owner;
+  private final SubmissionRouter submissions;
+  private final SharedComponents shared;
+  private final Recovery recovery;
   private final Outbox outbox;
   private final VoteCollector collector;
   private final BlockFetcher fetcher;
@@ -101,36 +95,39 @@ public final class EpochInstance {
 
   private LeaderTargets targets = new LeaderTargets(-1, -1);
   private boolean isAdvanceScheduled;
+  private long nullifiedWindowCount;
 
+  /** {@code getAggregatorIds} returns the current and upcoming leaders of the newest epoch. */
   EpochInstance(
       EpochContext context,
-      Owner owner,
-      Outbox outbox,
-      long timeoutMs,
-      Map<Digest, Choice> carriedChoices) {
+      SharedComponents shared,
+      Supplier<List<String>> getAggregatorIds,
+      CarriedState carried) {
     this.context = context;
-    this.owner = owner;
-    this.outbox = outbox;
+    this.shared = shared;
+    recovery = shared.recovery;
+    outbox = shared.outbox;
+    nullifiedWindowCount = carried.nullifiedWindowCount();
     LedgerState finalized = context.replica.getFinalizedState();
     certificates = new CertificateStore(finalized.view());
     detector =
         new EquivocationDetector(
             context,
-            owner.getRetentionClock(),
+            shared.retentionClock,
             evidence ->
                 outbox
                     .addEvidence(evidence)
                     .ifPresent(rejection -> context.log(rejection.message())));
-    tree = new BlockTree(context, certificates, this::onExecuted);
-    pacemaker = new Pacemaker(context, certificates, timeoutMs);
-    voter = new Voter(context, certificates, tree, this::advance);
+    tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
+    pacemaker = new Pacemaker(context, certificates, carried.timeoutMs());
+    voter = new Voter(context, certificates, tree);
     collector =
         new VoteCollector(
             context,
             certificates,
             certificate -> {
               addVerifiedCertificate(certificate);
-              advance();
+              context.requestAdvance();
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     leaderRoute = new LeaderRoute(context, this::getTargets);
@@ -138,23 +135,14 @@ public final class EpochInstance {
     relay = new Relay(context, certificates, tree, leaderRoute);
     mempool = new Mempool(context, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, tree);
-    sheetClaims = new SheetClaims(context, detector, owner.getRetentionClock());
+    sheetClaims = new SheetClaims(context, detector, shared.retentionClock);
     claimExchange =
-        new ClaimExchange(context, certificates, detector, sheetClaims, owner::getAggregatorIds);
+        new ClaimExchange(context, certificates, detector, sheetClaims, getAggregatorIds);
     ballotCaster =
-        new BallotCaster(
-            context, certificates, tree, leaderRoute, owner.getRecovery(), carriedChoices);
+        new BallotCaster(context, certificates, tree, leaderRoute, recovery, carried.choices());
     proposer =
         new Proposer(
-            context,
-            certificates,
-            tree,
-            voter,
-            pacemaker,
-            mempool,
-            sheetPool,
-            this::onProposed,
-            this::advance);
+            context, certificates, tree, voter, pacemaker, mempool, sheetPool, this::onProposed);
     receiver =
         new BlockReceiver(
             context, certificates, tree, pacemaker, fetcher, relay, leaderRoute, detector);
@@ -176,7 +164,7 @@ public final class EpochInstance {
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
-  void restore(SigningHistory history, List<SignedBlock> storedBlocks) {
+  void restoreState(List<SignedBlock> storedBlocks) {
     long epochNumber = context.getEpochNumber();
     context
         .replica
@@ -184,7 +172,7 @@ public final class EpochInstance {
         .findLatestHead()
         .filter(head -> head.header().epoch() == epochNumber)
         .ifPresent(head -> certificates.add(head.toCertificate()));
-    for (JournalRecord.SignedVote vote : history.getVotes(epochNumber)) {
+    for (JournalRecord.SignedVote vote : recovery.getHistory().getVotes(epochNumber)) {
       vote.notarization()
           .filter(notarization -> certificates.isNeeded(notarization.statement()))
           .ifPresent(certificates::add);
@@ -192,59 +180,55 @@ public final class EpochInstance {
     for (SignedBlock signed : storedBlocks) {
       if (signed.block().header().epoch() == epochNumber
           && signed.block().view() > certificates.getCommittedView()) {
-        PendingBlock pending = new PendingBlock(signed);
-        pending.isStoreRequested = true;
-        pending.isStored = true;
-        tree.add(pending);
+        tree.add(PendingBlock.createStored(signed));
       }
     }
     pacemaker.updateView();
   }
 
-  public void enableSigning(long firstView, SigningHistory history) {
+  void startEpoch() {
+    outbox.onEpochStarted(context, submissions);
+    recovery.onEpochStarted(context, certificates, tree, submissions);
+    if (recovery.isComplete()) {
+      enableSigning(0);
+    }
+    scheduleAdvance();
+  }
+
+  CarriedState exportCarriedState() {
+    return new CarriedState(
+        pacemaker.getTimeoutMs(), ballotCaster.exportChoices(), nullifiedWindowCount);
+  }
+
+  void enableSigning(long firstView) {
     if (context.selfIndex >= 0) {
-      List<JournalRecord.SignedVote> votes = history.getVotes(context.getEpochNumber());
-      votes.stream()
-          .map(JournalRecord.SignedVote::statement)
-          .filter(statement -> statement.kind() == VoteKind.PROPOSE)
-          .forEach(statement -> proposer.onEarlierProposal(statement.window()));
-      if (firstView > 0) {
-        // A leader may propose one window early, so the rejoin does not rule out a proposal here.
-        proposer.onEarlierProposal(Views.getWindow(firstView));
-      }
-      // The same holds for the rejoin of an earlier process.
-      history
-          .findLastUncoveredView(context.getEpochNumber())
-          .ifPresent(view -> proposer.onEarlierProposal(Views.getWindow(view) + 1));
-      voter.enable(firstView, votes);
+      SigningHistory history = recovery.getHistory();
+      long epochNumber = context.getEpochNumber();
+      proposer.onEarlierProposal(
+          VotingRules.computeFirstProposableWindow(history, epochNumber, firstView) - 1);
+      voter.enable(firstView, history.getVotes(epochNumber));
       pacemaker.restartTimers();
-      advanceSoon();
+      scheduleAdvance();
     }
   }
 
-  public LeaderTargets getTargets() {
+  private LeaderTargets getTargets() {
     return LeaderTargets.create(certificates, tree);
   }
 
   /** Requires a message of this epoch from one of its nodes. */
-  public void onMessage(int senderIndex, Message message) {
+  void onMessage(int senderIndex, Message message) {
     disseminator.onMessage(senderIndex);
     switch (message) {
       case Message.BlockProposal proposal -> {
         addCertificates(senderIndex, proposal.certificates());
-        if (context.isOpen()) {
-          receiver.onBlock(senderIndex, proposal);
-          advance();
-        }
+        receiver.onBlock(senderIndex, proposal);
+        context.requestAdvance();
       }
       case Message.RelayAssignment assignment -> relay.onAssignment(senderIndex, assignment);
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
-      case Message.Certificates batch -> {
-        if (addCertificates(senderIndex, batch.certificates())) {
-          advance();
-        }
-      }
+      case Message.Certificates batch -> addCertificates(senderIndex, batch.certificates());
       case Message.SheetVote sheet -> {
         sheetClaims.onSheet(senderIndex, sheet);
         if (!leaderRoute.onSheet(senderIndex, sheet)) {
@@ -286,12 +270,25 @@ public final class EpochInstance {
       disseminator.disseminate(pending.signed, certificates.getJustification(header));
       monitor.onBlockSent();
       tree.add(pending);
+      onExecuted(pending);
     }
-    advance();
+    context.requestAdvance();
   }
 
-  private void onExecuted(ExecutedBlock executed) {
-    executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
+  private void onExecuted(PendingBlock pending) {
+    if (pending.getExecuted() != null && !pending.header().isTail()) {
+      pending.getExecuted().openedBatch().ifPresent(ballotCaster::onBatchOpened);
+    }
+  }
+
+  private void logInvalidBlock(BlockHeader header, String cause) {
+    context.log(
+        "the block of "
+            + context.getNodeId(header.leaderIndex())
+            + " at view "
+            + header.view()
+            + " is invalid: "
+            + cause);
   }
 
   private void onVote(int senderIndex, Message.Vote vote) {
@@ -300,8 +297,7 @@ public final class EpochInstance {
       return;
     }
     collector.onVote(senderIndex, vote);
-    if (context.isOpen()
-        && statement.kind() == VoteKind.NULLIFY
+    if (statement.kind() == VoteKind.NULLIFY
         && statement.window() == certificates.getCurrentWindow()) {
       pacemaker.requestWindowEnd(statement.window());
       if (senderIndex == context.schedule.getLeader(statement.window())) {
@@ -314,9 +310,7 @@ public final class EpochInstance {
 
   private void onStatus(int senderIndex, Message.Status status) {
     pacemaker.onHeartbeat(senderIndex);
-    if (addCertificates(senderIndex, status.certificates())) {
-      advance();
-    }
+    addCertificates(senderIndex, status.certificates());
     long window = certificates.getCurrentWindow();
     status
         .proposal()
@@ -328,40 +322,38 @@ public final class EpochInstance {
         .ifPresent(fetcher::onProposalAnnounced);
   }
 
-  /** Verifies and adds the certificates that this node lacks, and returns whether there was one. */
-  public boolean addCertificates(int senderIndex, List<Certificate> received) {
-    boolean hasAdded = false;
+  /** Verifies and adds the certificates that this node lacks. */
+  void addCertificates(int senderIndex, List<Certificate> received) {
     for (Certificate certificate : received) {
       Statement statement = certificate.statement();
-      if (context.isOpen() && statement.view() <= certificates.getCommittedView()) {
-        owner.onPastCertificate(senderIndex, certificate);
-      } else if (context.isOpen() && certificates.isNeeded(statement)) {
+      if (statement.view() <= certificates.getCommittedView()) {
+        shared.forkDetector.onPastCertificate(
+            context.getNodeId(senderIndex), context.getEpochNumber(), certificate);
+      } else if (certificates.isNeeded(statement)) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
-          break;
+          return;
         }
         addVerifiedCertificate(certificate);
-        hasAdded = true;
+        context.requestAdvance();
       }
     }
-    return hasAdded;
   }
 
   void addVerifiedCertificate(Certificate certificate) {
-    Optional<Certificate> rival =
-        certificates
-            .findFinalization(certificate.view())
-            .filter(
-                known ->
-                    certificate.kind() == VoteKind.FINALIZE
-                        && !known.blockHash().equals(certificate.blockHash()));
+    Optional<Certificate> rival = CommitRule.findRivalFinalization(certificate, certificates);
     if (rival.isPresent()) {
-      owner.halt(rival.get(), certificate);
+      shared.reportFork(
+          new ChainComparator.Fork(
+              new EpochCertificate(context.epoch, rival.get()),
+              new EpochCertificate(context.epoch, certificate),
+              List.of()));
     } else if (certificates.isNeeded(certificate.statement())) {
       certificates.add(certificate);
       detector.addCertificate(certificate);
-      owner.onCertificate(certificate);
+      recovery.checkCertificate(certificate);
       if (certificate.kind() == VoteKind.NULLIFY) {
+        nullifiedWindowCount++;
         context.log(
             "view "
                 + certificate.view()
@@ -372,28 +364,28 @@ public final class EpochInstance {
     }
   }
 
-  public void advance() {
-    if (!context.isOpen()) {
-      return;
-    }
-    followView();
-    // Votes for what is ready leave before the next block takes this thread's time.
-    do {
-      voter.vote();
-      if (voter.isEnabled()) {
-        ballotCaster.castBallots();
-      }
-      commitFinalizedBlocks();
-    } while (context.isOpen() && tree.executeNext());
-    if (context.isOpen()) {
-      followView();
-      sheetPool.verifyEarlySheets();
-      mempool.verifyNextChunk();
-      proposer.propose();
+  void signDueVotes() {
+    voter.signDueVotes();
+    if (voter.isEnabled()) {
+      ballotCaster.castBallots();
     }
   }
 
-  private void followView() {
+  /** Executes one block, and returns whether there was one. */
+  boolean executeNextBlock() {
+    Optional<PendingBlock> next = tree.executeNext();
+    next.ifPresent(this::onExecuted);
+    return next.isPresent();
+  }
+
+  void proposeIfDue() {
+    sheetPool.verifyEarlySheets();
+    mempool.verifyNextChunk();
+    proposer.propose();
+  }
+
+  /** Tells the components of a change of view, window or leader. */
+  void followView() {
     long previousWindow = targets.currentWindow();
     if (pacemaker.updateView()) {
       collector.prune();
@@ -411,61 +403,36 @@ public final class EpochInstance {
       ballotCaster.resendSheets(targets);
     }
     if (previousWindow != targets.currentWindow()) {
-      owner.onViewChanged();
+      recovery.onWindowChanged().ifPresent(this::enableSigning);
     }
   }
 
   private void proposeSoon() {
-    if (tree.isNextBlockOwn() && !proposer.isWaiting()) {
-      advanceSoon();
+    if (LeaderTargets.isNextBlockOwn(context, tree) && !proposer.isWaiting()) {
+      scheduleAdvance();
     }
   }
 
-  void advanceSoon() {
+  /** Advances in a later step, so that one advance follows all the messages that are queued. */
+  private void scheduleAdvance() {
     if (!isAdvanceScheduled) {
       isAdvanceScheduled = true;
       context.runLater(
           0,
           () -> {
             isAdvanceScheduled = false;
-            advance();
+            context.requestAdvance();
           });
     }
   }
 
-  private void commitFinalizedBlocks() {
-    for (Certificate finalization : certificates.getUncommittedFinalizations()) {
-      List<PendingBlock> path = tree.getExecutedPath(finalization.blockHash());
-      if (!path.isEmpty()) {
-        commitPath(path, Head.create(path.getLast().header(), finalization));
-        return;
-      }
-    }
-  }
-
-  private void commitPath(List<PendingBlock> path, Head lastHead) {
-    for (PendingBlock pending : path) {
-      if (!context.isOpen()) {
-        return;
-      }
-      Optional<Head> head =
-          pending.header().height() == lastHead.header().height()
-              ? Optional.of(lastHead)
-              : certificates
-                  .findFinalization(pending.view())
-                  .filter(finalization -> finalization.blockHash().equals(pending.hash()))
-                  .map(finalization -> Head.create(pending.header(), finalization));
-      owner.commit(requireNonNull(pending.executed), head, Optional.of(pending.signed));
-    }
-  }
-
   /** Follows a commit that does not close the epoch. */
-  public void onCommitted(ExecutedBlock executed, Optional<Head> head) {
+  void onCommitted(ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     certificates.onCommitted(block.view());
     claimExchange.onCommitted(block);
     tree.prune();
-    onExecuted(executed);
+    executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
     ballotCaster.onCommitted(block.hash());
     proposer.onCommitted(block);
     monitor.onCommitted(block);
@@ -477,16 +444,104 @@ public final class EpochInstance {
   void tick() {
     monitor.tick();
     escalation.tick(certificates.getCurrentWindow());
-    advance();
+    context.requestAdvance();
   }
 
-  /** Does the housekeeping that runs about twice a second. */
-  public void sweep() {
-    ballotCaster.sweep();
+  void runMaintenance() {
+    ballotCaster.prune();
     ballotCaster.resendSheets(getTargets());
-    sheetPool.sweep(context.replica.getFinalizedState());
-    claimExchange.sweep();
+    sheetPool.prune(context.replica.getFinalizedState());
+    claimExchange.runMaintenance();
     collector.prune();
     relay.prune();
+  }
+
+  void restartTimers() {
+    pacemaker.restartTimers();
+  }
+
+  void reevaluateBallots() {
+    ballotCaster.reevaluate();
+    scheduleAdvance();
+  }
+
+  void yieldLeadership() {
+    if (context.isOpen() && context.isLeader(certificates.getCurrentWindow())) {
+      voter.nullify();
+    }
+  }
+
+  Optional<Message> answerBarrier(Message.BarrierQuery query) {
+    return isVoting()
+        ? Optional.of(
+            new Message.BarrierReply(
+                context.getEpochNumber(), query.nonce(), certificates.findHighestNotarization()))
+        : Optional.empty();
+  }
+
+  Message answerRecovery(int senderIndex, Message.RecoveryQuery query) {
+    return new Message.RecoveryReply(
+        context.getEpochNumber(),
+        query.nonce(),
+        isVoting(),
+        certificates.getHighestCertificates(),
+        ImmutableList.<SignedClaim>builder()
+            .addAll(detector.findNewestVotes(senderIndex, RECOVERY_CLAIM_COUNT))
+            .addAll(sheetClaims.findSheets(senderIndex))
+            .build());
+  }
+
+  boolean isSigningEnabled() {
+    return voter.isEnabled();
+  }
+
+  long getLowestUnsignedView() {
+    return ballotCaster.getLowestUnsignedView();
+  }
+
+  /** Returns false while this node recovers, or waits for the nullification of a window. */
+  boolean isFollowingQuorum() {
+    return getPhase() != ReplicaStatus.Phase.RECOVERING && !voter.hasNullifiedCurrentWindow();
+  }
+
+  boolean isLeaderSoon() {
+    return context.leadsWithin(certificates.getCurrentWindow(), 1);
+  }
+
+  List<String> getUpcomingLeaderIds() {
+    return IntStream.rangeClosed(0, Pacemaker.UPCOMING_WINDOW_COUNT)
+        .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset))
+        .mapToObj(context::getNodeId)
+        .toList();
+  }
+
+  ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        getPhase(),
+        context.getEpochNumber(),
+        certificates.getCurrentView(),
+        context.getNodeId(context.schedule.getLeader(certificates.getCurrentWindow())),
+        certificates.getCommittedView(),
+        context.replica.getFinalizedState().height(),
+        outbox.getProposalCount(),
+        nullifiedWindowCount);
+  }
+
+  private boolean isVoting() {
+    ReplicaStatus.Phase phase = getPhase();
+    return phase == ReplicaStatus.Phase.READY || phase == ReplicaStatus.Phase.CATCHING_UP;
+  }
+
+  ReplicaStatus.Phase getPhase() {
+    if (shared.findFork().isPresent()) {
+      return ReplicaStatus.Phase.HALTED;
+    }
+    if (context.selfIndex < 0) {
+      return ReplicaStatus.Phase.OBSERVING;
+    }
+    if (!recovery.isComplete()) {
+      return ReplicaStatus.Phase.RECOVERING;
+    }
+    return certificates.isLagging() ? ReplicaStatus.Phase.CATCHING_UP : ReplicaStatus.Phase.READY;
   }
 }

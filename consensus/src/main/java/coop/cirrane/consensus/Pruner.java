@@ -31,10 +31,9 @@ final class Pruner {
     if (isSyncing || head.isEmpty()) {
       return;
     }
-    boolean canSign = instance.voter.isEnabled();
+    boolean canSign = instance.isSigningEnabled();
     long headView = head.get().closesEpoch() ? 0 : head.get().view();
-    long view =
-        canSign ? Math.min(headView, instance.ballotCaster.getLowestUnsignedView()) : headView;
+    long view = canSign ? Math.min(headView, instance.getLowestUnsignedView()) : headView;
     EpochView floor = new EpochView(instance.context.getEpochNumber(), view).toWindowStart();
     if (!prunedFloor.isBefore(floor)) {
       return;

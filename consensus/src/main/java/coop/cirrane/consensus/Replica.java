@@ -9,6 +9,7 @@ import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
@@ -21,8 +22,10 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
   private final ReplicaContext replica;
-  private @Nullable StepLoop core;
+  private @Nullable StepLoop loop;
 
   public Replica(
       NodeIdentity identity,
@@ -46,15 +49,15 @@ public final class Replica {
 
   /** Starts from the signer's records and the blocks that {@link Host#storeBlock} wrote. */
   public void start(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
-    checkState(core == null, "the replica has been started already");
-    core = new StepLoop(replica, journalRecords, storedBlocks);
-    core.start();
+    checkState(loop == null, "the replica has been started already");
+    loop = new StepLoop(replica, journalRecords, storedBlocks);
+    loop.start();
   }
 
   /** Handles a message from an authenticated peer. An invalid one changes nothing. */
   public void onMessage(String peerId, Message message) {
-    if (core != null) {
-      core.onMessage(peerId, message);
+    if (loop != null) {
+      loop.onMessage(peerId, message);
     }
   }
 
@@ -63,56 +66,67 @@ public final class Replica {
    * empty result means received, not committed. Submitting it again changes nothing.
    */
   public Optional<Rejection> submitProposal(SignedProposal proposal) {
-    return getCore().submit(outbox -> outbox.addProposal(proposal));
+    return submitToOutbox(outbox -> outbox.addProposal(proposal));
   }
 
   /** Like {@link #submitProposal}. */
   public Optional<Rejection> submitWithdrawal(Withdrawal withdrawal) {
-    return getCore().submit(outbox -> outbox.addWithdrawal(withdrawal));
+    return submitToOutbox(outbox -> outbox.addWithdrawal(withdrawal));
   }
 
   /** Like {@link #submitProposal}. */
   public Optional<Rejection> submitEvidence(Evidence evidence) {
-    return getCore().submit(outbox -> outbox.addEvidence(evidence));
+    return submitToOutbox(outbox -> outbox.addEvidence(evidence));
   }
 
   /** Starts a read barrier. {@code onResult} runs within 3 s. */
   public void startBarrier(Consumer<BarrierResult> onResult) {
-    getCore().barriers.startBarrier(onResult);
+    getLoop().runStep(() -> getLoop().getShared().barriers.startBarrier(deferResult(onResult)));
   }
 
   /** Finds the nodes that are ready and answer within a second. */
   public void probeNodes(Consumer<Reachability> onResult) {
-    getCore().barriers.startProbe(onResult);
+    getLoop().runStep(() -> getLoop().getShared().barriers.startProbe(deferResult(onResult)));
   }
 
   /** Asks the policy again about every position that this node has left blank. */
   public void reevaluateBallots() {
-    if (core != null) {
-      core.getInstance().ballotCaster.reevaluate();
-      core.getInstance().advanceSoon();
+    if (loop != null) {
+      loop.runStep(loop.getInstance()::reevaluateBallots);
     }
   }
 
   /** Ends this node's window, if it leads, so that a shutdown costs no timeout. */
   public void yieldLeadership() {
-    EpochInstance instance = getCore().getInstance();
-    if (instance.context.isOpen()
-        && instance.context.isLeader(instance.certificates.getCurrentWindow())) {
-      instance.voter.nullify();
-    }
+    getLoop().runStep(getLoop().getInstance()::yieldLeadership);
   }
 
   public ReplicaStatus getStatus() {
-    return getCore().getStatus();
+    return getLoop().getInstance().getStatus();
   }
 
   /** Returns whether this node leads the current window or the next one. */
   public boolean isLeaderSoon() {
-    return getCore().isLeaderSoon();
+    return getLoop().getInstance().isLeaderSoon();
   }
 
-  private StepLoop getCore() {
-    return requireNonNull(core, "the replica has not been started");
+  private Optional<Rejection> submitToOutbox(Function<Outbox, Optional<Rejection>> addItem) {
+    ReplicaStatus.Phase phase = getLoop().getInstance().getPhase();
+    return phase == ReplicaStatus.Phase.READY
+        ? getLoop().computeInStep(() -> addItem.apply(getLoop().getShared().outbox))
+        : Optional.of(
+            new Rejection(
+                Rejection.Code.UNAVAILABLE,
+                "this node accepts no submissions while it is "
+                    + phase.name().toLowerCase(Locale.ROOT)));
+  }
+
+  /** Runs {@code onResult} outside any step, so that it may call this replica. */
+  private <T> Consumer<T> deferResult(Consumer<T> onResult) {
+    return result -> replica.host().schedule(0, () -> onResult.accept(result));
+  }
+
+  private StepLoop getLoop() {
+    return requireNonNull(loop, "the replica has not been started");
   }
 }

@@ -10,6 +10,7 @@ import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -18,7 +19,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.HashMap;
@@ -147,15 +147,15 @@ public final class BallotCaster {
         hashes.hasNext() && sheetCount < MAX_SHEETS_PER_STEP; ) {
       Batch batch = tip.findBatch(hashes.next()).orElse(null);
       if (batch != null
-          && Views.getWindow(batch.openingHeader().view()) <= certificates.getCurrentWindow()
+          && VotingRules.maySignBallots(batch.openingHeader().view(), certificates)
           && !recovery.isAwaitingSheets(batch)) {
         hashes.remove();
-        sheetCount += cast(batch) ? 1 : 0;
+        sheetCount += signSheet(batch) ? 1 : 0;
       }
     }
   }
 
-  private boolean cast(Batch batch) {
+  private boolean signSheet(Batch batch) {
     Digest openingHash = batch.openingHash();
     if (!recovery.getHistory().covers(batch.openingHeader().epochView(), openingHash)) {
       return false;
@@ -164,8 +164,8 @@ public final class BallotCaster {
     // signatures and never become final, so neither the policy nor this sheet may depend on it.
     PendingBlock opening = tree.find(openingHash);
     LedgerState state =
-        opening != null && opening.executed != null
-            ? opening.executed.state()
+        opening != null && opening.getExecuted() != null
+            ? opening.getExecuted().state()
             : context.replica.getFinalizedState();
     OwnSheet previous = sheets.get(openingHash);
     ChoiceVector recorded =
@@ -284,7 +284,7 @@ public final class BallotCaster {
   }
 
   /** Forgets the batches that need no further sheet. */
-  public void sweep() {
+  public void prune() {
     removeRecordedSheets();
     LedgerState finalized = context.replica.getFinalizedState();
     dueBatches

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -141,7 +142,7 @@ public final class SheetPool {
   /** Starts checking the sheets that arrived before this node became the leader. */
   public void verifyEarlySheets() {
     boolean wasProposing = isProposing;
-    isProposing = tree.isNextBlockOwn();
+    isProposing = LeaderTargets.isNextBlockOwn(context, tree);
     if (wasProposing || !isProposing) {
       return;
     }
@@ -252,7 +253,7 @@ public final class SheetPool {
   }
 
   /** Drops what the chain has recorded or cannot record, and what no block has taken in time. */
-  public void sweep(LedgerState finalized) {
+  public void prune(LedgerState finalized) {
     batches.forEach(
         (openingHash, sheets) -> {
           Optional<Batch> batch = finalized.findBatch(openingHash);

@@ -175,7 +175,7 @@ public final class ClaimExchange {
     }
   }
 
-  public void sweep() {
+  public void runMaintenance() {
     Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
     releaseEarlyVotes();

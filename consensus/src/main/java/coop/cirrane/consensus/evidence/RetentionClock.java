@@ -9,7 +9,7 @@ public final class RetentionClock {
 
   private long timeMs;
 
-  public void advance(long elapsedMs) {
+  public void addElapsedTime(long elapsedMs) {
     timeMs += elapsedMs;
   }
 

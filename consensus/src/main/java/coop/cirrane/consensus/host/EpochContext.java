@@ -31,6 +31,7 @@ public final class EpochContext {
   private final Consumer<Message> deliverToSelf;
   private final BitSet ignoredNodes = new BitSet();
   private boolean isOpen = true;
+  private boolean isAdvanceRequested;
 
   public EpochContext(
       ReplicaContext replica,
@@ -89,6 +90,18 @@ public final class EpochContext {
 
   public void close() {
     isOpen = false;
+  }
+
+  /** Makes the step loop take every action that the state allows, when the current step ends. */
+  public void requestAdvance() {
+    isAdvanceRequested = true;
+  }
+
+  /** Returns whether {@link #requestAdvance} was called since the last call of this method. */
+  public boolean takeAdvanceRequest() {
+    boolean wasRequested = isAdvanceRequested;
+    isAdvanceRequested = false;
+    return wasRequested;
   }
 
   /** Drops the node's messages for the rest of the epoch. An honest node never gives cause. */

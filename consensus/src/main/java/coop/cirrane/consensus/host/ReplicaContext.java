@@ -18,6 +18,10 @@ public record ReplicaContext(
   /** A time that precedes every clock reading by more than any interval, without overflow. */
   public static final long NEVER_MS = Long.MIN_VALUE / 2;
 
+  public ReplicaContext withHost(Host newHost) {
+    return new ReplicaContext(identity, config, scheme, ledger, policy, newHost, listener);
+  }
+
   public long getNowMs() {
     return host.getMonotonicTimeMs();
   }

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.mempool;
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
@@ -201,7 +202,7 @@ public final class Mempool {
     if (pendingChunkCount == MAX_PENDING_CHUNK_COUNT
         || queuesBySender.isEmpty()
         || readyProposals.size() >= MAX_READY_COUNT
-        || !tree.isNextBlockOwn()) {
+        || !LeaderTargets.isNextBlockOwn(context, tree)) {
       return;
     }
     LedgerState tip = tree.getTipState();

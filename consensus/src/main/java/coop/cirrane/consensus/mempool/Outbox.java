@@ -3,7 +3,7 @@ package coop.cirrane.consensus.mempool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.EpochInstance;
+import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.OffenseKey;
@@ -28,7 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The submissions that this node has accepted and no final block holds. It sends them to each new
@@ -68,7 +68,7 @@ public final class Outbox {
   }
 
   private final ReplicaContext replica;
-  private final Supplier<EpochInstance> getInstance;
+
   private final Map<Digest, PendingProposal> proposals = new LinkedHashMap<>();
   private final Map<String, MemberQueue> queuesByMember = new HashMap<>();
   private final List<PendingProposal> unsentProposals = new ArrayList<>();
@@ -77,13 +77,13 @@ public final class Outbox {
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
   private final Map<Integer, Long> rejoinExpiriesMs = new HashMap<>();
   private long proposalByteCount;
+  private @Nullable SubmissionRouter router;
 
   /** No pending proposal has an earlier deadline. */
   private long minDeadlineMs = Long.MAX_VALUE;
 
-  public Outbox(ReplicaContext replica, Supplier<EpochInstance> getInstance) {
+  public Outbox(ReplicaContext replica) {
     this.replica = replica;
-    this.getInstance = getInstance;
   }
 
   public int getProposalCount() {
@@ -186,9 +186,10 @@ public final class Outbox {
     }
   }
 
-  public void onEpochStarted() {
+  public void onEpochStarted(EpochContext context, SubmissionRouter epochRouter) {
+    router = epochRouter;
     rejoinsByNode.clear();
-    if (getInstance.get().context.selfIndex < 0) {
+    if (context.selfIndex < 0) {
       Rejection rejection =
           new Rejection(
               Rejection.Code.UNAVAILABLE,
@@ -208,7 +209,7 @@ public final class Outbox {
   }
 
   /** Drops what no block can hold any more, and resends what is overdue. */
-  public void sweep() {
+  public void runMaintenance() {
     for (PendingProposal pending : List.copyOf(proposals.values())) {
       if (replica.getNowMs() - pending.sentMs >= RESEND_INTERVAL_MS) {
         pending.sentWindow = -1;
@@ -307,27 +308,26 @@ public final class Outbox {
   }
 
   private void sendNewProposals() {
-    sendProposals(
-        unsentProposals, (_, items) -> getInstance.get().submissions.submitNewProposals(items));
+    sendProposals(unsentProposals, (_, items) -> getRouter().submitNewProposals(items));
     unsentProposals.clear();
   }
 
   private void resendProposals() {
-    EpochInstance instance = getInstance.get();
-    LedgerState tip = instance.tree.getTipState();
-    long currentWindow = instance.getTargets().currentWindow();
+
+    LedgerState tip = getRouter().getTipState();
+    long currentWindow = getRouter().getTargets().currentWindow();
     sendProposals(
         proposals.values().stream()
             .filter(
                 pending ->
                     pending.sentWindow < currentWindow && !tip.containsProposal(pending.proposal))
             .toList(),
-        instance.submissions::submitToLeaders);
+        getRouter()::submitToLeaders);
   }
 
   /** {@code submit} gets the last window that has been sent the proposals, and the proposals. */
   private void sendProposals(List<PendingProposal> due, BiConsumer<Long, BlockBody> submit) {
-    LeaderTargets targets = getInstance.get().getTargets();
+    LeaderTargets targets = getRouter().getTargets();
     Map<Long, List<SignedProposal>> proposalsBySentWindow = new TreeMap<>();
     for (PendingProposal pending : due) {
       proposalsBySentWindow
@@ -357,7 +357,11 @@ public final class Outbox {
             dueEvidence.stream().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
             dueRejoins.stream().limit(Limits.MAX_REJOINS_PER_BLOCK).toList());
     if (!items.equals(BlockBody.EMPTY)) {
-      getInstance.get().submissions.submitToLeaders(-1, items);
+      getRouter().submitToLeaders(-1, items);
     }
+  }
+
+  private SubmissionRouter getRouter() {
+    return requireNonNull(router, "no epoch has started");
   }
 }

@@ -93,6 +93,14 @@ public final class SubmissionRouter {
     }
   }
 
+  LeaderTargets getTargets() {
+    return LeaderTargets.create(certificates, tree);
+  }
+
+  LedgerState getTipState() {
+    return tree.getTipState();
+  }
+
   void submitToLeaders(long sentWindow, BlockBody items) {
     context.send(
         LeaderTargets.create(certificates, tree).streamLeadersAfter(sentWindow, context.schedule),

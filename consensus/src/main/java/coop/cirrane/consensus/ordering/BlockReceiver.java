@@ -9,6 +9,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
@@ -62,9 +63,8 @@ public final class BlockReceiver {
         || tree.find(signed.block().hash()) != null) {
       return;
     }
-    if (header.epoch() != context.getEpochNumber()
-        || header.leaderIndex() != context.schedule.getLeader(window)
-        || !signed.toClaim().verify(context.replica.scheme(), context.epoch)) {
+    if (!VotingRules.isSignedByLeader(
+        signed, context.epoch, context.schedule, context.replica.scheme())) {
       context.ignoreNode(
           senderIndex, "the block at view " + header.view() + " is not signed by its leader");
       return;
@@ -84,7 +84,7 @@ public final class BlockReceiver {
             && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
     if (isExpected || fetcher.isRequested(signed.block().hash())) {
       pacemaker.onHeartbeat(header.leaderIndex());
-      PendingBlock pending = new PendingBlock(signed);
+      PendingBlock pending = PendingBlock.createReceived(signed);
       if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
         leaderRoute.onBlockReceived(pending.block(), senderIndex);
       }

@@ -52,7 +52,6 @@ public final class Proposer {
   private final Mempool mempool;
   private final SheetPool sheetPool;
   private final Consumer<PendingBlock> onProposed;
-  private final Runnable onProgress;
 
   private @Nullable PendingBlock lastProposal;
   private long lastAbandonedWindow = -1;
@@ -70,8 +69,7 @@ public final class Proposer {
       Pacemaker pacemaker,
       Mempool mempool,
       SheetPool sheetPool,
-      Consumer<PendingBlock> onProposed,
-      Runnable onProgress) {
+      Consumer<PendingBlock> onProposed) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -80,7 +78,6 @@ public final class Proposer {
     this.mempool = mempool;
     this.sheetPool = sheetPool;
     this.onProposed = onProposed;
-    this.onProgress = onProgress;
   }
 
   /** Notes a possible proposal from before the restart. This node does not continue that window. */
@@ -169,8 +166,8 @@ public final class Proposer {
         .filter(
             block ->
                 block.view() == Views.getLastView(window)
-                    && block.executed != null
-                    && !block.isInvalid)
+                    && block.getExecuted() != null
+                    && !block.isInvalid())
         .findFirst()
         .orElse(null);
   }
@@ -200,13 +197,13 @@ public final class Proposer {
             previous != null
                 ? previous.hash()
                 : certificates.findNotarization(parentView).orElseThrow().blockHash());
-    if (parent == null || parent.executed == null) {
+    if (parent == null || parent.getExecuted() == null) {
       return;
     }
     if (!parent.header().closesEpoch()) {
-      proposeIfDue(parent.executed.state(), parentView, view);
+      proposeIfDue(parent.getExecuted().state(), parentView, view);
     } else if (isEmptyBlockDue(parentView, view)) {
-      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.executed, true);
+      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.getExecuted(), true);
     }
   }
 
@@ -294,7 +291,7 @@ public final class Proposer {
           delayMs,
           () -> {
             isWakeUpScheduled = false;
-            onProgress.run();
+            context.requestAdvance();
           });
     }
   }
@@ -307,12 +304,12 @@ public final class Proposer {
         result -> {
           isSigning = false;
           PendingBlock pending =
-              new PendingBlock(new SignedBlock(block, result.ed25519().orElseThrow()));
-          pending.executed = executed;
-          pending.hasValidSignatures = isChecked;
+              PendingBlock.createOwn(
+                  new SignedBlock(block, result.ed25519().orElseThrow()), executed, isChecked);
           if (context.getNowMs() - lastBlockMs > getBlockIntervalMs() / 4) {
             // A leader that is short of CPU time checks and votes only if the quorum needs it.
-            pending.checkStartMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
+            voter.deferVerification(
+                block.view(), context.getNowMs() + pacemaker.getTimeoutMs() / 2);
           }
           lastProposal = pending;
           onProposed.accept(pending);

@@ -1,15 +1,17 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.OwnVotes;
 import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -17,10 +19,8 @@ import coop.cirrane.core.vote.VoteKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Casts this node's notarize, finalize and nullify votes, and resends those that yield no
@@ -52,111 +52,96 @@ public final class Voter {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final VoteRoutes routes;
-  private final Runnable onProgress;
-  private final NavigableMap<Long, Digest> notarizeVotes = new TreeMap<>();
-  private final NavigableSet<Long> nullifiedWindows = new TreeSet<>();
+  private final OwnVotes votes = new OwnVotes();
+
+  /** By view, the earliest time at which this node verifies the signatures in its own block. */
+  private final NavigableMap<Long, Long> verificationStartsMs = new TreeMap<>();
+
   private final List<SentVote> sentVotes = new ArrayList<>();
-  private long firstSignableView = Long.MAX_VALUE;
-  private long lastFinalizeView = Views.BASE_VIEW;
+
   private long lastNullifyView = Views.BASE_VIEW;
   private boolean isVerifying;
   private int pendingSignatureCount;
 
-  public Voter(
-      EpochContext context, CertificateStore certificates, BlockTree tree, Runnable onProgress) {
+  public Voter(EpochContext context, CertificateStore certificates, BlockTree tree) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
-    this.onProgress = onProgress;
+
     routes = new VoteRoutes(context);
   }
 
   /** Starts voting. The votes in the journal still bind this node, and may never have been sent. */
   public void enable(long firstView, List<JournalRecord.SignedVote> journaledVotes) {
-    firstSignableView = firstView;
+    votes.enable(firstView);
     for (JournalRecord.SignedVote journaled : journaledVotes) {
       Statement statement = journaled.statement();
-      switch (statement.kind()) {
-        case NOTARIZE -> notarizeVotes.put(statement.view(), statement.blockHash());
-        case NULLIFY -> nullifiedWindows.add(statement.window());
-        case PROPOSE, FINALIZE -> {}
-      }
+      votes.add(statement);
       if (statement.kind() != VoteKind.PROPOSE
           && statement.view() >= firstView
           && isUnresolved(statement)) {
-        cast(statement, journaled.notarization());
+        signVote(statement, journaled.notarization());
       }
     }
   }
 
   public boolean isEnabled() {
-    return certificates.getCurrentView() >= firstSignableView;
+    return votes.isSignable(certificates.getCurrentView());
   }
 
   public boolean hasNullifiedCurrentWindow() {
-    return nullifiedWindows.contains(certificates.getCurrentWindow());
+    return votes.hasNullified(certificates.getCurrentWindow());
   }
 
-  /** Casts every finalize and notarize vote that the rules allow now. */
-  public void vote() {
+  /** Signs every finalize and notarize vote that the rules allow now. */
+  public void signDueVotes() {
     if (!isEnabled()) {
       return;
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
-    if (hasNullifiedCurrentWindow()) {
-      return;
-    }
     for (PendingBlock pending : tree.getCandidates()) {
-      if (pending.executed == null
-          || pending.isInvalid
-          || notarizeVotes.containsKey(pending.view())) {
+      if (pending.getExecuted() == null
+          || pending.isInvalid()
+          || !VotingRules.isOpenForNotarize(pending.view(), certificates, votes)) {
         continue;
       }
       storeAndVerify(pending);
-      if (pending.isStored
-          && pending.hasValidSignatures
-          && hasSafeParent(pending.header())
+      if (VotingRules.mayNotarize(pending, tree, certificates, votes)
           && hasPlausibleTime(pending.header())) {
-        notarizeVotes.put(pending.view(), pending.hash());
-        cast(new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
+        signVote(
+            new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
       }
     }
+  }
+
+  /** Delays the verification of this node's own block at {@code view} until {@code startMs}. */
+  void deferVerification(long view, long startMs) {
+    verificationStartsMs.put(view, startMs);
   }
 
   /** Gives up the current window. This node has signed finalize only for lower views. */
   public void nullify() {
     long view = certificates.getCurrentView();
-    if (isEnabled() && view > lastNullifyView) {
+    if (view > lastNullifyView && VotingRules.mayNullify(view, certificates, votes)) {
       lastNullifyView = view;
-      nullifiedWindows.add(Views.getWindow(view));
-      cast(Statement.createNullify(view), Optional.empty());
+
+      signVote(Statement.createNullify(view), Optional.empty());
     }
   }
 
   private void finalizeIfAllowed(Certificate notarization) {
     long view = notarization.view();
-    if (view > Math.max(lastFinalizeView, certificates.getFinalizedView())
-        && view >= firstSignableView
+    if (view > certificates.getFinalizedView()
         && pendingSignatureCount < MAX_PENDING_SIGNATURE_COUNT
-        && !nullifiedWindows.contains(Views.getWindow(view))) {
-      cast(
+        && VotingRules.mayFinalize(view, votes)) {
+      signVote(
           new Statement(VoteKind.FINALIZE, view, notarization.blockHash()),
           Optional.of(notarization));
     }
   }
 
-  /**
-   * Inside a window, this node's own vote for the parent is as good as the parent's notarization:
-   * if the child is notarized, then the parent has too many honest votes for a rival to be
-   * notarized.
-   */
   boolean hasSafeParent(BlockHeader header) {
-    boolean isParentNotarized =
-        tree.isChildOfCommitted(header)
-            || certificates.isNotarized(header.parentView(), header.parentHash());
-    return Views.isWindowStart(header.view())
-        ? isParentNotarized && certificates.isGapNullified(header.parentView(), header.view())
-        : isParentNotarized || header.parentHash().equals(notarizeVotes.get(header.parentView()));
+    return VotingRules.hasSafeParent(header, tree, certificates, votes);
   }
 
   private boolean hasPlausibleTime(BlockHeader header) {
@@ -170,8 +155,7 @@ public final class Voter {
    * it.
    */
   private void storeAndVerify(PendingBlock pending) {
-    if (!pending.isStoreRequested) {
-      pending.isStoreRequested = true;
+    if (tree.requestStorage(pending)) {
       context
           .replica
           .host()
@@ -179,34 +163,35 @@ public final class Voter {
               pending.signed,
               context.skipAfterClose(
                   () -> {
-                    pending.isStored = true;
-                    onProgress.run();
+                    tree.onDurable(pending);
+                    context.requestAdvance();
                   }));
     }
-    if (!pending.hasValidSignatures && !isVerifying && context.getNowMs() >= pending.checkStartMs) {
+    if (!pending.hasValidSignatures()
+        && !isVerifying
+        && context.getNowMs()
+            >= verificationStartsMs.getOrDefault(pending.view(), ReplicaContext.NEVER_MS)) {
       isVerifying = true;
       Block block = pending.block();
       context.offload(
           () -> context.replica.ledger().verifySignatures(context.epoch, block),
           isValid -> {
             isVerifying = false;
-            pending.hasValidSignatures = isValid;
+            tree.onSignaturesVerified(pending, isValid);
             if (!isValid) {
-              tree.markInvalid(pending, "its body holds an invalid signature");
+
               context.verificationOrder.onInvalidSignatureInBlock();
               if (Views.getWindow(pending.view()) == certificates.getCurrentWindow()) {
                 nullify();
               }
             }
-            onProgress.run();
+            context.requestAdvance();
           });
     }
   }
 
-  private void cast(Statement statement, Optional<Certificate> notarization) {
-    if (statement.kind() == VoteKind.FINALIZE) {
-      lastFinalizeView = Math.max(lastFinalizeView, statement.view());
-    }
+  private void signVote(Statement statement, Optional<Certificate> notarization) {
+    votes.add(statement);
     pendingSignatureCount++;
     context.sign(
         new SigningRequest.SignVote(context.epoch.id(), statement, notarization),
@@ -224,8 +209,8 @@ public final class Voter {
    * Resends each vote whose certificate is late, to more collectors each time and finally to all.
    */
   void resendVotes(long viewTimeoutMs) {
-    notarizeVotes.headMap(certificates.getCommittedView()).clear();
-    nullifiedWindows.headSet(Views.getWindow(certificates.getCommittedView())).clear();
+    votes.prune(certificates.getCommittedView());
+    verificationStartsMs.headMap(certificates.getCommittedView()).clear();
     sentVotes.removeIf(sent -> !isUnresolved(sent.vote.statement()));
     for (SentVote sent : sentVotes) {
       if (context.getNowMs() - sent.sentMs
@@ -242,10 +227,10 @@ public final class Voter {
     return switch (statement.kind()) {
       case PROPOSE -> false;
       case NOTARIZE ->
-          view >= certificates.getCurrentView() && !nullifiedWindows.contains(statement.window());
+          view >= certificates.getCurrentView() && !votes.hasNullified(statement.window());
       case FINALIZE ->
           view > certificates.getFinalizedView()
-              && view >= lastFinalizeView
+              && view >= votes.getLastFinalizeView()
               && statement.window() >= certificates.getCurrentWindow() - 1;
       case NULLIFY -> view >= certificates.getCurrentView();
     };

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.pacing;
 
+import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -26,6 +27,16 @@ public record LeaderTargets(long currentWindow, long lastWindow) {
         certificates.getCurrentView() >= handoffView || tree.hasBlockAt(handoffView)
             ? window + 1
             : window);
+  }
+
+  /**
+   * Returns whether this node leads the current window, or the next one and the current is
+   * complete.
+   */
+  public static boolean isNextBlockOwn(EpochContext context, BlockTree tree) {
+    long window = tree.getCurrentWindow();
+    return context.isLeader(window)
+        || (context.isLeader(window + 1) && tree.hasBlockAt(Views.getLastView(window)));
   }
 
   static long getHandoffView(long window) {

@@ -1,9 +1,11 @@
 package coop.cirrane.consensus.read;
 
-import coop.cirrane.consensus.EpochInstance;
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeSet;
@@ -15,8 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders reads after every commit that a client has seen. A round asks a commit quorum for their
@@ -35,7 +37,7 @@ public final class ReadBarriers {
   private record Read(long deadlineMs, Consumer<BarrierResult> onResult) {}
 
   private static final class Round {
-    final EpochInstance instance;
+    final EpochContext context;
     final long nonce;
     final List<Read> reads;
 
@@ -47,35 +49,34 @@ public final class ReadBarriers {
     long requiredView = Views.BASE_VIEW;
     long retryMs;
 
-    Round(EpochInstance instance, List<Read> reads, boolean isProbe) {
-      this.instance = instance;
-      this.nonce = instance.context.nextRandomLong();
+    Round(EpochContext context, List<Read> reads, boolean isProbe) {
+      this.context = context;
+      this.nonce = context.nextRandomLong();
       this.reads = new ArrayList<>(reads);
       this.isProbe = isProbe;
     }
 
     boolean hasEnoughAnswers() {
-      Epoch epoch = instance.context.epoch;
+      Epoch epoch = context.epoch;
       return answeredWeight >= (isProbe ? epoch.snapshot().totalWeight() : epoch.getCommitQuorum());
     }
 
     BarrierResult toResult(boolean isComplete) {
       return new BarrierResult(
           isComplete,
-          new Reachability(
-              instance.context.epoch, new NodeSet(instance.context.getNodeCount(), answeredNodes)));
+          new Reachability(context.epoch, new NodeSet(context.getNodeCount(), answeredNodes)));
     }
   }
 
   private final ReplicaContext replica;
-  private final Supplier<EpochInstance> getInstance;
+
   private final Map<Long, Round> roundsByNonce = new LinkedHashMap<>();
   private final List<Read> waitingReads = new ArrayList<>();
   private long lastRoundMs = ReplicaContext.NEVER_MS;
+  private @Nullable EpochContext currentContext;
 
-  public ReadBarriers(ReplicaContext replica, Supplier<EpochInstance> getInstance) {
+  public ReadBarriers(ReplicaContext replica) {
     this.replica = replica;
-    this.getInstance = getInstance;
   }
 
   public void startBarrier(Consumer<BarrierResult> onResult) {
@@ -97,7 +98,7 @@ public final class ReadBarriers {
   /** Spaces the rounds, since each costs two messages for every node that it asks. */
   private void addRead(Read read) {
     if (waitingReads.isEmpty()) {
-      long intervalMs = 2L + getInstance.get().context.getNodeCount() / 12;
+      long intervalMs = 2L + getContext().getNodeCount() / 12;
       replica
           .host()
           .schedule(
@@ -113,9 +114,9 @@ public final class ReadBarriers {
   }
 
   private void startRound(List<Read> reads, boolean isProbe) {
-    Round round = new Round(getInstance.get(), reads, isProbe);
+    Round round = new Round(getContext(), reads, isProbe);
     roundsByNonce.put(round.nonce, round);
-    EpochContext context = round.instance.context;
+    EpochContext context = round.context;
     long totalWeight = context.epoch.snapshot().totalWeight();
     long queriedWeight =
         isProbe
@@ -125,52 +126,54 @@ public final class ReadBarriers {
   }
 
   private void query(Round round, IntStream nodeIndexes, long retryDelayMs) {
-    EpochContext context = round.instance.context;
+    EpochContext context = round.context;
     round.retryMs = replica.getNowMs() + retryDelayMs;
     context.send(nodeIndexes, new Message.BarrierQuery(context.getEpochNumber(), round.nonce));
   }
 
-  /** Requires a reply of the current epoch. One of another epoch says nothing about this one. */
-  public void onReply(int senderIndex, Message.BarrierReply reply) {
+  /** Returns whether a round of the current epoch needs the answer in {@code reply}. */
+  public boolean isAwaited(int senderIndex, Message.BarrierReply reply) {
     Round round = roundsByNonce.get(reply.nonce());
-    if (round == null
-        || round.instance != getInstance.get()
-        || round.hasEnoughAnswers()
-        || round.answeredNodes.get(senderIndex)) {
-      return;
-    }
-    EpochInstance instance = round.instance;
-    long view = reply.certificate().map(Certificate::view).orElse(Views.BASE_VIEW);
-    instance.addCertificates(senderIndex, reply.certificate().stream().toList());
-    if (view <= instance.certificates.getNotarizedView()) {
-      round.answeredNodes.set(senderIndex);
-      round.answeredWeight += instance.context.getWeight(senderIndex);
-      round.requiredView = Math.max(round.requiredView, view);
-    }
-    instance.advance();
-    completeRounds();
+    return round != null && !round.hasEnoughAnswers() && !round.answeredNodes.get(senderIndex);
   }
 
-  /** Ends the rounds that the stored head satisfies, and repeats those of a closed epoch. */
+  /**
+   * Requires an awaited reply of the current epoch, whose certificate has been added to {@code
+   * certificates} if it is valid. A reply of another epoch says nothing about this one.
+   */
+  public void onReply(int senderIndex, Message.BarrierReply reply, CertificateStore certificates) {
+    Round round = requireNonNull(roundsByNonce.get(reply.nonce()));
+    long view = reply.certificate().map(Certificate::view).orElse(Views.BASE_VIEW);
+    if (view <= certificates.getNotarizedView()) {
+      round.answeredNodes.set(senderIndex);
+      round.answeredWeight += round.context.getWeight(senderIndex);
+      round.requiredView = Math.max(round.requiredView, view);
+    }
+  }
+
+  /** Repeats the rounds of the closed epoch under the new snapshot. */
+  public void onEpochStarted(EpochContext context) {
+    currentContext = context;
+    List<Round> oldRounds = List.copyOf(roundsByNonce.values());
+    roundsByNonce.clear();
+    oldRounds.forEach(round -> startRound(round.reads, round.isProbe));
+  }
+
+  /** Ends the rounds that the stored head satisfies. */
   public void completeRounds() {
     for (Round round : List.copyOf(roundsByNonce.values())) {
       if (round.isProbe ? round.hasEnoughAnswers() : isSatisfied(round)) {
         roundsByNonce.remove(round.nonce);
-        round.reads.forEach(read -> finish(read, round.toResult(true)));
-      } else if (round.instance != getInstance.get()) {
-        roundsByNonce.remove(round.nonce);
-        startRound(round.reads, round.isProbe);
+        round.reads.forEach(read -> read.onResult().accept(round.toResult(true)));
       }
     }
   }
 
   private boolean isSatisfied(Round round) {
-    if (round.instance != getInstance.get()
-        || !round.instance.context.isOpen()
-        || !round.hasEnoughAnswers()) {
+    if (!round.context.isOpen() || !round.hasEnoughAnswers()) {
       return false;
     }
-    long epochNumber = round.instance.context.getEpochNumber();
+    long epochNumber = round.context.getEpochNumber();
     return round.requiredView == Views.BASE_VIEW
         || replica
             .ledger()
@@ -190,14 +193,13 @@ public final class ReadBarriers {
       List<Read> expiredReads =
           round.reads.stream().filter(read -> nowMs >= read.deadlineMs()).toList();
       round.reads.removeIf(read -> nowMs >= read.deadlineMs());
-      expiredReads.forEach(read -> finish(read, round.toResult(false)));
+      expiredReads.forEach(read -> read.onResult().accept(round.toResult(false)));
       if (round.reads.isEmpty()) {
         roundsByNonce.remove(round.nonce);
       } else if (!round.hasEnoughAnswers() && nowMs >= round.retryMs) {
         query(
             round,
             round
-                .instance
                 .context
                 .schedule
                 .streamNodesByWeight()
@@ -207,7 +209,7 @@ public final class ReadBarriers {
     }
   }
 
-  private void finish(Read read, BarrierResult result) {
-    replica.host().schedule(0, () -> read.onResult().accept(result));
+  private EpochContext getContext() {
+    return requireNonNull(currentContext, "no epoch has started");
   }
 }

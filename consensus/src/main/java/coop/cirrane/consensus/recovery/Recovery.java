@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.EpochInstance;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
@@ -32,7 +33,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,16 @@ public final class Recovery {
 
   private static final int MAX_NONCE_COUNT = 64;
 
+  /** The parts of the current epoch that recovery uses. */
+  private record EpochParts(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      SubmissionRouter submissions,
+      ExposedSheets exposedSheets) {}
+
   private final ReplicaContext replica;
-  private final Supplier<EpochInstance> getInstance;
+
   private SigningHistory history;
 
   /** The view of the first finalization that covers a nonce of this start. */
@@ -72,14 +81,12 @@ public final class Recovery {
   private final BitSet answeredNodes = new BitSet();
   private final BitSet readyNodes = new BitSet();
 
-  private @Nullable ExposedSheets exposedSheets;
+  private @Nullable EpochParts parts;
 
-  public Recovery(
-      ReplicaContext replica,
-      Supplier<EpochInstance> getInstance,
-      List<JournalRecord> journalRecords) {
+  public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
+
     this.replica = replica;
-    this.getInstance = getInstance;
+
     history = new SigningHistory(journalRecords);
   }
 
@@ -109,26 +116,28 @@ public final class Recovery {
         && getSignedChoices(batch).countBallots() < batch.size();
   }
 
-  public void onEpochStarted() {
-    EpochInstance instance = getInstance.get();
-    exposedSheets = new ExposedSheets(instance.context);
+  public void onEpochStarted(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      SubmissionRouter submissions) {
+    parts = new EpochParts(context, certificates, tree, submissions, new ExposedSheets(context));
     if (isComplete) {
-      exposedSheets.endDiscovery();
-      instance.enableSigning(0, history);
+      getExposedSheets().endDiscovery();
       return;
     }
     nonces.clear();
     answeredNodes.clear();
     readyNodes.clear();
 
-    queryNonce = instance.context.nextRandomLong();
+    queryNonce = context.nextRandomLong();
     queryMs = ReplicaContext.NEVER_MS;
     rejoinMs = ReplicaContext.NEVER_MS;
     quorumAnsweredMs = Long.MAX_VALUE;
     commitMs = replica.getNowMs();
     if (isActive()) {
       replica.getFinalizedState().getBatches().forEach(this::checkBatch);
-      instance.certificates.getHighestCertificates().forEach(this::checkCertificate);
+      certificates.getHighestCertificates().forEach(this::checkCertificate);
     }
   }
 
@@ -165,13 +174,15 @@ public final class Recovery {
     }
   }
 
-  /** Requires a reply of the current epoch. */
-  public void onReply(int senderIndex, Message.RecoveryReply reply) {
+  /**
+   * Requires a reply of the current epoch. Returns whether it counts, in which case the caller adds
+   * its certificates.
+   */
+  public boolean onReply(int senderIndex, Message.RecoveryReply reply) {
     if (!isQuerying() || reply.nonce() != queryNonce) {
-      return;
+      return false;
     }
-    EpochInstance instance = getInstance.get();
-    EpochContext context = instance.context;
+    EpochContext context = getContext();
     for (SignedClaim claim :
         Iterables.concat(
             reply.claims(),
@@ -182,7 +193,7 @@ public final class Recovery {
           && isMissing(vote.statement())) {
         if (!vote.verify(replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid signature in a recovery reply");
-          return;
+          return false;
         }
         checkStatement(vote.statement());
       } else if (claim instanceof SignedClaim.OfSheet signed
@@ -192,18 +203,19 @@ public final class Recovery {
         getExposedSheets().add(signed.sheet());
       }
     }
-    instance.addCertificates(senderIndex, reply.certificates());
+
     answeredNodes.set(senderIndex);
     readyNodes.set(senderIndex, reply.isReady());
     if (answeredNodes.cardinality() == context.getNodeCount()) {
       getExposedSheets().endDiscovery();
     }
-    instance.advance();
+    return true;
   }
 
-  public void tick() {
+  /** Returns the first signable view if this call completes the recovery. */
+  public OptionalLong tick() {
     if (!isQuerying()) {
-      return;
+      return OptionalLong.empty();
     }
     EpochContext context = getContext();
     long nowMs = replica.getNowMs();
@@ -214,56 +226,57 @@ public final class Recovery {
           new Message.RecoveryQuery(context.getEpochNumber(), queryNonce));
     }
     if (isComplete) {
-      return;
+      return OptionalLong.empty();
     }
     if (sumWeight(answeredNodes) >= context.epoch.getCommitQuorum()) {
       quorumAnsweredMs = Math.min(quorumAnsweredMs, nowMs);
     }
     checkExposedSheets();
     if (isNeededByCluster() && history.isUsable() && isCaughtUp()) {
-      complete(
+      return complete(
           0,
           "resuming from the signing journal, because the cluster cannot progress without this node");
     } else if (sumWeight(readyNodes) >= context.epoch.getCommitQuorum()
-        && !getInstance.get().certificates.isLagging()
+        && !getParts().certificates().isLagging()
         && nowMs - rejoinMs >= REJOIN_INTERVAL_MS) {
       submitRejoin();
     }
+    return OptionalLong.empty();
   }
 
-  /** Completes a rejoin once its window has ended. */
-  public void onViewChanged() {
+  /** Completes a rejoin once its window has ended, and then returns the first signable view. */
+  public OptionalLong onWindowChanged() {
     if (!isActive() || rejoinView == null) {
-      return;
+      return OptionalLong.empty();
     }
     EpochContext context = getContext();
     EpochView floor = new EpochView(rejoinView.epoch(), rejoinView.view() + 1);
     EpochView nextWindow =
         new EpochView(
             rejoinView.epoch(), Views.getFirstView(Views.getWindow(rejoinView.view()) + 1));
-    if (new EpochView(context.getEpochNumber(), getInstance.get().certificates.getCurrentView())
+    if (new EpochView(context.getEpochNumber(), getParts().certificates().getCurrentView())
         .isBefore(nextWindow)) {
-      return;
+      return OptionalLong.empty();
     }
     checkExposedSheets();
     if (!history.isUsable()) {
       replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
       history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
     }
-    complete(
+    return complete(
         nextWindow.epoch() == context.getEpochNumber() ? nextWindow.view() : 0,
         "rejoined at " + nextWindow);
   }
 
-  private void complete(long firstView, String description) {
+  private OptionalLong complete(long firstView, String description) {
     isComplete = true;
     getExposedSheets()
         .onRecovered(
             Math.max(
-                getInstance.get().certificates.getNotarizedView(),
-                getInstance.get().tree.getTipState().view()));
+                getParts().certificates().getNotarizedView(),
+                getParts().tree().getTipState().view()));
     getContext().log(description);
-    getInstance.get().enableSigning(firstView, history);
+    return OptionalLong.of(firstView);
   }
 
   private boolean isNeededByCluster() {
@@ -280,14 +293,13 @@ public final class Recovery {
   }
 
   private boolean isCaughtUp() {
-    CertificateStore certificates = getInstance.get().certificates;
+    CertificateStore certificates = getParts().certificates();
     return certificates.getFinalizedView() == certificates.getCommittedView();
   }
 
   /** A repeated record goes to all nodes, so that they replace a leader that ignores it. */
   private void submitRejoin() {
-    EpochInstance instance = getInstance.get();
-    EpochContext context = instance.context;
+    EpochContext context = getContext();
     boolean isRepeated = !nonces.isEmpty() && rejoinView == null;
     Digest nonce =
         new Digest(
@@ -304,13 +316,13 @@ public final class Recovery {
         new SigningRequest.SignRejoin(context.epoch.id(), nonce),
         result -> {
           Rejoin rejoin = new Rejoin(context.selfIndex, nonce, result.ed25519().orElseThrow());
-          instance.submissions.submitRejoin(rejoin, isRepeated);
+          getParts().submissions().submitRejoin(rejoin, isRepeated);
         });
   }
 
   /** The journal may have pruned an exposed sheet, unless its batch shows otherwise. */
   private void checkExposedSheets() {
-    LedgerState tip = getInstance.get().tree.getTipState();
+    LedgerState tip = getParts().tree().getTipState();
     getExposedSheets()
         .getChoicesByBatch()
         .forEach(
@@ -357,7 +369,7 @@ public final class Recovery {
   }
 
   private ExposedSheets getExposedSheets() {
-    return requireNonNull(exposedSheets);
+    return getParts().exposedSheets();
   }
 
   private long sumWeight(BitSet nodes) {
@@ -365,6 +377,10 @@ public final class Recovery {
   }
 
   private EpochContext getContext() {
-    return getInstance.get().context;
+    return getParts().context();
+  }
+
+  private EpochParts getParts() {
+    return requireNonNull(parts, "no epoch has started");
   }
 }

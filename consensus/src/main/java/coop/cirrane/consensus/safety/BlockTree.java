@@ -2,13 +2,12 @@ package coop.cirrane.consensus.safety;
 
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;
-import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,9 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks above the committed view. It executes each one as soon as its parent is executed. */
@@ -26,35 +26,30 @@ public final class BlockTree {
   /** Bounds the blocks that a node holds while it lacks their ancestors. */
   private static final int MAX_UNEXECUTED_COUNT = 32;
 
-  private final EpochContext context;
+  private final Ledger ledger;
   private final CertificateStore certificates;
-  private final Consumer<ExecutedBlock> onExecuted;
+  private final BiConsumer<BlockHeader, String> onInvalid;
   private final Map<Digest, PendingBlock> blocksByHash = new HashMap<>();
   private final NavigableMap<Long, List<PendingBlock>> blocksByView = new TreeMap<>();
 
+  /** {@code onInvalid} receives the header of each invalid block and the cause, for logging. */
   public BlockTree(
-      EpochContext context, CertificateStore certificates, Consumer<ExecutedBlock> onExecuted) {
-    this.context = context;
+      Ledger ledger, CertificateStore certificates, BiConsumer<BlockHeader, String> onInvalid) {
+    this.ledger = ledger;
     this.certificates = certificates;
-    this.onExecuted = onExecuted;
+    this.onInvalid = onInvalid;
   }
 
   public @Nullable PendingBlock find(Digest blockHash) {
     return blocksByHash.get(blockHash);
   }
 
-  public boolean hasBlockAt(long view) {
-    return blocksByView.containsKey(view);
+  public long getCurrentWindow() {
+    return certificates.getCurrentWindow();
   }
 
-  /**
-   * Returns whether this node leads the current window, or the next one and the current is
-   * complete.
-   */
-  public boolean isNextBlockOwn() {
-    long window = certificates.getCurrentWindow();
-    return context.isLeader(window)
-        || (context.isLeader(window + 1) && hasBlockAt(Views.getLastView(window)));
+  public boolean hasBlockAt(long view) {
+    return blocksByView.containsKey(view);
   }
 
   /** Returns the blocks from {@code firstView} on, in view order. */
@@ -73,30 +68,27 @@ public final class BlockTree {
         .toList();
   }
 
+  /** Adds {@code pending}, unless the tree holds a block with its hash. */
   public void add(PendingBlock pending) {
     if (blocksByHash.putIfAbsent(pending.hash(), pending) == null) {
       blocksByView.computeIfAbsent(pending.view(), _ -> new ArrayList<>()).add(pending);
-      ExecutedBlock executed = pending.executed;
-      if (executed != null && !pending.header().isTail()) {
-        onExecuted.accept(executed);
-      }
     }
   }
 
-  /** Executes the lowest block whose parent is executed, and returns whether there was one. */
-  public boolean executeNext() {
+  /** Executes the lowest block whose parent is executed, and returns it. It may prove invalid. */
+  public Optional<PendingBlock> executeNext() {
     for (PendingBlock pending : getBlocksFrom(0)) {
       if (pending.executed == null && !pending.isInvalid && executeIfParentIsReady(pending)) {
-        return true;
+        return Optional.of(pending);
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   private boolean executeIfParentIsReady(PendingBlock pending) {
     BlockHeader header = pending.header();
     if (isChildOfCommitted(header)) {
-      execute(pending, context.replica.getFinalizedState());
+      execute(pending, ledger.getFinalizedState());
       return true;
     }
     PendingBlock parent = find(header.parentHash());
@@ -119,27 +111,41 @@ public final class BlockTree {
 
   private void execute(PendingBlock pending, LedgerState parentState) {
     try {
-      ExecutedBlock executed = context.replica.ledger().execute(parentState, pending.block());
-      pending.executed = executed;
-      onExecuted.accept(executed);
+      pending.executed = ledger.execute(parentState, pending.block());
     } catch (InvalidBlockException | DecodingException e) {
       markInvalid(pending, String.valueOf(e.getMessage()));
     }
   }
 
-  public void markInvalid(PendingBlock pending, String cause) {
+  private void markInvalid(PendingBlock pending, String cause) {
     pending.isInvalid = true;
-    context.log(
-        "the block of "
-            + context.getNodeId(pending.header().leaderIndex())
-            + " at view "
-            + pending.view()
-            + " is invalid: "
-            + cause);
+    onInvalid.accept(pending.header(), cause);
+  }
+
+  /** Records the result of verifying the signatures in the body of {@code pending}. */
+  public void onSignaturesVerified(PendingBlock pending, boolean isValid) {
+    pending.hasValidSignatures = isValid;
+    if (!isValid) {
+      markInvalid(pending, "its body holds an invalid signature");
+    }
+  }
+
+  /** Returns whether the caller must write {@code pending} to disk, which is true at most once. */
+  public boolean requestStorage(PendingBlock pending) {
+    if (pending.storage != PendingBlock.Storage.NONE) {
+      return false;
+    }
+    pending.storage = PendingBlock.Storage.REQUESTED;
+    return true;
+  }
+
+  /** Records that the write of {@code pending} has been synced. */
+  public void onDurable(PendingBlock pending) {
+    pending.storage = PendingBlock.Storage.DURABLE;
   }
 
   public boolean isChildOfCommitted(BlockHeader header) {
-    LedgerState committed = context.replica.getFinalizedState();
+    LedgerState committed = ledger.getFinalizedState();
     return header.parentHash().equals(committed.blockHash())
         && header.parentView() == committed.view();
   }
@@ -174,7 +180,7 @@ public final class BlockTree {
     }
     return notarized != null && notarized.executed != null
         ? notarized.executed.state()
-        : context.replica.getFinalizedState();
+        : ledger.getFinalizedState();
   }
 
   /** Drops the committed blocks, and those that do not descend from the last of them. */
@@ -198,7 +204,7 @@ public final class BlockTree {
             .filter(
                 pending ->
                     pending.executed == null
-                        && !pending.isStored
+                        && !pending.isDurable()
                         && pending.view() <= certificates.getFinalizedView())
             .toList();
     unexecuted

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.safety;
 
-import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
@@ -8,23 +7,65 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.ExecutedBlock;
 import org.jspecify.annotations.Nullable;
 
-/** A block that its leader signed and that is not final yet, with this node's progress on it. */
+/**
+ * A block that its leader signed and that is not final yet, with this node's progress on it. Only
+ * {@link BlockTree} changes it.
+ */
 public final class PendingBlock {
+  enum Storage {
+    NONE,
+    REQUESTED,
+    DURABLE
+  }
+
   public final SignedBlock signed;
 
-  /** The result of executing it; for a tail block, the result of its boundary block. */
-  public @Nullable ExecutedBlock executed;
+  @Nullable ExecutedBlock executed;
+  boolean isInvalid;
+  boolean hasValidSignatures;
+  Storage storage = Storage.NONE;
 
-  public boolean isInvalid;
-  public boolean hasValidSignatures;
-  public boolean isStoreRequested;
-  public boolean isStored;
-
-  /** The earliest time at which this node checks the signatures in order to vote. */
-  public long checkStartMs = ReplicaContext.NEVER_MS;
-
-  public PendingBlock(SignedBlock signed) {
+  private PendingBlock(SignedBlock signed) {
     this.signed = signed;
+  }
+
+  /** Requires a block with the verified signature of its view's leader. */
+  public static PendingBlock createReceived(SignedBlock signed) {
+    return new PendingBlock(signed);
+  }
+
+  /** Requires a block that this node read from its own disk. */
+  public static PendingBlock createStored(SignedBlock signed) {
+    PendingBlock pending = new PendingBlock(signed);
+    pending.storage = Storage.DURABLE;
+    return pending;
+  }
+
+  /** Requires a block that this node built, with the result of building it. */
+  public static PendingBlock createOwn(
+      SignedBlock signed, ExecutedBlock executed, boolean hasValidSignatures) {
+    PendingBlock pending = new PendingBlock(signed);
+    pending.executed = executed;
+    pending.hasValidSignatures = hasValidSignatures;
+    return pending;
+  }
+
+  /** Returns the result of executing it; for a tail block, the result of its boundary block. */
+  public @Nullable ExecutedBlock getExecuted() {
+    return executed;
+  }
+
+  public boolean isInvalid() {
+    return isInvalid;
+  }
+
+  /** Returns whether this node has verified every signature in the body. */
+  public boolean hasValidSignatures() {
+    return hasValidSignatures;
+  }
+
+  public boolean isDurable() {
+    return storage == Storage.DURABLE;
   }
 
   public Block block() {

@@ -181,7 +181,7 @@ public final class BlockFetcher {
     for (PendingBlock pending = tree.find(blockHash);
         pending != null;
         pending = tree.find(blockHash)) {
-      if (pending.executed != null || pending.isInvalid) {
+      if (pending.getExecuted() != null || pending.isInvalid()) {
         return;
       }
       view = pending.header().parentView();

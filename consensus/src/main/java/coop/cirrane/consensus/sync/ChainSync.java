@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.sync;
 
-import coop.cirrane.consensus.EpochInstance;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
@@ -9,7 +8,6 @@ import coop.cirrane.core.block.ChainSegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,24 +26,20 @@ public final class ChainSync {
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
   private final ReplicaContext replica;
-  private final Supplier<EpochInstance> getInstance;
+
   private final ForkDetector forkDetector;
-  private final Consumer<ChainSegment> commitSegment;
+
   private @Nullable Hint hint;
   private @Nullable String awaitedPeerId;
   private long requestMs = ReplicaContext.NEVER_MS;
   private long timeoutMs = MIN_TIMEOUT_MS;
   private int failureCount;
 
-  public ChainSync(
-      ReplicaContext replica,
-      Supplier<EpochInstance> getInstance,
-      ForkDetector forkDetector,
-      Consumer<ChainSegment> commitSegment) {
+  public ChainSync(ReplicaContext replica, ForkDetector forkDetector) {
+
     this.replica = replica;
-    this.getInstance = getInstance;
+
     this.forkDetector = forkDetector;
-    this.commitSegment = commitSegment;
   }
 
   public void onHeightClaimed(String peerId, long height) {
@@ -65,9 +59,9 @@ public final class ChainSync {
   }
 
   /** {@code isPolling} is for a node that may get no message that would show it to be behind. */
-  public void tick(boolean isPolling) {
+  public void tick(EpochContext context, CertificateStore certificates, boolean isPolling) {
     long nowMs = replica.getNowMs();
-    CertificateStore certificates = getInstance.get().certificates;
+
     if (certificates.getFinalizedView() > certificates.getCommittedView()) {
       addHint(Optional.empty(), getHeight() + 1, HINT_DELAY_MS);
     }
@@ -82,13 +76,18 @@ public final class ChainSync {
     if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
       Optional<String> hintedPeerId = hint.peerId().filter(_ -> failureCount % 3 == 0);
       hint = null;
-      request(hintedPeerId.orElseGet(this::samplePeerId));
+      request(hintedPeerId.orElseGet(() -> samplePeerId(context)));
     } else if (isPolling && nowMs - requestMs >= POLL_INTERVAL_MS) {
-      request(samplePeerId());
+      request(samplePeerId(context));
     }
   }
 
-  public void onResponse(String peerId, Optional<ChainSegment> segment) {
+  /** Passes a verified segment to {@code commitSegment}, and then requests the next one. */
+  public void onResponse(
+      EpochContext context,
+      String peerId,
+      Optional<ChainSegment> segment,
+      Consumer<ChainSegment> commitSegment) {
     if (!peerId.equals(awaitedPeerId)) {
       return;
     }
@@ -105,7 +104,10 @@ public final class ChainSync {
     } else {
       // A peer that serves one block at a time must not keep this node's attention.
       boolean isSubstantial = getHeight() - previousHeight > 1;
-      request(isSubstantial && replica.host().getRandom().nextInt(4) > 0 ? peerId : samplePeerId());
+      request(
+          isSubstantial && replica.host().getRandom().nextInt(4) > 0
+              ? peerId
+              : samplePeerId(context));
     }
   }
 
@@ -117,12 +119,12 @@ public final class ChainSync {
         new Message.ChainRequest(replica.getFinalizedState().epoch().number(), getHeight() + 1));
   }
 
-  private String samplePeerId() {
+  private String samplePeerId(EpochContext context) {
     List<String> bootstrapPeerIds = replica.config().bootstrapPeerIds();
     if (!bootstrapPeerIds.isEmpty() && replica.host().getRandom().nextBoolean()) {
       return bootstrapPeerIds.get(replica.host().getRandom().nextInt(bootstrapPeerIds.size()));
     }
-    EpochContext context = getInstance.get().context;
+
     return context.getNodeId(context.samplePeer(failureCount));
   }
 

@@ -1,0 +1,114 @@
+package coop.cirrane.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.CommitRule;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.consensus.sync.ChainComparator;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.LedgerState;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Appends finalized blocks to the ledger and notifies the components. A boundary block closes the
+ * instance, which the step loop replaces when the step ends.
+ */
+final class Committer {
+  private final ReplicaContext replica;
+  private final SharedComponents shared;
+
+  Committer(SharedComponents shared) {
+    this.shared = shared;
+    replica = shared.replica;
+  }
+
+  /** Commits the executed blocks that {@link CommitRule} allows. */
+  void commitFinalizedBlocks(EpochInstance instance) {
+    for (CommitRule.Commit next : CommitRule.findCommits(instance.certificates, instance.tree)) {
+      if (!instance.context.isOpen()) {
+        return;
+      }
+      shared.blockServer.addCommitted(next.signed());
+      commitBlock(instance, next.executed(), next.head());
+    }
+  }
+
+  /** Requires a segment that the epoch of {@code instance} has finalized. */
+  void commitSegment(EpochInstance instance, ChainSegment segment) {
+    Certificate finalization = segment.head().toCertificate();
+    instance.addVerifiedCertificate(finalization);
+    for (Block block : segment.blocks()) {
+      LedgerState state = replica.getFinalizedState();
+      if (shared.findFork().isPresent()
+          || !instance.context.isOpen()
+          || block.header().height() > state.height() + 1) {
+        break;
+      }
+      if (block.header().height() <= state.height()) {
+        continue;
+      }
+      if (!block.header().parentHash().equals(state.blockHash())) {
+        Ledger ledger = replica.ledger();
+        shared.reportFork(
+            new ChainComparator.Fork(
+                EpochCertificate.fromStoredHead(ledger, ledger.findLatestHead().orElseThrow()),
+                new EpochCertificate(instance.context.epoch, finalization),
+                List.of(new Message.HeadAnnouncement(segment))));
+        return;
+      }
+      PendingBlock pending = instance.tree.find(block.hash());
+      commitBlock(
+          instance,
+          pending != null && pending.getExecuted() != null
+              ? pending.getExecuted()
+              : executeFinalized(state, block),
+          segment.findHead(block));
+    }
+    instance.context.requestAdvance();
+  }
+
+  private ExecutedBlock executeFinalized(LedgerState parent, Block block) {
+    try {
+      return replica.ledger().execute(parent, block);
+    } catch (InvalidBlockException e) {
+      throw new IllegalStateException(
+          "the finalized block at height "
+              + block.header().height()
+              + " is invalid: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private void commitBlock(EpochInstance instance, ExecutedBlock executed, Optional<Head> head) {
+    Block block = executed.block();
+    checkState(
+        block.header().parentHash().equals(replica.getFinalizedState().blockHash()),
+        "the block at view %s does not extend the ledger",
+        block.view());
+    if (block.header().closesEpoch()) {
+      instance.claimExchange.onCommitted(block);
+    }
+    replica.ledger().commit(executed, head);
+    shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
+    shared.outbox.onCommitted(executed);
+    shared.verificationOrder.onCommitted(block);
+    shared.recovery.onCommitted(executed, head);
+    replica.listener().onCommitted(executed, head);
+    if (block.header().closesEpoch()) {
+      instance.context.close();
+    } else {
+      instance.onCommitted(executed, head);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.Message;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Passes each message to the component that handles it, by its kind and its sender's epoch. */
+final class MessageRouter {
+  private static final int MAX_CLOSED_EPOCH_COUNT = 8;
+
+  /** What a closed epoch keeps for the evidence retention period. */
+  private record ClosedEpoch(ClaimExchange claimExchange, long closedMs) {}
+
+  private final ReplicaContext replica;
+  private final SharedComponents shared;
+  private final Committer committer;
+  private final EarlyMessages earlyMessages = new EarlyMessages();
+  private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
+
+  MessageRouter(SharedComponents shared, Committer committer) {
+    this.shared = shared;
+    this.committer = committer;
+    replica = shared.replica;
+  }
+
+  void routeMessage(EpochInstance instance, String peerId, Message message) {
+    if (shared.findFork().isPresent()) {
+      return;
+    }
+    if (message instanceof Message.HeadAnnouncement announcement) {
+      // A node on another branch can be ignored, because it signs under another snapshot.
+      shared.forkDetector.onAnnouncement(peerId, announcement);
+      return;
+    }
+    EpochContext context = instance.context;
+    int senderIndex = context.epoch.snapshot().indexOf(peerId);
+    if (senderIndex >= 0 && context.isIgnored(senderIndex)) {
+      return;
+    }
+    long epochNumber = context.getEpochNumber();
+    if (message.epoch() > epochNumber) {
+      shared.chainSync.onLaterEpochClaimed(peerId);
+    }
+    switch (message) {
+      case Message.ChainRequest request ->
+          shared.blockServer.serveChain(peerId, request.fromHeight());
+      case Message.ChainResponse response ->
+          shared.chainSync.onResponse(
+              context,
+              peerId,
+              response.segment(),
+              segment -> committer.commitSegment(instance, segment));
+      case Message.BlockRequest request ->
+          shared.blockServer.serveBlock(peerId, request.blockHash(), instance.tree);
+      case Message.BarrierQuery query ->
+          instance.answerBarrier(query).ifPresent(reply -> sendReply(context, peerId, reply));
+      case Message.RecoveryQuery query ->
+          sendReply(context, peerId, instance.answerRecovery(senderIndex, query));
+      default -> {
+        if (message.epoch() == epochNumber && senderIndex >= 0) {
+          routeCurrentMessage(instance, senderIndex, message);
+        } else if (message.epoch() == epochNumber + 1) {
+          earlyMessages.add(peerId, message);
+        } else if (message.epoch() < epochNumber) {
+          routeOldMessage(epochNumber, peerId, message);
+        }
+      }
+    }
+  }
+
+  /** Routes the messages that arrived before the epoch of {@code instance} started. */
+  void routeEarlyMessages(EpochInstance instance) {
+    earlyMessages.drain((peerId, message) -> routeMessage(instance, peerId, message));
+  }
+
+  private void routeCurrentMessage(EpochInstance instance, int senderIndex, Message message) {
+    switch (message) {
+      case Message.BarrierReply reply -> {
+        if (shared.barriers.isAwaited(senderIndex, reply)) {
+          instance.addCertificates(senderIndex, reply.certificates());
+          shared.barriers.onReply(senderIndex, reply, instance.certificates);
+          instance.context.requestAdvance();
+        }
+      }
+      case Message.RecoveryReply reply -> {
+        if (shared.recovery.onReply(senderIndex, reply)) {
+          instance.addCertificates(senderIndex, reply.certificates());
+          instance.context.requestAdvance();
+        }
+      }
+      default -> {
+        if (message instanceof Message.Status status) {
+          shared.chainSync.onHeightClaimed(
+              instance.context.getNodeId(senderIndex), status.finalizedHeight());
+        }
+        instance.onMessage(senderIndex, message);
+      }
+    }
+  }
+
+  private void routeOldMessage(long currentEpochNumber, String peerId, Message message) {
+    message
+        .certificates()
+        .forEach(
+            certificate ->
+                shared.forkDetector.onPastCertificate(peerId, message.epoch(), certificate));
+    if (message instanceof Message.CertificateRequest) {
+      replica.send(peerId, new Message.Certificates(currentEpochNumber, List.of()));
+      return;
+    }
+    ClosedEpoch closed = closedEpochs.get(message.epoch());
+    if (closed != null) {
+      EpochContext context = closed.claimExchange().context;
+      int senderIndex = context.epoch.snapshot().indexOf(peerId);
+      if (senderIndex >= 0 && !context.isIgnored(senderIndex)) {
+        closed.claimExchange().onLateMessage(senderIndex, message);
+      }
+    }
+  }
+
+  private void sendReply(EpochContext context, String peerId, Message reply) {
+    if (peerId.equals(replica.identity().nodeId())) {
+      context.send(context.selfIndex, reply);
+    } else {
+      replica.send(peerId, reply);
+    }
+  }
+
+  void onEpochClosed(EpochInstance instance) {
+    long epochNumber = instance.context.getEpochNumber();
+    closedEpochs.put(
+        epochNumber, new ClosedEpoch(instance.claimExchange, shared.retentionClock.getTimeMs()));
+    closedEpochs.headMap(epochNumber - MAX_CLOSED_EPOCH_COUNT, true).clear();
+  }
+
+  void runMaintenance() {
+    closedEpochs.values().removeIf(closed -> shared.retentionClock.hasExpired(closed.closedMs()));
+    closedEpochs.values().forEach(closed -> closed.claimExchange().runMaintenance());
+  }
+}

@@ -1,0 +1,50 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.evidence.RetentionClock;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.VerificationOrder;
+import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.read.ReadBarriers;
+import coop.cirrane.consensus.recovery.Recovery;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.sync.BlockServer;
+import coop.cirrane.consensus.sync.ChainComparator;
+import coop.cirrane.consensus.sync.ChainSync;
+import coop.cirrane.consensus.sync.ForkDetector;
+import java.util.List;
+import java.util.Optional;
+
+/** The components that outlive an epoch. None of them refers to an {@link EpochInstance}. */
+final class SharedComponents {
+  final ReplicaContext replica;
+  final Outbox outbox;
+  final Recovery recovery;
+  final ReadBarriers barriers;
+  final BlockServer blockServer;
+  final VerificationOrder verificationOrder;
+  final ForkDetector forkDetector;
+  final ChainSync chainSync;
+  final RetentionClock retentionClock = new RetentionClock();
+
+  private Optional<ChainComparator.Fork> fork = Optional.empty();
+
+  SharedComponents(ReplicaContext replica, List<JournalRecord> journalRecords) {
+    this.replica = replica;
+    outbox = new Outbox(replica);
+    recovery = new Recovery(replica, journalRecords);
+    barriers = new ReadBarriers(replica);
+    blockServer = new BlockServer(replica);
+    verificationOrder = new VerificationOrder(replica);
+    forkDetector = new ForkDetector(replica, this::reportFork);
+    chainSync = new ChainSync(replica, forkDetector);
+  }
+
+  /** Keeps the first fork. The step loop halts the replica when the current step ends. */
+  void reportFork(ChainComparator.Fork reported) {
+    fork = fork.or(() -> Optional.of(reported));
+  }
+
+  Optional<ChainComparator.Fork> findFork() {
+    return fork;
+  }
+}

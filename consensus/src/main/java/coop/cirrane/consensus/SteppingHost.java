@@ -1,0 +1,65 @@
+package coop.cirrane.consensus;
+
+import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.EpochView;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Runs each callback of a {@link Host} as one step of the {@link StepLoop}. */
+record SteppingHost(Host host, Consumer<Runnable> runStep) implements Host {
+  @Override
+  public long getMonotonicTimeMs() {
+    return host.getMonotonicTimeMs();
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return host.getWallTimeMs();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return host.getRandom();
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    host.schedule(delayMs, () -> runStep.accept(task));
+  }
+
+  @Override
+  public void send(List<String> peerIds, Message message) {
+    host.send(peerIds, message);
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
+    host.offload(work, result -> runStep.accept(() -> onResult.accept(result)));
+  }
+
+  @Override
+  public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    host.sign(request, result -> runStep.accept(() -> onResult.accept(result)));
+  }
+
+  @Override
+  public void storeBlock(SignedBlock block, Runnable onDurable) {
+    host.storeBlock(block, () -> runStep.accept(onDurable));
+  }
+
+  @Override
+  public void pruneBlocks(EpochView floor) {
+    host.pruneBlocks(floor);
+  }
+
+  @Override
+  public void syncLedger(Runnable onDurable) {
+    host.syncLedger(() -> runStep.accept(onDurable));
+  }
+}

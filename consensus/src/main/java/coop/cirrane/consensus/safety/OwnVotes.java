@@ -1,0 +1,67 @@
+package coop.cirrane.consensus.safety;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The votes that this node has decided to sign in one epoch. {@link VotingRules} reads them. The
+ * signer checks each vote again, against its journal.
+ */
+public final class OwnVotes {
+  private final NavigableMap<Long, Digest> notarizedHashesByView = new TreeMap<>();
+  private final NavigableSet<Long> nullifiedWindows = new TreeSet<>();
+  private long firstSignableView = Long.MAX_VALUE;
+  private long lastFinalizeView = Views.BASE_VIEW;
+
+  /** Allows votes from {@code firstView} on. Until then, the rules allow none. */
+  public void enable(long firstView) {
+    firstSignableView = firstView;
+  }
+
+  public boolean isSignable(long view) {
+    return view >= firstSignableView;
+  }
+
+  public void add(Statement statement) {
+    switch (statement.kind()) {
+      case NOTARIZE -> {
+        Digest earlier = notarizedHashesByView.put(statement.view(), statement.blockHash());
+        checkState(
+            earlier == null || earlier.equals(statement.blockHash()),
+            "%s follows a notarize vote for %s",
+            statement,
+            earlier);
+      }
+      case FINALIZE -> lastFinalizeView = Math.max(lastFinalizeView, statement.view());
+      case NULLIFY -> nullifiedWindows.add(statement.window());
+      case PROPOSE -> {}
+    }
+  }
+
+  /** Returns the block that this node has voted to notarize at {@code view}. */
+  public Optional<Digest> findNotarizedHash(long view) {
+    return Optional.ofNullable(notarizedHashesByView.get(view));
+  }
+
+  public boolean hasNullified(long window) {
+    return nullifiedWindows.contains(window);
+  }
+
+  public long getLastFinalizeView() {
+    return lastFinalizeView;
+  }
+
+  /** Forgets the votes below {@code committedView}, on which no rule depends. */
+  public void prune(long committedView) {
+    notarizedHashesByView.headMap(committedView).clear();
+    nullifiedWindows.headSet(Views.getWindow(committedView)).clear();
+  }
+}
