@@ -15,6 +15,16 @@ public final class Limits {
   public static final int MAX_ADDRESS_LENGTH = 261;
   public static final int MAX_KEY_BYTES = 256;
   public static final int MAX_VALUE_BYTES = 16_384;
+  public static final int MAX_RATIONALE_BYTES = 4_096;
+
+  /** Lets one proposal set the weight of every node. */
+  public static final int MAX_CHANGES_PER_PROPOSAL = MAX_NODE_COUNT;
+
+  /** The encoded size of a proposal, without its signature. */
+  public static final int MAX_PROPOSAL_BYTES = 128 << 10;
+
+  /** The end of the year 9999, the last that ISO 8601 writes with four digits. */
+  public static final long MAX_EFFECTIVE_TIME_MS = 253_402_300_799_999L;
 
   /** Proposals that one member signature may cover. */
   public static final int MAX_PROPOSAL_SET_SIZE = 4_096;

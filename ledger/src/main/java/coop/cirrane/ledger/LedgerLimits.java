@@ -73,9 +73,10 @@ public final class LedgerLimits {
     Proposal proposal = signed.proposal();
     return 132
         + proposal.memberId().length()
-        + proposal.type().length()
+        + proposal.firstType().length()
         + proposal.keyByteCount()
         + proposal.valueByteCount()
+ + proposal.extensionByteCount()
         + Digest.LENGTH * signed.signature().path().size();
   }
 }

@@ -1,5 +1,8 @@
 package coop.cirrane.core.entry;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.ByteReader;
@@ -41,24 +44,14 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
   /** What an entry records. */
   public sealed interface Content extends Encodable {
     static Content read(ByteReader reader) {
-      return switch (reader.readTag(3)) {
-        case 0 ->
-            new Decision(
-                Digest.read(reader),
-                reader.readEnum(Outcome.values()),
-                reader.readString(MAX_REASON_BYTES),
-                Digest.read(reader),
-                reader.readInt(),
-                Digest.read(reader),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong());
+      return switch (reader.readTag(4)) {
+        case 0 -> Decision.read(reader, false);
         case 1 ->
             new Offense(
                 reader.readString(Limits.MAX_IDENTIFIER_LENGTH), reader.readLong(),
                 reader.readEnum(OffenseKind.values()), Digest.read(reader));
-        default -> new EpochChange(Digest.read(reader));
+        case 2 -> new EpochChange(Digest.read(reader));
+ default -> Decision.read(reader, true);
       };
     }
   }
@@ -69,7 +62,8 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
    * @param reason why the proposal is superseded; empty for the other outcomes
    * @param position the proposal's index in the batch that {@code openingHash} opened
    * @param ballotsHash see {@link #hashBallots}
-   * @param keyVersion the version that a passed proposal gave its key; 0 for the other outcomes
+   * @param keyVersion the version that a passed proposal gave its first key; 0 for the other outcomes
+   * @param furtherKeyVersions the versions that a passed proposal gave its other keys, in order
    */
   public record Decision(
       Digest proposalId,
@@ -81,8 +75,40 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
       long yesWeight,
       long noWeight,
       long abstainWeight,
-      long keyVersion)
+      long keyVersion,
+      List<Long> furtherKeyVersions)
       implements Content {
+    public Decision {
+      furtherKeyVersions = List.copyOf(furtherKeyVersions);
+    }
+
+    /** Creates a decision that sets at most one key. */
+    public Decision(Digest proposalId, Outcome outcome, String reason, Digest openingHash, int position, Digest ballotsHash, long yesWeight, long noWeight, long abstainWeight, long keyVersion) {
+      this(proposalId, outcome, reason, openingHash, position, ballotsHash, yesWeight, noWeight, abstainWeight, keyVersion, List.of());
+    }
+
+    private static Decision read(ByteReader reader, boolean hasFurtherKeys) {
+      Decision decision = new Decision(
+                Digest.read(reader),
+                reader.readEnum(Outcome.values()),
+                reader.readString(MAX_REASON_BYTES),
+                Digest.read(reader),
+                reader.readInt(),
+                Digest.read(reader),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                hasFurtherKeys ? reader.readList(Limits.MAX_CHANGES_PER_PROPOSAL - 1, ByteReader::readLong) : List.of());
+      checkArgument(hasFurtherKeys != decision.furtherKeyVersions.isEmpty(), "further_key_versions must not be empty");
+      return decision;
+    }
+
+    /** Returns the version that the change at {@code changeIndex} gave its key, or 0 if none. */
+    public long getKeyVersion(int changeIndex) {
+      return changeIndex == 0 ? keyVersion : Iterables.get(furtherKeyVersions, changeIndex - 1, 0L);
+    }
+
     /** Hashes the counted ballots of one proposal, given as one choice per node index. */
     public static Digest hashBallots(ChoiceVector choicesByNode) {
       return Domain.BALLOTS.hash(choicesByNode);
@@ -91,7 +117,7 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
     @Override
     public void write(ByteWriter writer) {
       writer
-          .writeByte(0)
+          .writeByte(furtherKeyVersions.isEmpty() ? 0 : 3)
           .write(proposalId)
           .writeEnum(outcome)
           .writeString(reason)
@@ -102,6 +128,10 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
           .writeLong(noWeight)
           .writeLong(abstainWeight)
           .writeLong(keyVersion);
+      if (!furtherKeyVersions.isEmpty()) {
+        writer.writeCount(furtherKeyVersions.size());
+        furtherKeyVersions.forEach(writer::writeLong);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package coop.cirrane.core.epoch;
 
+import java.util.Collections;
+import java.util.Comparator;
+import coop.cirrane.core.proposal.Proposal;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.crypto.BlsCheck;
@@ -64,6 +67,20 @@ public record Epoch(Genesis genesis, Snapshot snapshot) {
 
   public long getRequiredWeight(ProposalType type) {
     return Quorums.computeRequiredWeight(snapshot.totalWeight(), type.thresholdPercent());
+  }
+
+  /** Returns the type with the highest threshold among those that {@code proposal} changes. */
+  public ProposalType getStrictestType(Proposal proposal) {
+    return proposal.changeCount() == 1
+        ? getType(proposal.firstType())
+        : Collections.max(
+            Lists.transform(proposal.types(), this::getType),
+            Comparator.comparingInt(ProposalType::thresholdPercent));
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code proposal} has an unknown type. */
+  public long getRequiredWeight(Proposal proposal) {
+    return getRequiredWeight(getStrictestType(proposal));
   }
 
   /** Returns whether {@code signature} aggregates one signature of each of {@code signers}. */

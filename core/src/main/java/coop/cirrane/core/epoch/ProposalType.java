@@ -39,6 +39,15 @@ public record ProposalType(String name, int thresholdPercent) implements Encodab
         thresholdPercent);
   }
 
+  /** Returns whether a change of type {@code typeName} edits the snapshot. */
+  public static boolean isGovernance(String typeName, int rulesVersion) {
+    return switch (typeName) {
+      case WEIGHT_CHANGE, NODE_BAN, MEMBERSHIP_CHANGE -> true;
+      case CHARTER_CHANGE -> rulesVersion > RulesVersion.FIRST;
+      default -> false;
+    };
+  }
+
   /** Throws {@link IllegalArgumentException} for a repeated name or a count out of range. */
   static List<ProposalType> sortByName(Collection<ProposalType> types, int maxCount) {
     checkArgument(

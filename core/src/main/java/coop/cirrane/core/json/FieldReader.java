@@ -72,12 +72,21 @@ final class FieldReader {
   }
 
   long getInteger(String name, long minimum, long maximum) {
-    JsonNode node = getNode(name);
+    return parseInteger(getNode(name), getPath(name), minimum, maximum);
+  }
+
+  /** Reads an array that is not empty. */
+  List<Long> getPositiveLongs(String name, int maxCount) {
+    checkValue(!getNode(name).isEmpty(), getPath(name), "an array that is not empty", getNode(name));
+    return getArray(name, maxCount, (node, elementPath) -> parseInteger(node, elementPath, 1, Limits.MAX_JSON_INTEGER));
+  }
+
+  private static long parseInteger(JsonNode node, String path, long minimum, long maximum) {
     if (!node.isIntegralNumber()
         || !node.canConvertToLong()
         || node.longValue() < minimum
         || node.longValue() > maximum) {
-      throw createMismatch(getPath(name), "an integer in " + minimum + ".." + maximum, node);
+      throw createMismatch(path, "an integer in " + minimum + ".." + maximum, node);
     }
     return node.longValue();
   }

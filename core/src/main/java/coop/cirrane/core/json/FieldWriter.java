@@ -1,5 +1,6 @@
 package coop.cirrane.core.json;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,8 +29,7 @@ final class FieldWriter {
 
   @CanIgnoreReturnValue
   FieldWriter put(String name, long value) {
-    object.set(
-        name, value == (int) value ? NODES.numberNode((int) value) : NODES.numberNode(value));
+object.set(name, createNumber(value));
     return this;
   }
 
@@ -59,6 +59,18 @@ final class FieldWriter {
     ArrayNode array = object.putArray(name);
     values.forEach(value -> array.add(value.toHex()));
     return this;
+  }
+
+  @CanIgnoreReturnValue
+  FieldWriter putLongs(String name, List<Long> values) {
+    ArrayNode array = object.putArray(name);
+    values.forEach(value -> array.add(createNumber(value)));
+    return this;
+  }
+
+  /** Returns the node that parsing the number gives. */
+  private static JsonNode createNumber(long value) {
+    return value == (int) value ? NODES.numberNode((int) value) : NODES.numberNode(value);
   }
 
   @CanIgnoreReturnValue

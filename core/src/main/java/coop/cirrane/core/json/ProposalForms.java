@@ -1,5 +1,9 @@
 package coop.cirrane.core.json;
 
+import coop.cirrane.core.proposal.KeyChange;
+import java.util.List;
+import java.util.OptionalLong;
+import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
@@ -15,30 +19,58 @@ final class ProposalForms {
   private ProposalForms() {}
 
   static void writeProposal(FieldWriter out, Proposal proposal) {
-    out.put("member_id", proposal.memberId())
-        .put("member_key", proposal.memberKey())
-        .put("type", proposal.type())
-        .put("key", proposal.key())
-        .put("value", proposal.value())
-        .put("deadline_ms", proposal.deadlineMs());
-    if (proposal.expectedVersion() != Proposal.ANY_VERSION) {
-      out.put("expected_version", proposal.expectedVersion());
+    out.put("member_id", proposal.memberId()).put("member_key", proposal.memberKey());
+    List<KeyChange> changes = proposal.changes();
+    if (changes.size() == 1) {
+      writeChange(out, changes.getFirst());
+    } else {
+      out.putObjects("changes", changes, ProposalForms::writeChange);
     }
-    out.put("nonce", HexFormat.of().toHexDigits(proposal.nonce()));
+    if (!proposal.rationale().isEmpty()) {
+      out.put("rationale", proposal.rationale());
+    }
+    proposal.effectiveMs().ifPresent(timeMs -> out.put("effective_ms", timeMs));
+    out.put("deadline_ms", proposal.deadlineMs())
+        .put("nonce", HexFormat.of().toHexDigits(proposal.nonce()));
   }
 
   static Proposal readProposal(FieldReader in) {
+    List<KeyChange> changes =
+        in.has("changes")
+            ? in.getObjects("changes", Limits.MAX_CHANGES_PER_PROPOSAL, ProposalForms::readChange)
+            : List.of(readChange(in));
+    checkArgument(
+        !in.has("changes") || changes.size() > 1,
+        "changes must have at least 2 elements; give one change as type, key and value");
+    String rationale = in.has("rationale") ? in.getText("rationale") : "";
+    checkArgument(!in.has("rationale") || !rationale.isEmpty(), "rationale must not be empty");
     return new Proposal(
         in.getText("member_id"),
         readKey(in, "member_key"),
+        changes,
+        rationale,
+        in.has("effective_ms")
+            ? OptionalLong.of(in.getInteger("effective_ms", 0, Limits.MAX_EFFECTIVE_TIME_MS))
+            : OptionalLong.empty(),
+        in.getLong("deadline_ms"),
+        ByteBuffer.wrap(in.getBytes("nonce", Long.BYTES)).getLong());
+  }
+
+  private static void writeChange(FieldWriter out, KeyChange change) {
+    out.put("type", change.type()).put("key", change.key()).put("value", change.value());
+    if (change.expectedVersion() != Proposal.ANY_VERSION) {
+      out.put("expected_version", change.expectedVersion());
+    }
+  }
+
+  private static KeyChange readChange(FieldReader in) {
+    return new KeyChange(
         in.getText("type"),
         in.getText("key"),
         in.getText("value"),
-        in.getLong("deadline_ms"),
         in.has("expected_version")
             ? in.getInteger("expected_version", 0, Limits.MAX_JSON_INTEGER)
-            : Proposal.ANY_VERSION,
-        ByteBuffer.wrap(in.getBytes("nonce", Long.BYTES)).getLong());
+            : Proposal.ANY_VERSION);
   }
 
   static void writeSignedProposal(FieldWriter out, SignedProposal signed) {

@@ -27,7 +27,7 @@ final class ReceiptForms {
         .put("epoch", entry.epoch())
         .put("timestamp_ms", entry.timestampMs());
     switch (entry.content()) {
-      case Entry.Decision decision ->
+      case Entry.Decision decision -> {
           out.put("kind", EntryKind.DECISION)
               .put("proposal_id", decision.proposalId())
               .put("outcome", decision.outcome())
@@ -39,6 +39,10 @@ final class ReceiptForms {
               .put("no_weight", decision.noWeight())
               .put("abstain_weight", decision.abstainWeight())
               .put("key_version", decision.keyVersion());
+        if (!decision.furtherKeyVersions().isEmpty()) {
+          out.putLongs("further_key_versions", decision.furtherKeyVersions());
+        }
+      }
       case Entry.Offense offense ->
           out.put("kind", EntryKind.OFFENSE)
               .put("node_id", offense.nodeId())
@@ -65,7 +69,8 @@ final class ReceiptForms {
                   in.getLong("yes_weight"),
                   in.getLong("no_weight"),
                   in.getLong("abstain_weight"),
-                  in.getLong("key_version"));
+                  in.getLong("key_version"),
+ in.has("further_key_versions") ? in.getPositiveLongs("further_key_versions", Limits.MAX_CHANGES_PER_PROPOSAL - 1) : List.of());
           case OFFENSE ->
               new Entry.Offense(
                   in.getText("node_id"),

@@ -1,8 +1,10 @@
 package coop.cirrane.core.proposal;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -12,14 +14,28 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable body of a proposal. Its hash is the proposal ID. It holds its encoding and decodes
- * the key and the value on each use, because a garbage collection pauses for each live object.
+ * The immutable body of a proposal: one or more changes, which apply together or not at all. Its
+ * hash is the proposal ID. It holds its encoding and decodes text on each use, because a garbage
+ * collection pauses for each live object.
+ *
+ * <p>A proposal with several changes, a rationale or an effective time has the extended layout,
+ * which rules version 2 introduces. Every other proposal has the basic layout.
  */
 public final class Proposal implements Encodable {
   public static final long ANY_VERSION = -1;
+
+  /** Starts the extended layout. The basic layout starts with a length that is never 0. */
+  private static final int EXTENDED_MARKER = 0;
+
+  private static final long NO_EFFECTIVE_TIME = -1;
 
   /** The length of the deadline, the expected version and the nonce, which follow the value. */
   private static final int SUFFIX_BYTES = 3 * Long.BYTES;
@@ -28,20 +44,14 @@ public final class Proposal implements Encodable {
   private final ProposalPrefix prefix;
   private final int keyOffset;
   private final int keyByteCount;
+  private final int valueOffset;
   private final int valueByteCount;
+  private final int changeCount;
   private final long deadlineMs;
   private final long expectedVersion;
   private final long nonce;
 
-  /**
-   * Throws {@link IllegalArgumentException} if an argument is outside its limits.
-   *
-   * @param value JSON text
-   * @param deadlineMs milliseconds since the Unix epoch, compared with block time
-   * @param expectedVersion the version that the key must have for the proposal to pass, or {@link
-   *     #ANY_VERSION}; a key that was never set has version 0
-   * @param nonce distinguishes otherwise equal proposals
-   */
+  /** Creates a proposal of one change, without a rationale or an effective time. */
   public Proposal(
       String memberId,
       Ed25519PublicKey memberKey,
@@ -52,26 +62,51 @@ public final class Proposal implements Encodable {
       long expectedVersion,
       long nonce) {
     this(
+        memberId,
+        memberKey,
+        List.of(new KeyChange(type, key, value, expectedVersion)),
+        "",
+        OptionalLong.empty(),
+        deadlineMs,
+        nonce);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if an argument is outside its limits.
+   *
+   * @param changes no two with the same type and key
+   * @param rationale free text, or empty
+   * @param effectiveMs the time from which the values are in force; if empty, the time of passing
+   * @param deadlineMs milliseconds since the Unix epoch, compared with block time
+   * @param nonce distinguishes otherwise equal proposals
+   */
+  public Proposal(
+      String memberId,
+      Ed25519PublicKey memberKey,
+      List<KeyChange> changes,
+      String rationale,
+      OptionalLong effectiveMs,
+      long deadlineMs,
+      long nonce) {
+    this(
         new ByteReader(
-            new ByteWriter()
-                .write(new ProposalPrefix(memberId, memberKey, type))
-                .writeString(checkText("key", key, Limits.MAX_KEY_BYTES))
-                .writeString(checkText("value", value, Limits.MAX_VALUE_BYTES))
-                .writeLong(deadlineMs)
-                .writeLong(expectedVersion)
-                .writeLong(nonce)
-                .toBytes()));
+            encodeFields(memberId, memberKey, changes, rationale, effectiveMs, deadlineMs, nonce)));
   }
 
   private Proposal(ByteReader reader) {
     int startOffset = reader.getOffset();
+    boolean isExtended = reader.peekByte() == EXTENDED_MARKER;
+ reader.skipFixed(isExtended ? 1 : 0);
     prefix = ProposalPrefix.read(reader);
     keyByteCount = reader.skipString(Limits.MAX_KEY_BYTES);
     keyOffset = reader.getOffset() - keyByteCount - startOffset;
     valueByteCount = reader.skipString(Limits.MAX_VALUE_BYTES);
+    valueOffset = reader.getOffset() - valueByteCount - startOffset;
     deadlineMs = reader.readLong();
     expectedVersion = reader.readLong();
     nonce = reader.readLong();
+    Extension extension = isExtended ? Extension.read(reader) : Extension.EMPTY;
+    changeCount = 1 + extension.furtherChanges.size();
     encoding = reader.copySince(startOffset);
     checkByteCount("key", keyByteCount, Limits.MAX_KEY_BYTES);
     checkByteCount("value", valueByteCount, Limits.MAX_VALUE_BYTES);
@@ -79,16 +114,54 @@ public final class Proposal implements Encodable {
         deadlineMs > 0 && deadlineMs <= Limits.MAX_JSON_INTEGER,
         "deadline_ms must be > 0 and < 2^53, got %s",
         deadlineMs);
-    checkArgument(
-        expectedVersion >= ANY_VERSION && expectedVersion <= Limits.MAX_JSON_INTEGER,
-        "expected_version must be >= 0 and < 2^53, or absent, got %s",
-        expectedVersion);
+    checkExpectedVersion(expectedVersion);
+    if (isExtended) {
+      checkByteCount("a proposal", encoding.length, Limits.MAX_PROPOSAL_BYTES);
+      extension.checkContent(decodeFirstChange());
+    }
   }
 
-  private static String checkText(String parameterName, String text, int maxByteCount) {
+  private static byte[] encodeFields(
+      String memberId,
+      Ed25519PublicKey memberKey,
+      List<KeyChange> changes,
+      String rationale,
+      OptionalLong effectiveMs,
+      long deadlineMs,
+      long nonce) {
+    checkArgument(
+        !changes.isEmpty() && changes.size() <= Limits.MAX_CHANGES_PER_PROPOSAL,
+        "a proposal must have 1 to %s changes, got %s",
+        Limits.MAX_CHANGES_PER_PROPOSAL,
+        changes.size());
+    effectiveMs.ifPresent(Proposal::checkEffectiveTime);
+    if (!rationale.isEmpty()) {
+      checkText("rationale", rationale, Limits.MAX_RATIONALE_BYTES);
+    }
+    for (KeyChange change : changes) {
+      checkText("key", change.key(), Limits.MAX_KEY_BYTES);
+      checkText("value", change.value(), Limits.MAX_VALUE_BYTES);
+    }
+    KeyChange first = changes.getFirst();
+    Extension extension =
+        new Extension(changes.subList(1, changes.size()), rationale, effectiveMs.orElse(NO_EFFECTIVE_TIME));
+    ByteWriter writer = new ByteWriter();
+    if (!extension.isEmpty()) {
+      writer.writeByte(EXTENDED_MARKER);
+    }
+    writer
+        .write(new ProposalPrefix(memberId, memberKey, first.type()))
+        .writeString(first.key())
+        .writeString(first.value())
+        .writeLong(deadlineMs)
+        .writeLong(first.expectedVersion())
+        .writeLong(nonce);
+    return (extension.isEmpty() ? writer : writer.write(extension)).toBytes();
+  }
+
+  private static void checkText(String parameterName, String text, int maxByteCount) {
     // Utf8.encodedLength refuses unpaired surrogates.
     checkByteCount(parameterName, Utf8.encodedLength(text), maxByteCount);
-    return text;
   }
 
   private static void checkByteCount(String parameterName, int byteCount, int maxByteCount) {
@@ -96,6 +169,20 @@ public final class Proposal implements Encodable {
       throw new IllegalArgumentException(
           parameterName + " must have 1 to " + maxByteCount + " bytes, got " + byteCount);
     }
+  }
+
+  private static void checkExpectedVersion(long version) {
+    checkArgument(
+        version >= ANY_VERSION && version <= Limits.MAX_JSON_INTEGER,
+        "expected_version must be >= 0 and < 2^53, or absent, got %s",
+        version);
+  }
+
+  private static void checkEffectiveTime(long timeMs) {
+    checkArgument(
+        timeMs >= 0 && timeMs <= Limits.MAX_EFFECTIVE_TIME_MS,
+        "effective_ms must be in the years 1970 to 9999, or absent, got %s",
+        timeMs);
   }
 
   public static Proposal read(ByteReader reader) {
@@ -107,13 +194,13 @@ public final class Proposal implements Encodable {
     writer.writeFixed(encoding);
   }
 
-  /** Writes the value as {@link ByteWriter#writeString} does. */
-  public void writeValue(ByteWriter writer) {
-    writer.writeCount(valueByteCount).writeFixed(encoding, getValueOffset(), valueByteCount);
+  public Digest computeId() {
+    return (isExtended() ? Domain.EXTENDED_PROPOSAL_ID : Domain.PROPOSAL_ID).hashEncoding(encoding);
   }
 
-  public Digest computeId() {
-    return Domain.PROPOSAL_ID.hashEncoding(encoding);
+  /** Returns whether the proposal has several changes, a rationale or an effective time. */
+  public boolean isExtended() {
+    return encoding[0] == EXTENDED_MARKER;
   }
 
   public String memberId() {
@@ -124,40 +211,128 @@ public final class Proposal implements Encodable {
     return prefix.memberKey();
   }
 
-  public String type() {
+  public int changeCount() {
+    return changeCount;
+  }
+
+  /** Decodes the changes, in the order in which they apply. */
+  public List<KeyChange> changes() {
+    return changeCount == 1
+        ? List.of(decodeFirstChange())
+        : ImmutableList.<KeyChange>builderWithExpectedSize(changeCount)
+            .add(decodeFirstChange())
+            .addAll(decodeExtension().furtherChanges)
+            .build();
+  }
+
+  public Optional<KeyChange> findChange(String type, String key) {
+    return changes().stream()
+        .filter(change -> change.type().equals(type) && change.key().equals(key))
+        .findFirst();
+  }
+
+  /** Returns the distinct types of the changes, in the order of their first use. */
+  public List<String> types() {
+    return changeCount == 1
+        ? List.of(prefix.type())
+        : changes().stream().map(KeyChange::type).distinct().toList();
+  }
+
+  /** Returns the type of the first change, without decoding. */
+  public String firstType() {
     return prefix.type();
   }
 
+  /** Requires {@code changeCount() == 1}, so that no caller overlooks a change. */
+  public String type() {
+    checkSingleChange();
+    return prefix.type();
+  }
+
+  /** Requires {@code changeCount() == 1}. */
   public String key() {
-    return new String(encoding, keyOffset, keyByteCount, StandardCharsets.UTF_8);
+    checkSingleChange();
+    return decodeText(keyOffset, keyByteCount);
   }
 
+  /** Returns JSON text. Requires {@code changeCount() == 1}. */
   public String value() {
-    return new String(encoding, getValueOffset(), valueByteCount, StandardCharsets.UTF_8);
+    checkSingleChange();
+    return decodeText(valueOffset, valueByteCount);
   }
 
+  /** Requires {@code changeCount() == 1}. */
+  public long expectedVersion() {
+    checkSingleChange();
+    return expectedVersion;
+  }
+
+  /** Returns the proposer's explanation, or an empty string. */
+  public String rationale() {
+    return decodeExtension().rationale;
+  }
+
+  /** Returns the time from which the values are in force, if it is not the time of passing. */
+  public OptionalLong effectiveMs() {
+    long timeMs = decodeExtension().effectiveMs;
+    return timeMs == NO_EFFECTIVE_TIME ? OptionalLong.empty() : OptionalLong.of(timeMs);
+  }
+
+  /** Returns the length of the encoding. */
+  public int byteCount() {
+    return encoding.length;
+  }
+
+  /** Returns the length of the first change's key. */
   public int keyByteCount() {
     return keyByteCount;
   }
 
+  /** Returns the length of the first change's value. */
   public int valueByteCount() {
     return valueByteCount;
+  }
+
+  /** Returns the length of the further changes, the rationale and the effective time, or 0. */
+  public int extensionByteCount() {
+    return encoding.length - getExtensionOffset();
   }
 
   public long deadlineMs() {
     return deadlineMs;
   }
 
-  public long expectedVersion() {
-    return expectedVersion;
-  }
-
   public long nonce() {
     return nonce;
   }
 
-  private int getValueOffset() {
-    return encoding.length - SUFFIX_BYTES - valueByteCount;
+  private void checkSingleChange() {
+    checkState(changeCount == 1, "the proposal has %s changes; call changes()", changeCount);
+  }
+
+  private KeyChange decodeFirstChange() {
+    return new KeyChange(
+        prefix.type(),
+        decodeText(keyOffset, keyByteCount),
+        decodeText(valueOffset, valueByteCount),
+        expectedVersion);
+  }
+
+  private String decodeText(int offset, int byteCount) {
+    return new String(encoding, offset, byteCount, StandardCharsets.UTF_8);
+  }
+
+  private int getExtensionOffset() {
+    return valueOffset + valueByteCount + SUFFIX_BYTES;
+  }
+
+  private Extension decodeExtension() {
+    if (!isExtended()) {
+      return Extension.EMPTY;
+    }
+    ByteReader reader = new ByteReader(encoding);
+    reader.skipFixed(getExtensionOffset());
+    return Extension.read(reader);
   }
 
   @Override
@@ -172,6 +347,64 @@ public final class Proposal implements Encodable {
 
   @Override
   public String toString() {
-    return "Proposal[" + memberId() + ", " + type() + ", " + key() + ", " + computeId() + "]";
+    KeyChange first = decodeFirstChange();
+    return "Proposal[%s, %s, %s, %s]".formatted(memberId(), first.type(), first.key(), computeId());
+  }
+
+  /** The fields that follow the basic layout in the extended one. */
+  private record Extension(List<KeyChange> furtherChanges, String rationale, long effectiveMs)
+      implements Encodable {
+    static final Extension EMPTY = new Extension(List.of(), "", NO_EFFECTIVE_TIME);
+
+    static Extension read(ByteReader reader) {
+      return new Extension(
+          reader.readList(Limits.MAX_CHANGES_PER_PROPOSAL - 1, Extension::readChange),
+          reader.readString(Limits.MAX_RATIONALE_BYTES),
+          reader.readLong());
+    }
+
+    private static KeyChange readChange(ByteReader reader) {
+      return new KeyChange(
+          reader.readString(Limits.MAX_IDENTIFIER_LENGTH),
+          reader.readString(Limits.MAX_KEY_BYTES),
+          reader.readString(Limits.MAX_VALUE_BYTES),
+          reader.readLong());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeCount(furtherChanges.size());
+      for (KeyChange change : furtherChanges) {
+        writer
+            .writeString(change.type())
+            .writeString(change.key())
+            .writeString(change.value())
+            .writeLong(change.expectedVersion());
+      }
+      writer.writeString(rationale).writeLong(effectiveMs);
+    }
+
+    boolean isEmpty() {
+      return furtherChanges.isEmpty() && rationale.isEmpty() && effectiveMs == NO_EFFECTIVE_TIME;
+    }
+
+    void checkContent(KeyChange first) {
+      checkArgument(!isEmpty(), "a proposal with an empty extension must have the basic layout");
+      if (effectiveMs != NO_EFFECTIVE_TIME) {
+        checkEffectiveTime(effectiveMs);
+      }
+      Set<List<String>> typedKeys = new HashSet<>(List.of(List.of(first.type(), first.key())));
+      for (KeyChange change : furtherChanges) {
+        Limits.checkIdentifier("type", change.type());
+        checkText("key", change.key(), Limits.MAX_KEY_BYTES);
+        checkText("value", change.value(), Limits.MAX_VALUE_BYTES);
+        checkExpectedVersion(change.expectedVersion());
+        checkArgument(
+            typedKeys.add(List.of(change.type(), change.key())),
+            "two changes set the key \"%s\" of type %s",
+            change.key(),
+            change.type());
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package coop.cirrane.core.codec;
 
+import coop.cirrane.core.proposal.KeyChange;
+import java.util.OptionalLong;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
@@ -128,11 +130,12 @@ public record RandomValues(Random random) {
         new Proposal(
             nextIdentifier(),
             nextEd25519Key(),
-            nextIdentifier(),
-            nextText(),
-            nextText(),
+            IntStream.range(0, random.nextBoolean() ? 1 : 3)
+                .mapToObj(index -> new KeyChange(nextIdentifier(), index + nextText(), nextText(), nextCounter() - 1))
+                .toList(),
+            random.nextInt(4) == 0 ? nextText() : "",
+            random.nextInt(4) == 0 ? OptionalLong.of(random.nextLong(1L << 42)) : OptionalLong.empty(),
             nextCounter() + 1,
-            nextCounter() - 1,
             random.nextLong()),
         new MemberSignature(
             random.nextInt(setSize),
@@ -233,7 +236,8 @@ public record RandomValues(Random random) {
                   nextCounter(),
                   nextCounter(),
                   nextCounter(),
-                  nextCounter());
+                  nextCounter(),
+                  random.nextInt(4) == 0 ? List.of(1L, 1L << 40) : List.of());
           case 1 ->
               new Entry.Offense(
                   nextIdentifier(),

@@ -1,5 +1,12 @@
 package coop.cirrane.core.proposal;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import coop.cirrane.core.codec.Domain;
+import java.util.stream.IntStream;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.Limits;
+import java.util.OptionalLong;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -47,9 +54,6 @@ class ProposalTest {
     assertEquals(
         List.of(7L, 8L, 9L),
         List.of(proposal.deadlineMs(), proposal.expectedVersion(), proposal.nonce()));
-    assertArrayEquals(
-        new ByteWriter().writeString(value).toBytes(),
-        new ByteWriter().write(proposal::writeValue).toBytes());
   }
 
   @Test
@@ -74,4 +78,69 @@ class ProposalTest {
     encoding[encoding.length - 3 * Long.BYTES - 1] = (byte) 0xff;
     assertThrows(DecodingException.class, () -> ByteReader.decode(encoding, Proposal::read));
   }
+
+
+  private static Proposal createExtended(List<KeyChange> changes, String rationale, OptionalLong effectiveMs) {
+    return new Proposal("member", createKey(1), changes, rationale, effectiveMs, 7, 9);
+  }
+
+  private static List<KeyChange> createChanges(int count, String value) {
+    return IntStream.range(0, count).mapToObj(index -> new KeyChange("type", "key-" + index, value, index - 1)).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,why,-1", "1,'',0", "2,'',-1", "2048,süd,253402300799999"})
+  void keepsTheExtendedFieldsInBothEncodings(int changeCount, String rationale, long timeMs) {
+    OptionalLong effectiveMs = timeMs < 0 ? OptionalLong.empty() : OptionalLong.of(timeMs);
+    List<KeyChange> changes = createChanges(changeCount, "1");
+    Proposal original = createExtended(changes, rationale, effectiveMs);
+
+    for (Proposal copy : List.of(ByteReader.decode(original.encode(), Proposal::read), Json.parse(Json.toBytes(original), Proposal.class))) {
+      assertTrue(copy.isExtended());
+      assertEquals(changes, copy.changes());
+      assertEquals(rationale, copy.rationale());
+      assertEquals(effectiveMs, copy.effectiveMs());
+      assertEquals(Domain.EXTENDED_PROPOSAL_ID.hash(original), copy.computeId());
+    }
+  }
+
+  @Test
+  void givesOnePlainChangeTheBasicLayoutOnly() {
+    Proposal proposal = createExtended(List.of(new KeyChange("type", "key", "1", 8)), "", OptionalLong.empty());
+    assertEquals(createProposal("key", "1"), proposal);
+    assertEquals(Domain.PROPOSAL_ID.hash(proposal), proposal.computeId());
+
+    byte[] padded = new ByteWriter().writeByte(0).write(proposal).writeCount(0).writeString("").writeLong(-1).toBytes();
+    assertThrows(DecodingException.class, () -> ByteReader.decode(padded, Proposal::read));
+  }
+
+  @Test
+  void refusesAnExtensionOutsideItsLimits() {
+    KeyChange change = new KeyChange("type", "key", "1");
+    for (List<KeyChange> changes :
+        List.of(
+            List.<KeyChange>of(),
+            createChanges(Limits.MAX_CHANGES_PER_PROPOSAL + 1, "1"),
+            createChanges(8, "1".repeat(Limits.MAX_VALUE_BYTES)),
+            List.of(change, new KeyChange("type", "key", "2")),
+            List.of(change, new KeyChange("no type", "key", "2")),
+            List.of(change, new KeyChange("type", "\ud800", "2")),
+            List.of(change, new KeyChange("type", "other", "2", -2)))) {
+      assertThrows(IllegalArgumentException.class, () -> createExtended(changes, "", OptionalLong.empty()));
+    }
+    assertThrows(IllegalArgumentException.class, () -> createExtended(List.of(change), "x".repeat(Limits.MAX_RATIONALE_BYTES + 1), OptionalLong.empty()));
+    for (long timeMs : new long[] {-1, Limits.MAX_EFFECTIVE_TIME_MS + 1}) {
+      assertThrows(IllegalArgumentException.class, () -> createExtended(List.of(change), "", OptionalLong.of(timeMs)));
+    }
+  }
+
+  @Test
+  void hidesNoChangeBehindTheAccessorsOfASingleChange() {
+    Proposal proposal = createExtended(createChanges(2, "1"), "", OptionalLong.empty());
+    assertThrows(IllegalStateException.class, proposal::type);
+    assertThrows(IllegalStateException.class, proposal::key);
+    assertThrows(IllegalStateException.class, proposal::value);
+    assertThrows(IllegalStateException.class, proposal::expectedVersion);
+  }
+
 }

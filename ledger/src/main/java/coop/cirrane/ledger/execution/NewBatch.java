@@ -78,7 +78,7 @@ final class NewBatch {
       return Optional.of("the batch is full, or the block is a boundary block");
     }
     String memberId = signed.proposal().memberId();
-    boolean isGovernance = Governance.isGovernanceType(signed.proposal().type());
+    boolean isGovernance = Governance.isGovernanceType(signed.proposal().firstType());
     if (isGovernance && governanceCount == LedgerLimits.MAX_GOVERNANCE_PROPOSALS_PER_BLOCK) {
       return Optional.of("the block holds MAX_GOVERNANCE_PROPOSALS_PER_BLOCK governance proposals");
     }

@@ -21,6 +21,9 @@ public final class ProposalRules {
 
   /** Returns why the value does not suit the proposal's type. Needs no state; thread-safe. */
   public static Optional<Rejection> checkValue(Proposal proposal) {
+    if (proposal.isExtended()) {
+      return reject(Rejection.Code.INVALID_VALUE, "the ledger accepts no extended proposal");
+    }
     try {
       JsonSyntax.checkValue(proposal.value());
       if (Governance.isGovernanceType(proposal.type())) {
@@ -77,8 +80,8 @@ public final class ProposalRules {
           proposal.memberId(),
           state.epoch().number());
     }
-    if (state.epoch().findType(proposal.type()).isEmpty()) {
-      return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.type());
+    if (state.epoch().findType(proposal.firstType()).isEmpty()) {
+      return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.firstType());
     }
     return checkValue(proposal);
   }

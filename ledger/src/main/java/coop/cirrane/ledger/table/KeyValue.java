@@ -1,13 +1,24 @@
 package coop.cirrane.ledger.table;
 
+import java.util.OptionalLong;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.proposal.Proposal;
 import java.util.Optional;
 
-/** The current value of a key of one proposal type, and the entry that set it. */
-public record KeyValue(String value, long version, long ledgerIndex) {
+/**
+ * The highest version of a key of one proposal type, and the entry that set it. That version is not
+ * in force before its effective time.
+ *
+ * @param changedMs the time of the entry, or 0 if it is of rules version 1, whose rows hold no time
+ */
+public record KeyValue(String value, long version, long ledgerIndex, long changedMs, OptionalLong effectiveMs) {
+  /** Creates a value as rules version 1 stores it. */
+  public KeyValue(String value, long version, long ledgerIndex) {
+    this(value, version, ledgerIndex, 0, OptionalLong.empty());
+  }
+
   /** Reads a key of the finalized state from a store. Thread-safe. */
   public static Optional<KeyValue> find(StateReader store, String type, String key) {
     return findInTable(StateTable.openActive(store), type, key);
@@ -21,7 +32,9 @@ public record KeyValue(String value, long version, long ledgerIndex) {
   private static KeyValue read(ByteReader reader) {
     long version = reader.readLong();
     long ledgerIndex = reader.readLong();
-    return new KeyValue(reader.readString(Limits.MAX_VALUE_BYTES), version, ledgerIndex);
+    String value = reader.readString(Limits.MAX_VALUE_BYTES);
+    long changedMs = reader.hasRemaining() ? reader.readLong() : 0;
+    return new KeyValue(value, version, ledgerIndex, changedMs, reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty());
   }
 
   /** Returns the version in a row without decoding its value. */
@@ -37,7 +50,7 @@ public record KeyValue(String value, long version, long ledgerIndex) {
             2 * Long.BYTES + ByteWriter.getCountLength(valueByteCount) + valueByteCount)
         .writeLong(version.version())
         .writeLong(version.ledgerIndex())
-        .write(proposal::writeValue)
+        .writeString(proposal.value())
         .toBytes();
   }
 }
