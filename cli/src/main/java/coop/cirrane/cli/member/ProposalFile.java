@@ -1,5 +1,7 @@
 package coop.cirrane.cli.member;
 
+import coop.cirrane.cli.table.Table;
+import coop.cirrane.cli.table.TableSchema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -49,11 +51,10 @@ final class ProposalFile {
     if (JSON_FILE_NAME.matcher(file.toString()).matches()) {
       return JsonLines.readRows(file, output, this::convertObject);
     }
-    List<TableRow> table = TableReader.readRows(file, REQUIRED_COLUMNS, OPTIONAL_COLUMNS);
-    ValueCells valueCells =
-        new ValueCells(table.stream().flatMap(row -> row.findText("value").stream()).toList());
+    Table table = TableReader.readTable(file, new TableSchema(REQUIRED_COLUMNS, OPTIONAL_COLUMNS, List.of("value", "expected_version"), true));
+    ValueCells valueCells = new ValueCells(table);
     RowCollector<Proposal> rows = new RowCollector<>(file, output);
-    table.forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
+    table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
     return rows.finish();
   }
 
@@ -61,7 +62,7 @@ final class ProposalFile {
     return createProposal(
         row.getText("type"),
         row.getText("key"),
-        valueCells.toJson(row.getText("value")),
+        valueCells.toJson(row),
         row.findText("deadline"),
         row.findText("expected_version").isEmpty()
             ? Proposal.ANY_VERSION

@@ -1,5 +1,9 @@
 package coop.cirrane.cli.member;
 
+import java.util.HashSet;
+import java.util.Set;
+import coop.cirrane.cli.table.Table;
+import coop.cirrane.cli.table.TableRow;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.json.Json;
@@ -23,20 +27,37 @@ final class ValueCells {
   private static final Pattern SPREADSHEET_ARTIFACT =
       Pattern.compile("=.*|#[A-Z/0]+[!?]?", Pattern.DOTALL);
 
-  private final boolean hasDecimalCommas;
+  /** A number with a letter for a digit or with a unit, or a placeholder for a number. */
+  private static final Pattern NEAR_NUMBER =
+      Pattern.compile(
+          "(?=.*[0-9])[+-]?[0-9OoIl.,]+|[+-]?[0-9]+([.,][0-9]+)?\\h?[\\p{L}\\p{Sc}/]+"
+              + "|[^\\p{L}\\p{N}]+|(?i:t\\.?b\\.?[acd]\\.?|n[./]?a\\.?|nan|null|todo|-?inf(inity)?)");
 
-  ValueCells(List<String> column) {
-    hasDecimalCommas =
-        column.stream()
-            .anyMatch(
-                cell ->
-                    DECIMAL_COMMA.matcher(cell).matches()
-                        && !THOUSANDS_OR_DECIMAL.matcher(cell).matches());
+  private final boolean mayHaveDecimalCommas;
+  private final Set<String> typesWithNumbers = new HashSet<>();
+
+  /** Spreadsheets choose a delimiter other than the comma where the comma marks decimals. */
+  ValueCells(Table table) {
+    boolean hasDecimalComma = false;
+    for (TableRow row : table.rows()) {
+      String cell = row.findText("value").orElse("");
+      boolean isDecimalComma = DECIMAL_COMMA.matcher(cell).matches();
+      hasDecimalComma |= isDecimalComma && !THOUSANDS_OR_DECIMAL.matcher(cell).matches();
+      if (isDecimalComma || JSON_NUMBER.matcher(cell).matches()) {
+        typesWithNumbers.add(getTypeKey(row));
+      }
+    }
+    mayHaveDecimalCommas = hasDecimalComma || table.delimiter() != ',';
   }
 
-  String toJson(String cell) {
+  private static String getTypeKey(TableRow row) {
+    return row.findText("type").orElse("").toLowerCase(Locale.ROOT);
+  }
+
+  String toJson(TableRow row) {
+    String cell = row.getText("value");
     checkArgument(
-        !THOUSANDS_OR_DECIMAL.matcher(cell).matches() || (cell.contains(".") && !hasDecimalCommas),
+        !THOUSANDS_OR_DECIMAL.matcher(cell).matches() || (cell.contains(".") && !mayHaveDecimalCommas),
         "value \"%s\" is ambiguous, because its separator can mark thousands or decimals; omit a thousands separator, or append a 0 to decimals",
         cell);
     if (cell.startsWith("{")
@@ -55,6 +76,14 @@ final class ValueCells {
     checkArgument(
         !FORMATTED_NUMBER.matcher(cell).matches() && !SPREADSHEET_ARTIFACT.matcher(cell).matches(),
         "value \"%s\" looks like a formatted number, a date or a formula; write a plain number such as 1234.5, or put text in double quotes",
+        cell);
+    checkArgument(
+        !typesWithNumbers.contains(getTypeKey(row)),
+        "value \"%s\" is text, but other rows of its type hold numbers; write a plain number, or put text in double quotes",
+        cell);
+    checkArgument(
+        !NEAR_NUMBER.matcher(cell).matches(),
+        "value \"%s\" looks like a mistyped number, a number with a unit or a placeholder; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     return Json.MAPPER.getNodeFactory().textNode(cell).toString();
   }

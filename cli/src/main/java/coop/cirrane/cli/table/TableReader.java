@@ -1,5 +1,6 @@
 package coop.cirrane.cli.table;
 
+import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -44,22 +45,33 @@ public final class TableReader {
     text = readText(file);
   }
 
-  /**
-   * Returns the data rows, of which there is at least one.
-   *
-   * @param requiredColumns names in lower snake case; "Node ID" in a file matches {@code node_id}
-   * @param optionalColumns likewise; the file's other columns are ignored
-   * @throws IllegalArgumentException with the line and the cause, if the file is not such a table
-   */
+  /** Reads a table without number columns, and ignores the file's other columns. */
   public static List<TableRow> readRows(
       Path file, List<String> requiredColumns, List<String> optionalColumns) throws IOException {
-    TableReader reader = new TableReader(file);
-    Header header = reader.findHeader(requiredColumns);
-    return reader.readDataRows(
-        header, Stream.concat(requiredColumns.stream(), optionalColumns.stream()).toList());
+    return readTable(file, new TableSchema(requiredColumns, optionalColumns, List.of(), false)).rows();
   }
 
-  private record Header(char delimiter, long lineNumber, List<String> keys) {}
+  /** Throws {@link IllegalArgumentException} with the line and the cause for any other file. */
+  public static Table readTable(Path file, TableSchema schema) throws IOException {
+    TableReader reader = new TableReader(file);
+    Header header = reader.findHeader(schema.requiredColumns());
+    TableChecks checks = new TableChecks(file, schema, header);
+    checks.checkHeader();
+    List<Row<List<String>>> rows = reader.readDataRows(header);
+    checks.checkRows(rows);
+    Map<String, Integer> indexesByColumn =
+        Maps.toMap(Iterables.filter(schema.listColumns(), column -> header.indexOf(column) >= 0), header::indexOf);
+    return new Table(
+        header.delimiter(),
+        rows.stream()
+            .map(row -> new TableRow(file, row.lineNumber(), Maps.transformValues(indexesByColumn, index -> Iterables.get(row.value(), index, ""))))
+            .toList());
+  }
+
+  /** Returns whether the file has a header row with all of {@code columns}. */
+  public static boolean hasColumns(Path file, List<String> columns) throws IOException {
+    return new TableReader(file).findClosestHeader(columns).listMissing(columns).isEmpty();
+  }
 
   private static String readText(Path file) throws IOException {
     checkArgument(!Files.isDirectory(file), "%s is a directory, expected a CSV file", file);
@@ -79,8 +91,20 @@ public final class TableReader {
   }
 
   private Header findHeader(List<String> requiredColumns) throws IOException {
-    List<String> missingColumns = requiredColumns;
-    long closestLineNumber = 1;
+    Header header = findClosestHeader(requiredColumns);
+    List<String> missingColumns = header.listMissing(requiredColumns);
+    if (!missingColumns.isEmpty()) {
+      throw createError(
+          header.lineNumber(),
+          "expected a header row with the columns %s; missing: %s"
+              .formatted(String.join(", ", requiredColumns), String.join(", ", missingColumns)));
+    }
+    return header;
+  }
+
+  /** Returns the first of the rows that hold the most of {@code columns}. */
+  private Header findClosestHeader(List<String> columns) throws IOException {
+    Header closest = new Header(',', 1, List.of());
     for (char delimiter : DELIMITERS) {
       try (CSVParser parser =
           createFormat(delimiter)
@@ -89,15 +113,12 @@ public final class TableReader {
               .get()
               .parse(new StringReader(text))) {
         for (CSVRecord row : parser) {
-          List<String> keys = row.stream().map(TableReader::toColumnKey).toList();
-          List<String> missing =
-              requiredColumns.stream().filter(name -> !keys.contains(toColumnKey(name))).toList();
-          if (missing.isEmpty()) {
-            return new Header(delimiter, parser.getCurrentLineNumber(), keys);
+          Header header = new Header(delimiter, parser.getCurrentLineNumber(), row.toList());
+          if (header.listMissing(columns).size() < closest.listMissing(columns).size()) {
+            closest = header;
           }
-          if (missing.size() < missingColumns.size()) {
-            missingColumns = missing;
-            closestLineNumber = parser.getCurrentLineNumber();
+          if (closest.listMissing(columns).isEmpty()) {
+            return closest;
           }
           if (parser.getCurrentLineNumber() >= MAX_HEADER_LINE_NUMBER) {
             break;
@@ -105,44 +126,19 @@ public final class TableReader {
         }
       }
     }
-    throw createError(
-        closestLineNumber,
-        "expected a header row with the columns %s; missing: %s"
-            .formatted(String.join(", ", requiredColumns), String.join(", ", missingColumns)));
+    return closest;
   }
 
-  private List<TableRow> readDataRows(Header header, List<String> columns) throws IOException {
-    Map<String, Integer> columnIndexes = new HashMap<>();
-    for (String column : columns) {
-      int index = header.keys().indexOf(toColumnKey(column));
-      if (index != header.keys().lastIndexOf(toColumnKey(column))) {
-        throw createError(header.lineNumber(), "column " + column + " appears more than once");
-      }
-      if (index >= 0) {
-        columnIndexes.put(column, index);
-      } else {
-        checkNoSimilarColumn(header, column);
-      }
-    }
-    List<TableRow> rows = new ArrayList<>();
+  private List<Row<List<String>>> readDataRows(Header header) throws IOException {
+    List<Row<List<String>>> rows = new ArrayList<>();
     long lineNumber = 0;
     try (CSVParser parser = createFormat(header.delimiter()).get().parse(new StringReader(text))) {
       for (CSVRecord row : parser) {
         lineNumber = parser.getCurrentLineNumber();
         List<String> cells = row.stream().map(CharMatcher.whitespace()::trimFrom).toList();
-        if (lineNumber <= header.lineNumber() || cells.stream().allMatch(String::isEmpty)) {
-          continue;
+        if (lineNumber > header.lineNumber() && !cells.stream().allMatch(String::isEmpty)) {
+          rows.add(new Row<>(lineNumber, cells));
         }
-        if (cells.stream().skip(header.keys().size()).anyMatch(cell -> !cell.isEmpty())) {
-          throw createError(
-              lineNumber,
-              "the row has %d cells and the header %d; quote a value that contains '%c'"
-                  .formatted(cells.size(), header.keys().size(), header.delimiter()));
-        }
-        Map<String, String> cellsByColumn = new HashMap<>();
-        columnIndexes.forEach(
-            (column, index) -> cellsByColumn.put(column, Iterables.get(cells, index, "")));
-        rows.add(new TableRow(file, lineNumber, cellsByColumn));
       }
     } catch (UncheckedIOException e) {
       throw createError(lineNumber + 1, "invalid quoting: " + e.getMessage());
@@ -153,25 +149,8 @@ public final class TableReader {
     return rows;
   }
 
-  /** Ignoring a header such as "Deadline (days)" or "Version" would silently apply a default. */
-  private void checkNoSimilarColumn(Header header, String absentColumn) {
-    for (String key : header.keys()) {
-      if (Stream.of(absentColumn.split("_")).anyMatch(key::contains)) {
-        throw createError(
-            header.lineNumber(),
-            "column %d resembles %s; name it exactly so, or remove it"
-                .formatted(header.keys().indexOf(key) + 1, absentColumn));
-      }
-    }
-  }
-
   private static CSVFormat.Builder createFormat(char delimiter) {
     return CSVFormat.DEFAULT.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true);
-  }
-
-  /** Drops letter case and separators, so that "Node ID", "nodeId" and "node_id" are equal. */
-  private static String toColumnKey(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[\\h\\v_-]", "");
   }
 
   private IllegalArgumentException createError(long lineNumber, String cause) {

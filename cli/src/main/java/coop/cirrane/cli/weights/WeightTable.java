@@ -1,5 +1,6 @@
 package coop.cirrane.cli.weights;
 
+import coop.cirrane.cli.table.TableSchema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.cli.table.TableReader;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
 public record WeightTable(List<Row> rows) {
   public static final String DEFAULT_REGION = "default";
 
+  private static final TableSchema SCHEMA =
+      new TableSchema(List.of("node_id", "member_id", "weight"), List.of("region"), List.of("weight"), false);
+
   /** One node. */
   public record Row(String nodeId, String memberId, int weight, String region) {}
 
@@ -29,7 +33,7 @@ public record WeightTable(List<Row> rows) {
     Map<String, Long> lineNumbersByNodeId = new HashMap<>();
     Map<String, String> spellings = new HashMap<>();
     for (TableRow source :
-        TableReader.readRows(file, List.of("node_id", "member_id", "weight"), List.of("region"))) {
+        TableReader.readTable(file, SCHEMA).rows()) {
       Row row =
           new Row(
               readName(source, "node_id", spellings),

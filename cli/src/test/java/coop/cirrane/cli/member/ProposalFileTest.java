@@ -1,5 +1,6 @@
 package coop.cirrane.cli.member;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -43,6 +44,51 @@ class ProposalFileTest {
   void refusesAColumnThatResemblesAnOptionalOne(String header) throws IOException {
     signFile("a.csv", "type,key,value,Notes," + header + "\ndispatch_rule,a,1,text,3\n")
         .assertBadInput("column 5 resembles");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock = """
+          type,key,value,effective_from/T,a,1,2027-04-01 => line 1: column 4
+          type,key,value,valid until/T,a,1,2027-04-01 => line 1: column 4 "valid until" is unknown
+          type,key,value,unit/T,a,1,EUR => line 1: column 4 "unit" is unknown
+          type,key,value,/T,a,1,/T,b,0,15 => line 3: column 4 has no header
+          type;key;value/T;a;1.250 => line 2: value "1.250" is ambiguous
+          type|key|value/T|a|1.250 => line 2: value "1.250" is ambiguous
+          type,key,value,notes/T,a,1.5,old/T,b,0,15 => line 3: value "0" and the next cell "15"
+          type,key,value,notes/T,a,1,250.5 => line 2: value "1" and the next cell "250.5"
+          type,key,value,notes,comment/T,a,-0,02 EUR,text => line 2: value "-0" and the next cell
+          type,key,value,expected_version/T,a,1.5/T,b,0,15 => line 3: value "0" and the next cell
+          type,key,value,notes/T,a,1.5,/T,north,peak,2 => line 3: value "peak" is text
+          type,key,value/T,a,0.12/T,b,O.15 => line 3: value "O.15"
+          type,key,value/T,a,0.12/T,b,TBD => line 3: value "TBD"
+          type,key,value/T,a,ask the board/T,b,12 => line 2: value "ask the board" is text
+          type,key,value/T,a,O.15 => line 2: value "O.15"
+          type,key,value/T,a,TBD => line 2: value "TBD"
+          type,key,value/T,a,15 kWh => line 2: value "15 kWh"
+          type,key,value/T,a,- => line 2: value "-"
+          """)
+  void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
+    CommandResult result = signFile("a.csv", table.replace("/T", "\ntariff_parameter"));
+    result.assertExitCode(2);
+    assertTrue(result.stderr().contains(expectedMessage), result.stderr());
+    assertFalse(Files.exists(directory.resolve("signed.jsonl")));
+  }
+
+  @Test
+  void readsTheUnambiguousNeighborsOfThoseTables() throws IOException {
+    String table = """
+        type,key,value,expected_version,Notes,# owner,
+        tariff_parameter,a,1.250,,2027 budget,north,
+        tariff_parameter,b,0,15,,,
+        tariff_parameter,c,\"\"\"TBD\"\"\",,,,
+        dispatch_rule,season,summer,,,,
+        """;
+    assertEquals(
+        List.of("1.250", "0", "\"TBD\"", "\"summer\""),
+        signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
   }
 
   @Test
@@ -103,8 +149,8 @@ class ProposalFileTest {
         "=A1",
         "#N/A"
       })
-  void neverGuessesANumber(String cell) {
-    assertThrows(
-        IllegalArgumentException.class, () -> new ValueCells(List.of(cell, "0,5")).toJson(cell));
+  void neverGuessesANumber(String cell) throws IOException {
+    signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\ntariff_parameter,b,\"0,5\"\n")
+        .assertBadInput("line 2: value");
   }
 }

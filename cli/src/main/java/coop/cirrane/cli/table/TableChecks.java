@@ -1,0 +1,119 @@
+package coop.cirrane.cli.table;
+
+import com.google.common.collect.Iterables;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Refuses the tables in which a cell would be ignored or read in the wrong column. */
+record TableChecks(Path file, TableSchema schema, Header header) {
+  private static final Pattern INTEGER_PART = Pattern.compile("[+-]?[0-9]+(\\.[0-9]{3})*");
+
+  /** What follows the comma of 0,15 or 1,250.5, perhaps with a symbol or a currency code. */
+  private static final Pattern NUMBER_REMAINDER =
+      Pattern.compile("[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?(\\h?(%|\\p{Sc}|[A-Z]{3})(/\\p{L}+)?)?");
+
+  void checkHeader() {
+    List<String> keys = header.listKeys();
+    for (String column : schema.listColumns()) {
+      if (header.indexOf(column) != keys.lastIndexOf(Header.toKey(column))) {
+        throw createError(header.lineNumber(), "column " + column + " appears more than once");
+      }
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      if (!keys.get(index).isEmpty() && !isKnown(index) && !header.isNotesColumn(index)) {
+        checkUnknownColumn(index);
+      }
+    }
+  }
+
+  /** Ignoring a header such as "Deadline (days)" or "Version" would silently apply a default. */
+  private void checkUnknownColumn(int index) {
+    String name = header.names().get(index);
+    for (String column : schema.optionalColumns()) {
+      if (header.indexOf(column) < 0
+          && Stream.of(column.split("_")).anyMatch(Header.toKey(name)::contains)) {
+        throw createError(
+            header.lineNumber(),
+            "column %d resembles %s; name it exactly so, or remove it".formatted(index + 1, column));
+      }
+    }
+    if (schema.isClosed()) {
+      throw createError(
+          header.lineNumber(),
+          "column %d \"%s\" is unknown; the columns are %s; start a header with # to have its column ignored"
+              .formatted(index + 1, name, String.join(", ", schema.listColumns())));
+    }
+  }
+
+  void checkRows(List<Row<List<String>>> rows) {
+    List<String> keys = header.listKeys();
+    for (Row<List<String>> row : rows) {
+      List<String> cells = row.value();
+      if (cells.stream().skip(keys.size()).anyMatch(cell -> !cell.isEmpty())) {
+        throw createError(
+            row.lineNumber(),
+            "the row has %d cells and the header %d; quote a value that contains '%c'"
+                .formatted(cells.size(), keys.size(), header.delimiter()));
+      }
+      for (int index = 0; schema.isClosed() && index < keys.size(); index++) {
+        if (keys.get(index).isEmpty() && !getCell(row, index).isEmpty()) {
+          throw createError(
+              row.lineNumber(),
+              "column %d has no header, but holds \"%s\"; name the column, or quote a value that contains '%c'"
+                  .formatted(index + 1, cells.get(index), header.delimiter()));
+        }
+      }
+    }
+    if (header.delimiter() == ',') {
+      schema.numberColumns().forEach(column -> checkNoSplitNumber(rows, column));
+    }
+  }
+
+  /**
+   * An unquoted 0,15 fills two cells. Digits in the next cell are trusted only if its column holds
+   * numbers and no row omits trailing cells, because the split row would then have been too long.
+   */
+  private void checkNoSplitNumber(List<Row<List<String>>> rows, String column) {
+    int index = header.indexOf(column);
+    int nextIndex = index + 1;
+    if (index < 0 || nextIndex == header.names().size()) {
+      return;
+    }
+    boolean holdsNumbers =
+        isKnown(nextIndex)
+            ? schema.numberColumns().stream().anyMatch(name -> header.indexOf(name) == nextIndex)
+            : !header.isNotesColumn(nextIndex)
+                && rows.stream().allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
+    if (holdsNumbers && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {
+      return;
+    }
+    for (Row<List<String>> row : rows) {
+      if (INTEGER_PART.matcher(getCell(row, index)).matches()
+          && NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches()) {
+        throw createError(
+            row.lineNumber(),
+            "%s \"%s\" and the next cell \"%s\" can be one number that a comma has split; write the number without a comma, or %s"
+                .formatted(
+                    column,
+                    getCell(row, index),
+                    getCell(row, nextIndex),
+                    holdsNumbers ? "give every row all of its cells" : "put a word in the next cell"));
+      }
+    }
+  }
+
+  private boolean isKnown(int index) {
+    return schema.listColumns().stream().anyMatch(column -> header.indexOf(column) == index);
+  }
+
+  private static String getCell(Row<List<String>> row, int index) {
+    return Iterables.get(row.value(), index, "");
+  }
+
+  private IllegalArgumentException createError(long lineNumber, String cause) {
+    return new TableRow(file, lineNumber, Map.of()).createError(cause);
+  }
+}
