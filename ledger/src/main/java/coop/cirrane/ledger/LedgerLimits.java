@@ -76,7 +76,7 @@ public final class LedgerLimits {
         + proposal.firstType().length()
         + proposal.keyByteCount()
         + proposal.valueByteCount()
- + proposal.extensionByteCount()
+        + proposal.extensionByteCount()
         + Digest.LENGTH * signed.signature().path().size();
   }
 }

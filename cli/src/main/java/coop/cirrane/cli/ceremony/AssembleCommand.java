@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Parameters;
     description = "Step 4: build the genesis file from all member descriptors.")
 final class AssembleCommand implements Callable<Integer> {
   @Mixin private Output output;
+  @Mixin private DominanceOptions dominance;
 
   @Option(
       names = "--output",
@@ -77,6 +79,8 @@ final class AssembleCommand implements Callable<Integer> {
             0,
             Lists.transform(descriptors, MemberDescriptor::member),
             descriptors.stream().flatMap(descriptor -> descriptor.toNodeInfos().stream()).toList());
+    List<String> errors = dominance.listErrors(snapshot);
+    checkArgument(errors.isEmpty(), "%s", String.join("; ", errors));
     Genesis genesis =
         new Genesis(descriptors.getFirst().name(), commitQuorumPercent, types.values(), snapshot);
     Json.writeFile(Files.createFile(genesisFile), genesis);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "check", description = "Step 5: verify a genesis file and print its ledger ID.")
 final class CheckCommand implements Callable<Integer> {
   @Mixin private Output output;
+  @Mixin private DominanceOptions dominance;
 
   @Parameters(index = "0", paramLabel = "GENESIS", description = "The genesis file.")
   private Path genesisFile;
@@ -47,7 +49,7 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Genesis genesis = Json.readFile(genesisFile, Genesis.class);
-    List<String> errors = new ArrayList<>();
+    List<String> errors = new ArrayList<>(dominance.listErrors(genesis.snapshot()));
     try {
       genesis.snapshot().verifyKeys(NativeSignatureScheme.INSTANCE);
     } catch (IllegalArgumentException e) {

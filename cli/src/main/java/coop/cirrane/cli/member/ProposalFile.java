@@ -1,7 +1,5 @@
 package coop.cirrane.cli.member;
 
-import coop.cirrane.cli.table.Table;
-import coop.cirrane.cli.table.TableSchema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,8 +9,10 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.cli.table.RowCollector;
+import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableReader;
 import coop.cirrane.cli.table.TableRow;
+import coop.cirrane.cli.table.TableSchema;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
@@ -51,7 +51,11 @@ final class ProposalFile {
     if (JSON_FILE_NAME.matcher(file.toString()).matches()) {
       return JsonLines.readRows(file, output, this::convertObject);
     }
-    Table table = TableReader.readTable(file, new TableSchema(REQUIRED_COLUMNS, OPTIONAL_COLUMNS, List.of("value", "expected_version"), true));
+    Table table =
+        TableReader.readTable(
+            file,
+            new TableSchema(
+                REQUIRED_COLUMNS, OPTIONAL_COLUMNS, List.of("value", "expected_version"), true));
     ValueCells valueCells = new ValueCells(table);
     RowCollector<Proposal> rows = new RowCollector<>(file, output);
     table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));

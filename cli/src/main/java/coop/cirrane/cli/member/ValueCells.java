@@ -1,14 +1,13 @@
 package coop.cirrane.cli.member;
 
-import java.util.HashSet;
-import java.util.Set;
-import coop.cirrane.cli.table.Table;
-import coop.cirrane.cli.table.TableRow;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.cli.table.Table;
+import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.core.json.Json;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Converts the cells of a spreadsheet's value column to JSON text, and never guesses a number. */
@@ -57,7 +56,8 @@ final class ValueCells {
   String toJson(TableRow row) {
     String cell = row.getText("value");
     checkArgument(
-        !THOUSANDS_OR_DECIMAL.matcher(cell).matches() || (cell.contains(".") && !mayHaveDecimalCommas),
+        !THOUSANDS_OR_DECIMAL.matcher(cell).matches()
+            || (cell.contains(".") && !mayHaveDecimalCommas),
         "value \"%s\" is ambiguous, because its separator can mark thousands or decimals; omit a thousands separator, or append a 0 to decimals",
         cell);
     if (cell.startsWith("{")

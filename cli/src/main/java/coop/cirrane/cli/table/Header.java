@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 
 /** The header row of a table file. */
 record Header(char delimiter, long lineNumber, List<String> names) {
-  private static final Pattern NOTES_KEY = Pattern.compile("#.*|(note|comment|remark|description)s?", Pattern.DOTALL);
+  private static final Pattern NOTES_KEY =
+      Pattern.compile("#.*|(note|comment|remark|description)s?", Pattern.DOTALL);
 
   /** Drops letter case and separators, so that "Node ID", "nodeId" and "node_id" are equal. */
   static String toKey(String name) {

@@ -37,7 +37,8 @@ record TableChecks(Path file, TableSchema schema, Header header) {
           && Stream.of(column.split("_")).anyMatch(Header.toKey(name)::contains)) {
         throw createError(
             header.lineNumber(),
-            "column %d resembles %s; name it exactly so, or remove it".formatted(index + 1, column));
+            "column %d resembles %s; name it exactly so, or remove it"
+                .formatted(index + 1, column));
       }
     }
     if (schema.isClosed()) {
@@ -86,8 +87,10 @@ record TableChecks(Path file, TableSchema schema, Header header) {
         isKnown(nextIndex)
             ? schema.numberColumns().stream().anyMatch(name -> header.indexOf(name) == nextIndex)
             : !header.isNotesColumn(nextIndex)
-                && rows.stream().allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
-    if (holdsNumbers && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {
+                && rows.stream()
+                    .allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
+    if (holdsNumbers
+        && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {
       return;
     }
     for (Row<List<String>> row : rows) {
@@ -100,7 +103,9 @@ record TableChecks(Path file, TableSchema schema, Header header) {
                     column,
                     getCell(row, index),
                     getCell(row, nextIndex),
-                    holdsNumbers ? "give every row all of its cells" : "put a word in the next cell"));
+                    holdsNumbers
+                        ? "give every row all of its cells"
+                        : "put a word in the next cell"));
       }
     }
   }

@@ -1,11 +1,11 @@
 package coop.cirrane.cli.table;
 
-import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -15,12 +15,9 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -48,7 +45,8 @@ public final class TableReader {
   /** Reads a table without number columns, and ignores the file's other columns. */
   public static List<TableRow> readRows(
       Path file, List<String> requiredColumns, List<String> optionalColumns) throws IOException {
-    return readTable(file, new TableSchema(requiredColumns, optionalColumns, List.of(), false)).rows();
+    return readTable(file, new TableSchema(requiredColumns, optionalColumns, List.of(), false))
+        .rows();
   }
 
   /** Throws {@link IllegalArgumentException} with the line and the cause for any other file. */
@@ -60,11 +58,19 @@ public final class TableReader {
     List<Row<List<String>>> rows = reader.readDataRows(header);
     checks.checkRows(rows);
     Map<String, Integer> indexesByColumn =
-        Maps.toMap(Iterables.filter(schema.listColumns(), column -> header.indexOf(column) >= 0), header::indexOf);
+        Maps.toMap(
+            Iterables.filter(schema.listColumns(), column -> header.indexOf(column) >= 0),
+            header::indexOf);
     return new Table(
         header.delimiter(),
         rows.stream()
-            .map(row -> new TableRow(file, row.lineNumber(), Maps.transformValues(indexesByColumn, index -> Iterables.get(row.value(), index, ""))))
+            .map(
+                row ->
+                    new TableRow(
+                        file,
+                        row.lineNumber(),
+                        Maps.transformValues(
+                            indexesByColumn, index -> Iterables.get(row.value(), index, ""))))
             .toList());
   }
 

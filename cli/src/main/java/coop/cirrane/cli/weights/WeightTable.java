@@ -1,10 +1,10 @@
 package coop.cirrane.cli.weights;
 
-import coop.cirrane.cli.table.TableSchema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.cli.table.TableReader;
 import coop.cirrane.cli.table.TableRow;
+import coop.cirrane.cli.table.TableSchema;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.Snapshot;
 import java.io.IOException;
@@ -22,7 +22,8 @@ public record WeightTable(List<Row> rows) {
   public static final String DEFAULT_REGION = "default";
 
   private static final TableSchema SCHEMA =
-      new TableSchema(List.of("node_id", "member_id", "weight"), List.of("region"), List.of("weight"), false);
+      new TableSchema(
+          List.of("node_id", "member_id", "weight"), List.of("region"), List.of("weight"), false);
 
   /** One node. */
   public record Row(String nodeId, String memberId, int weight, String region) {}
@@ -32,8 +33,7 @@ public record WeightTable(List<Row> rows) {
     List<Row> rows = new ArrayList<>();
     Map<String, Long> lineNumbersByNodeId = new HashMap<>();
     Map<String, String> spellings = new HashMap<>();
-    for (TableRow source :
-        TableReader.readTable(file, SCHEMA).rows()) {
+    for (TableRow source : TableReader.readTable(file, SCHEMA).rows()) {
       Row row =
           new Row(
               readName(source, "node_id", spellings),

@@ -147,6 +147,65 @@ class CeremonyTest {
   }
 
   @Test
+  void refusesAMemberWithAThirdOfTheWeightUnlessItIsAccepted() throws IOException {
+    Path secondNode = directory.resolve("n0-b");
+    runCommand(
+        0,
+        "ceremony",
+        "node",
+        "--dir",
+        secondNode,
+        "--node-id",
+        "n0-b",
+        "--member-id",
+        "m0",
+        "--weight",
+        13,
+        "--address",
+        "127.0.0.1:1");
+    descriptors.set(0, directory.resolve("m0-both.json"));
+    runCommand(
+        0,
+        "ceremony",
+        "describe",
+        "--name",
+        "grid",
+        "--member-key",
+        fixture.getMemberKeyFile(0),
+        "--output",
+        descriptors.getFirst(),
+        fixture.getNodeDirectory(0),
+        secondNode);
+    String expectedMessage = "member m0 holds 33 of the total weight 99";
+
+    assertError(
+        expectedMessage,
+        runCommand(2, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors));
+    runCommand(
+        2,
+        "ceremony",
+        "assemble",
+        "--output",
+        fixture.genesisFile,
+        "--accept-dominant-member",
+        "m1",
+        descriptors);
+    assertFalse(Files.exists(fixture.genesisFile));
+
+    runCommand(
+        0,
+        "ceremony",
+        "assemble",
+        "--output",
+        fixture.genesisFile,
+        "--accept-dominant-member",
+        "m0",
+        descriptors);
+    assertError(expectedMessage, runCommand(1, "ceremony", "check", fixture.genesisFile));
+    runCommand(0, "ceremony", "check", fixture.genesisFile, "--accept-dominant-member", "m0");
+  }
+
+  @Test
   void noCommandReplacesKeyFile() throws IOException {
     Path keyFile = fixture.getMemberKeyFile(0);
     String key = Files.readString(keyFile);

@@ -1,9 +1,7 @@
 package coop.cirrane.cli.member;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.cli.CommandResult;
@@ -17,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposalFileTest {
@@ -50,7 +49,8 @@ class ProposalFileTest {
   @CsvSource(
       delimiterString = " => ",
       quoteCharacter = '`',
-      textBlock = """
+      textBlock =
+          """
           type,key,value,effective_from/T,a,1,2027-04-01 => line 1: column 4
           type,key,value,valid until/T,a,1,2027-04-01 => line 1: column 4 "valid until" is unknown
           type,key,value,unit/T,a,1,EUR => line 1: column 4 "unit" is unknown
@@ -79,7 +79,8 @@ class ProposalFileTest {
 
   @Test
   void readsTheUnambiguousNeighborsOfThoseTables() throws IOException {
-    String table = """
+    String table =
+        """
         type,key,value,expected_version,Notes,# owner,
         tariff_parameter,a,1.250,,2027 budget,north,
         tariff_parameter,b,0,15,,,
@@ -150,7 +151,9 @@ class ProposalFileTest {
         "#N/A"
       })
   void neverGuessesANumber(String cell) throws IOException {
-    signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\ntariff_parameter,b,\"0,5\"\n")
+    signFile(
+            "a.csv",
+            "type,key,value\ndispatch_rule,a,\"" + cell + "\"\ntariff_parameter,b,\"0,5\"\n")
         .assertBadInput("line 2: value");
   }
 }

@@ -1,8 +1,8 @@
 package coop.cirrane.core.entry;
 
-import com.google.common.collect.Iterables;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.ByteReader;
@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.merkle.MerkleHashes;
+import java.util.List;
 
 /** One slot of the ledger. Its hash is its RFC 9162 leaf hash; entry 0 follows the ledger ID. */
 public record Entry(long index, Digest previousHash, long epoch, long timestampMs, Content content)
@@ -51,7 +52,7 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
                 reader.readString(Limits.MAX_IDENTIFIER_LENGTH), reader.readLong(),
                 reader.readEnum(OffenseKind.values()), Digest.read(reader));
         case 2 -> new EpochChange(Digest.read(reader));
- default -> Decision.read(reader, true);
+        default -> Decision.read(reader, true);
       };
     }
   }
@@ -62,7 +63,8 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
    * @param reason why the proposal is superseded; empty for the other outcomes
    * @param position the proposal's index in the batch that {@code openingHash} opened
    * @param ballotsHash see {@link #hashBallots}
-   * @param keyVersion the version that a passed proposal gave its first key; 0 for the other outcomes
+   * @param keyVersion the version that a passed proposal gave its first key; 0 for the other
+   *     outcomes
    * @param furtherKeyVersions the versions that a passed proposal gave its other keys, in order
    */
   public record Decision(
@@ -83,24 +85,50 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
     }
 
     /** Creates a decision that sets at most one key. */
-    public Decision(Digest proposalId, Outcome outcome, String reason, Digest openingHash, int position, Digest ballotsHash, long yesWeight, long noWeight, long abstainWeight, long keyVersion) {
-      this(proposalId, outcome, reason, openingHash, position, ballotsHash, yesWeight, noWeight, abstainWeight, keyVersion, List.of());
+    public Decision(
+        Digest proposalId,
+        Outcome outcome,
+        String reason,
+        Digest openingHash,
+        int position,
+        Digest ballotsHash,
+        long yesWeight,
+        long noWeight,
+        long abstainWeight,
+        long keyVersion) {
+      this(
+          proposalId,
+          outcome,
+          reason,
+          openingHash,
+          position,
+          ballotsHash,
+          yesWeight,
+          noWeight,
+          abstainWeight,
+          keyVersion,
+          List.of());
     }
 
     private static Decision read(ByteReader reader, boolean hasFurtherKeys) {
-      Decision decision = new Decision(
-                Digest.read(reader),
-                reader.readEnum(Outcome.values()),
-                reader.readString(MAX_REASON_BYTES),
-                Digest.read(reader),
-                reader.readInt(),
-                Digest.read(reader),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                hasFurtherKeys ? reader.readList(Limits.MAX_CHANGES_PER_PROPOSAL - 1, ByteReader::readLong) : List.of());
-      checkArgument(hasFurtherKeys != decision.furtherKeyVersions.isEmpty(), "further_key_versions must not be empty");
+      Decision decision =
+          new Decision(
+              Digest.read(reader),
+              reader.readEnum(Outcome.values()),
+              reader.readString(MAX_REASON_BYTES),
+              Digest.read(reader),
+              reader.readInt(),
+              Digest.read(reader),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              hasFurtherKeys
+                  ? reader.readList(Limits.MAX_CHANGES_PER_PROPOSAL - 1, ByteReader::readLong)
+                  : List.of());
+      checkArgument(
+          hasFurtherKeys != decision.furtherKeyVersions.isEmpty(),
+          "further_key_versions must not be empty");
       return decision;
     }
 

@@ -1,14 +1,14 @@
 package coop.cirrane.core.epoch;
 
-import java.util.Collections;
-import java.util.Comparator;
-import coop.cirrane.core.proposal.Proposal;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.BlsCheck;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 

@@ -77,8 +77,12 @@ final class FieldReader {
 
   /** Reads an array that is not empty. */
   List<Long> getPositiveLongs(String name, int maxCount) {
-    checkValue(!getNode(name).isEmpty(), getPath(name), "an array that is not empty", getNode(name));
-    return getArray(name, maxCount, (node, elementPath) -> parseInteger(node, elementPath, 1, Limits.MAX_JSON_INTEGER));
+    checkValue(
+        !getNode(name).isEmpty(), getPath(name), "an array that is not empty", getNode(name));
+    return getArray(
+        name,
+        maxCount,
+        (node, elementPath) -> parseInteger(node, elementPath, 1, Limits.MAX_JSON_INTEGER));
   }
 
   private static long parseInteger(JsonNode node, String path, long minimum, long maximum) {

@@ -29,7 +29,7 @@ final class FieldWriter {
 
   @CanIgnoreReturnValue
   FieldWriter put(String name, long value) {
-object.set(name, createNumber(value));
+    object.set(name, createNumber(value));
     return this;
   }
 

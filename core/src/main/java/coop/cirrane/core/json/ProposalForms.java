@@ -1,10 +1,9 @@
 package coop.cirrane.core.json;
 
-import coop.cirrane.core.proposal.KeyChange;
-import java.util.List;
-import java.util.OptionalLong;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -13,6 +12,8 @@ import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
 
 /** The JSON forms of what members sign. */
 final class ProposalForms {

@@ -28,17 +28,17 @@ final class ReceiptForms {
         .put("timestamp_ms", entry.timestampMs());
     switch (entry.content()) {
       case Entry.Decision decision -> {
-          out.put("kind", EntryKind.DECISION)
-              .put("proposal_id", decision.proposalId())
-              .put("outcome", decision.outcome())
-              .put("reason", decision.reason())
-              .put("opening_hash", decision.openingHash())
-              .put("position", decision.position())
-              .put("ballots_hash", decision.ballotsHash())
-              .put("yes_weight", decision.yesWeight())
-              .put("no_weight", decision.noWeight())
-              .put("abstain_weight", decision.abstainWeight())
-              .put("key_version", decision.keyVersion());
+        out.put("kind", EntryKind.DECISION)
+            .put("proposal_id", decision.proposalId())
+            .put("outcome", decision.outcome())
+            .put("reason", decision.reason())
+            .put("opening_hash", decision.openingHash())
+            .put("position", decision.position())
+            .put("ballots_hash", decision.ballotsHash())
+            .put("yes_weight", decision.yesWeight())
+            .put("no_weight", decision.noWeight())
+            .put("abstain_weight", decision.abstainWeight())
+            .put("key_version", decision.keyVersion());
         if (!decision.furtherKeyVersions().isEmpty()) {
           out.putLongs("further_key_versions", decision.furtherKeyVersions());
         }
@@ -70,7 +70,10 @@ final class ReceiptForms {
                   in.getLong("no_weight"),
                   in.getLong("abstain_weight"),
                   in.getLong("key_version"),
- in.has("further_key_versions") ? in.getPositiveLongs("further_key_versions", Limits.MAX_CHANGES_PER_PROPOSAL - 1) : List.of());
+                  in.has("further_key_versions")
+                      ? in.getPositiveLongs(
+                          "further_key_versions", Limits.MAX_CHANGES_PER_PROPOSAL - 1)
+                      : List.of());
           case OFFENSE ->
               new Entry.Offense(
                   in.getText("node_id"),

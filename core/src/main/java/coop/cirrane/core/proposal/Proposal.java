@@ -96,7 +96,7 @@ public final class Proposal implements Encodable {
   private Proposal(ByteReader reader) {
     int startOffset = reader.getOffset();
     boolean isExtended = reader.peekByte() == EXTENDED_MARKER;
- reader.skipFixed(isExtended ? 1 : 0);
+    reader.skipFixed(isExtended ? 1 : 0);
     prefix = ProposalPrefix.read(reader);
     keyByteCount = reader.skipString(Limits.MAX_KEY_BYTES);
     keyOffset = reader.getOffset() - keyByteCount - startOffset;
@@ -144,7 +144,8 @@ public final class Proposal implements Encodable {
     }
     KeyChange first = changes.getFirst();
     Extension extension =
-        new Extension(changes.subList(1, changes.size()), rationale, effectiveMs.orElse(NO_EFFECTIVE_TIME));
+        new Extension(
+            changes.subList(1, changes.size()), rationale, effectiveMs.orElse(NO_EFFECTIVE_TIME));
     ByteWriter writer = new ByteWriter();
     if (!extension.isEmpty()) {
       writer.writeByte(EXTENDED_MARKER);

@@ -1,7 +1,5 @@
 package coop.cirrane.core.codec;
 
-import coop.cirrane.core.proposal.KeyChange;
-import java.util.OptionalLong;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
@@ -24,6 +22,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -37,6 +36,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -131,10 +131,15 @@ public record RandomValues(Random random) {
             nextIdentifier(),
             nextEd25519Key(),
             IntStream.range(0, random.nextBoolean() ? 1 : 3)
-                .mapToObj(index -> new KeyChange(nextIdentifier(), index + nextText(), nextText(), nextCounter() - 1))
+                .mapToObj(
+                    index ->
+                        new KeyChange(
+                            nextIdentifier(), index + nextText(), nextText(), nextCounter() - 1))
                 .toList(),
             random.nextInt(4) == 0 ? nextText() : "",
-            random.nextInt(4) == 0 ? OptionalLong.of(random.nextLong(1L << 42)) : OptionalLong.empty(),
+            random.nextInt(4) == 0
+                ? OptionalLong.of(random.nextLong(1L << 42))
+                : OptionalLong.empty(),
             nextCounter() + 1,
             random.nextLong()),
         new MemberSignature(

@@ -1,25 +1,24 @@
 package coop.cirrane.core.proposal;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import coop.cirrane.core.codec.Domain;
-import java.util.stream.IntStream;
-import coop.cirrane.core.json.Json;
-import coop.cirrane.core.Limits;
-import java.util.OptionalLong;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Utf8;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposalTest {
@@ -79,13 +78,15 @@ class ProposalTest {
     assertThrows(DecodingException.class, () -> ByteReader.decode(encoding, Proposal::read));
   }
 
-
-  private static Proposal createExtended(List<KeyChange> changes, String rationale, OptionalLong effectiveMs) {
+  private static Proposal createExtended(
+      List<KeyChange> changes, String rationale, OptionalLong effectiveMs) {
     return new Proposal("member", createKey(1), changes, rationale, effectiveMs, 7, 9);
   }
 
   private static List<KeyChange> createChanges(int count, String value) {
-    return IntStream.range(0, count).mapToObj(index -> new KeyChange("type", "key-" + index, value, index - 1)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> new KeyChange("type", "key-" + index, value, index - 1))
+        .toList();
   }
 
   @ParameterizedTest
@@ -95,7 +96,10 @@ class ProposalTest {
     List<KeyChange> changes = createChanges(changeCount, "1");
     Proposal original = createExtended(changes, rationale, effectiveMs);
 
-    for (Proposal copy : List.of(ByteReader.decode(original.encode(), Proposal::read), Json.parse(Json.toBytes(original), Proposal.class))) {
+    for (Proposal copy :
+        List.of(
+            ByteReader.decode(original.encode(), Proposal::read),
+            Json.parse(Json.toBytes(original), Proposal.class))) {
       assertTrue(copy.isExtended());
       assertEquals(changes, copy.changes());
       assertEquals(rationale, copy.rationale());
@@ -106,11 +110,19 @@ class ProposalTest {
 
   @Test
   void givesOnePlainChangeTheBasicLayoutOnly() {
-    Proposal proposal = createExtended(List.of(new KeyChange("type", "key", "1", 8)), "", OptionalLong.empty());
+    Proposal proposal =
+        createExtended(List.of(new KeyChange("type", "key", "1", 8)), "", OptionalLong.empty());
     assertEquals(createProposal("key", "1"), proposal);
     assertEquals(Domain.PROPOSAL_ID.hash(proposal), proposal.computeId());
 
-    byte[] padded = new ByteWriter().writeByte(0).write(proposal).writeCount(0).writeString("").writeLong(-1).toBytes();
+    byte[] padded =
+        new ByteWriter()
+            .writeByte(0)
+            .write(proposal)
+            .writeCount(0)
+            .writeString("")
+            .writeLong(-1)
+            .toBytes();
     assertThrows(DecodingException.class, () -> ByteReader.decode(padded, Proposal::read));
   }
 
@@ -126,11 +138,18 @@ class ProposalTest {
             List.of(change, new KeyChange("no type", "key", "2")),
             List.of(change, new KeyChange("type", "\ud800", "2")),
             List.of(change, new KeyChange("type", "other", "2", -2)))) {
-      assertThrows(IllegalArgumentException.class, () -> createExtended(changes, "", OptionalLong.empty()));
+      assertThrows(
+          IllegalArgumentException.class, () -> createExtended(changes, "", OptionalLong.empty()));
     }
-    assertThrows(IllegalArgumentException.class, () -> createExtended(List.of(change), "x".repeat(Limits.MAX_RATIONALE_BYTES + 1), OptionalLong.empty()));
+    assertThrows(
+        IllegalArgumentException.class,
+        () ->
+            createExtended(
+                List.of(change), "x".repeat(Limits.MAX_RATIONALE_BYTES + 1), OptionalLong.empty()));
     for (long timeMs : new long[] {-1, Limits.MAX_EFFECTIVE_TIME_MS + 1}) {
-      assertThrows(IllegalArgumentException.class, () -> createExtended(List.of(change), "", OptionalLong.of(timeMs)));
+      assertThrows(
+          IllegalArgumentException.class,
+          () -> createExtended(List.of(change), "", OptionalLong.of(timeMs)));
     }
   }
 
@@ -142,5 +161,4 @@ class ProposalTest {
     assertThrows(IllegalStateException.class, proposal::value);
     assertThrows(IllegalStateException.class, proposal::expectedVersion);
   }
-
 }

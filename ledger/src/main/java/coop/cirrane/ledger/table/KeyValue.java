@@ -1,11 +1,11 @@
 package coop.cirrane.ledger.table;
 
-import java.util.OptionalLong;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.proposal.Proposal;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The highest version of a key of one proposal type, and the entry that set it. That version is not
@@ -13,7 +13,8 @@ import java.util.Optional;
  *
  * @param changedMs the time of the entry, or 0 if it is of rules version 1, whose rows hold no time
  */
-public record KeyValue(String value, long version, long ledgerIndex, long changedMs, OptionalLong effectiveMs) {
+public record KeyValue(
+    String value, long version, long ledgerIndex, long changedMs, OptionalLong effectiveMs) {
   /** Creates a value as rules version 1 stores it. */
   public KeyValue(String value, long version, long ledgerIndex) {
     this(value, version, ledgerIndex, 0, OptionalLong.empty());
@@ -34,7 +35,12 @@ public record KeyValue(String value, long version, long ledgerIndex, long change
     long ledgerIndex = reader.readLong();
     String value = reader.readString(Limits.MAX_VALUE_BYTES);
     long changedMs = reader.hasRemaining() ? reader.readLong() : 0;
-    return new KeyValue(value, version, ledgerIndex, changedMs, reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty());
+    return new KeyValue(
+        value,
+        version,
+        ledgerIndex,
+        changedMs,
+        reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty());
   }
 
   /** Returns the version in a row without decoding its value. */
