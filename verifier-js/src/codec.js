@@ -158,9 +158,10 @@ export function defineDiscriminator(code) {
 }
 
 /**
- * @param {Codec<number>} codec
- * @param {number} absentValue encoded if the field is absent
- * @returns {Codec<number | undefined>}
+ * @template T
+ * @param {Codec<T>} codec
+ * @param {T} absentValue encoded if the field is absent
+ * @returns {Codec<T | undefined>}
  */
 export function defineOptional(codec, absentValue) {
   return {
@@ -173,13 +174,15 @@ export function defineOptional(codec, absentValue) {
  * @template T
  * @param {Codec<T>} element
  * @param {number} maxLength
+ * @param {number} minLength
  * @returns {Codec<T[]>}
  */
-export function defineList(element, maxLength = MAX_I32) {
+export function defineList(element, maxLength = MAX_I32, minLength = 0) {
   return {
     parse(value, path) {
       checkFormat(Array.isArray(value), `${path} must be an array`);
       checkFormat(value.length <= maxLength, `${path} has ${value.length} elements, the limit is ${maxLength}`);
+      checkFormat(value.length >= minLength, `${path} has ${value.length} elements, the minimum is ${minLength}`);
       return value.map((item, index) => element.parse(item, `${path}[${index}]`));
     },
     encode: (values) => encodeCount(values.length) + values.map((item) => element.encode(item)).join(""),

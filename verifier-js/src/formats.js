@@ -26,6 +26,7 @@ export const ZERO_HASH = "00".repeat(32);
 export const MAX_NODE_COUNT = 2048;
 export const MAX_TYPE_COUNT = 64;
 const MAX_BATCH_SIZE = 4096;
+const MAX_EFFECTIVE_TIME_MS = Date.UTC(10000, 0) - 1;
 
 export const I32 = defineI32();
 export const I64 = defineI64();
@@ -73,24 +74,48 @@ export const GENESIS = defineUnion(
   (object) => ("rules_version" in object ? "later" : "version1"),
 );
 
-const PROPOSAL_FIELDS = {
-  member_id: IDENTIFIER,
-  member_key: ED25519_KEY,
+const KEY_CHANGE_FIELDS = {
   type: IDENTIFIER,
   key: defineString(1, 256),
   value: defineString(1, 16384),
-  deadline_ms: defineI64(1),
   expected_version: defineOptional(I64, -1),
-  nonce: defineHex(8),
 };
-export const PROPOSAL = defineRecord(PROPOSAL_FIELDS);
-const SIGNED_PROPOSAL = defineRecord({
-  ...PROPOSAL_FIELDS,
+const KEY_CHANGE = defineRecord(KEY_CHANGE_FIELDS);
+const PROPOSER_FIELDS = { member_id: IDENTIFIER, member_key: ED25519_KEY };
+const DEADLINE = defineI64(1);
+const NONCE = defineHex(8);
+export const BASIC_PROPOSAL = defineRecord({
+  ...PROPOSER_FIELDS,
+  type: KEY_CHANGE_FIELDS.type,
+  key: KEY_CHANGE_FIELDS.key,
+  value: KEY_CHANGE_FIELDS.value,
+  deadline_ms: DEADLINE,
+  expected_version: KEY_CHANGE_FIELDS.expected_version,
+  nonce: NONCE,
+});
+const EXTENSION_FIELDS = {
+  rationale: defineOptional(defineString(1, 4096), ""),
+  effective_ms: defineOptional(defineI64(0, MAX_EFFECTIVE_TIME_MS), -1),
+};
+export const PROPOSAL_EXTENSION = defineRecord({ further_changes: defineList(KEY_CHANGE), ...EXTENSION_FIELDS });
+// The JSON form only: proposal.js derives the encoding from the two layouts above.
+const SIGNED_PROPOSAL_FIELDS = {
+  ...PROPOSER_FIELDS,
+  ...EXTENSION_FIELDS,
+  deadline_ms: DEADLINE,
+  nonce: NONCE,
   set_index: defineCount(),
   set_size: defineCount(1, MAX_BATCH_SIZE),
   set_path: PATH,
   signature: ED25519_SIGNATURE,
-});
+};
+const SIGNED_PROPOSAL = defineUnion(
+  {
+    single: defineRecord({ ...KEY_CHANGE_FIELDS, ...SIGNED_PROPOSAL_FIELDS }),
+    multiple: defineRecord({ changes: defineList(KEY_CHANGE, MAX_NODE_COUNT, 2), ...SIGNED_PROPOSAL_FIELDS }),
+  },
+  (object) => ("changes" in object ? "multiple" : "single"),
+);
 
 const HEADER_FIELDS = {
   epoch: I64,
@@ -141,9 +166,7 @@ function defineAttested(fields) {
 
 const ENTRY_FIELDS = { index: I64, previous_hash: HASH, epoch: I64, timestamp_ms: I64 };
 // A receipt proves only decisions, so the other two kinds of entry have no layout here.
-export const DECISION_ENTRY = defineRecord({
-  ...ENTRY_FIELDS,
-  kind: defineEnum(["decision"]),
+const DECISION_FIELDS = {
   proposal_id: HASH,
   outcome: defineEnum(["passed", "rejected", "expired", "withdrawn", "superseded"]),
   reason: defineString(0, 512),
@@ -154,7 +177,19 @@ export const DECISION_ENTRY = defineRecord({
   no_weight: I64,
   abstain_weight: I64,
   key_version: I64,
-});
+};
+export const DECISION_ENTRY = defineUnion(
+  {
+    single: defineRecord({ ...ENTRY_FIELDS, kind: defineEnum(["decision"]), ...DECISION_FIELDS }),
+    multiple: defineRecord({
+      ...ENTRY_FIELDS,
+      kind: defineEnum(["decision"], 3),
+      ...DECISION_FIELDS,
+      further_key_versions: defineList(defineI64(1), MAX_NODE_COUNT - 1, 1),
+    }),
+  },
+  (object) => ("further_key_versions" in object ? "multiple" : "single"),
+);
 
 const CHANGE = defineUnion({
   set_weight: defineRecord({ kind: defineEnum(["set_weight"], 0), node_id: IDENTIFIER, weight: I32 }),
@@ -212,6 +247,8 @@ export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS }
  * @typedef {ValueOf<typeof STATEMENT>} Statement
  * @typedef {ValueOf<typeof SHEET>} Sheet
  * @typedef {ValueOf<typeof CLAIM>} Claim
+ * @typedef {ValueOf<typeof KEY_CHANGE>} KeyChange
+ * @typedef {ValueOf<typeof SIGNED_PROPOSAL>} Proposal
  * @typedef {ValueOf<typeof RECEIPT>} Receipt
  * @typedef {ValueOf<typeof EVIDENCE_PROOF>} EvidenceProof
  * @typedef {{signer_index: number, signature: string} | {node_count: number, signers: string, signature: string}} Attestation

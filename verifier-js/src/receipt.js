@@ -2,9 +2,10 @@ import { fromHex } from "./bytes.js";
 import { CHOICES } from "./codec.js";
 import { hashHeader, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
-import { DECISION_ENTRY, encodeTag, hashTagged, I32, PROPOSAL } from "./formats.js";
+import { DECISION_ENTRY, encodeTag, hashTagged, I32 } from "./formats.js";
 import { computeRoot } from "./merkle.js";
 import { verifyEd25519 } from "./primitives.js";
+import { computeProposalId, describeDecision, verifyChanges } from "./proposal.js";
 import { sumWeights } from "./snapshot.js";
 
 /** @import { Epoch } from "./epoch.js" */
@@ -52,8 +53,7 @@ export function verifyReceipt(genesis, receipt, requiredHead) {
   );
 
   verifyBallots(epoch, receipt);
-  const thresholdPercent = epoch.thresholdPercentByType.get(proposal.type);
-  checkProof(thresholdPercent, `epoch ${entry.epoch} has no proposal type ${proposal.type}`);
+  const thresholdPercent = verifyChanges(epoch, receipt);
   const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
   const isJustified = {
     passed: entry.yes_weight >= requiredWeight,
@@ -80,10 +80,8 @@ export function verifyReceipt(genesis, receipt, requiredHead) {
     total_weight: epoch.totalWeight,
     reason: entry.reason,
     key_version: entry.key_version,
-    member_id: proposal.member_id,
-    type: proposal.type,
-    key: proposal.key,
-    value: proposal.value,
+    threshold_percent: thresholdPercent,
+    ...describeDecision(receipt),
   };
 }
 
@@ -92,7 +90,7 @@ export function verifyReceipt(genesis, receipt, requiredHead) {
  * @param {Receipt} receipt
  */
 function verifyProposal(genesis, { proposal, entry }) {
-  checkEqual("the ID of proposal", hashTagged("proposal_id", PROPOSAL.encode(proposal)), entry.proposal_id);
+  checkEqual("the ID of proposal", computeProposalId(proposal), entry.proposal_id);
   const setRoot = computeRoot(
     "proposal.set_path",
     entry.proposal_id,

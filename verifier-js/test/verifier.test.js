@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DECISION_ENTRY, EVIDENCE, HEADER, PROPOSAL } from "../src/formats.js";
+import { BASIC_PROPOSAL, DECISION_ENTRY, EVIDENCE, HEADER } from "../src/formats.js";
 import { FormatError, parseGenesis, VerificationError, verifyProof } from "../src/index.js";
 import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
 import { readJsonVector, readVector } from "./vectors.js";
@@ -28,7 +28,7 @@ test("reproduces the intermediate encodings", () => {
   const receipt = readJsonVector("valid/receipt-unanimous.json");
   assert.equal(encodeSnapshot(genesis.snapshot), expected.snapshot);
   assert.equal(genesis.ledgerId, expected.ledger_id);
-  assert.equal(PROPOSAL.encode(receipt.proposal), expected.proposal);
+  assert.equal(BASIC_PROPOSAL.encode(receipt.proposal), expected.proposal);
   assert.equal(HEADER.encode(receipt.opening_header), expected.opening_header);
   assert.equal(DECISION_ENTRY.encode(receipt.entry), expected.entry);
   assert.equal(
@@ -57,7 +57,11 @@ function* alterEachScalar(parent, parentPath) {
   }
 }
 
-for (const file of ["valid/receipt-epoch-2.json", "valid/evidence-conflicting-ballots.json"]) {
+for (const file of [
+  "valid/receipt-epoch-2.json",
+  "valid/receipt-several-changes.json",
+  "valid/evidence-conflicting-ballots.json",
+]) {
   test(`refuses ${file} with any one field altered`, () => {
     const document = readJsonVector(file);
     for (const path of alterEachScalar(document, "")) {

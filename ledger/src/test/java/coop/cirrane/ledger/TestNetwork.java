@@ -15,6 +15,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -167,6 +169,17 @@ public final class TestNetwork {
             deadlineMs,
             expectedVersion,
             nextNonce++),
+        signer);
+  }
+
+  /** Returns a proposal of member 0. Equal arguments give the same proposal. */
+  public SignedProposal createProposal(
+      List<KeyChange> changes, String rationale, OptionalLong effectiveMs, long deadlineMs) {
+    Ed25519Signer signer = getEd25519Signer(getMemberId(0));
+    return SignedProposal.sign(
+        genesis.ledgerId(),
+        new Proposal(
+            getMemberId(0), signer.getPublicKey(), changes, rationale, effectiveMs, deadlineMs, 0),
         signer);
   }
 

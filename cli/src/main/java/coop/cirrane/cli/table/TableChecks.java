@@ -1,6 +1,5 @@
 package coop.cirrane.cli.table;
 
-import com.google.common.collect.Iterables;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +113,9 @@ record TableChecks(Path file, TableSchema schema, Header header) {
     return schema.listColumns().stream().anyMatch(column -> header.indexOf(column) == index);
   }
 
-  private static String getCell(Row<List<String>> row, int index) {
-    return Iterables.get(row.value(), index, "");
+  /** A row can omit its trailing cells, which are then empty. */
+  static String getCell(Row<List<String>> row, int index) {
+    return index < row.value().size() ? row.value().get(index) : "";
   }
 
   private IllegalArgumentException createError(long lineNumber, String cause) {

@@ -70,7 +70,7 @@ public final class TableReader {
                         file,
                         row.lineNumber(),
                         Maps.transformValues(
-                            indexesByColumn, index -> Iterables.get(row.value(), index, ""))))
+                            indexesByColumn, index -> TableChecks.getCell(row, index))))
             .toList());
   }
 

@@ -2,7 +2,6 @@ package coop.cirrane.core.entry;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.ByteReader;
@@ -134,7 +133,9 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
 
     /** Returns the version that the change at {@code changeIndex} gave its key, or 0 if none. */
     public long getKeyVersion(int changeIndex) {
-      return changeIndex == 0 ? keyVersion : Iterables.get(furtherKeyVersions, changeIndex - 1, 0L);
+      return changeIndex == 0 || furtherKeyVersions.isEmpty()
+          ? keyVersion
+          : furtherKeyVersions.get(changeIndex - 1);
     }
 
     /** Hashes the counted ballots of one proposal, given as one choice per node index. */

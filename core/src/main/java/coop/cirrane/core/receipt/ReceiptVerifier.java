@@ -9,6 +9,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
@@ -221,14 +222,8 @@ public final class ReceiptVerifier {
   private long checkOutcome(ReceiptBundle.Item item, Epoch epoch) {
     Proposal proposal = item.proposal().proposal();
     Entry.Decision decision = item.decision();
-    long requiredWeight =
-        epoch.getRequiredWeight(
-            epoch
-                .findType(proposal.type())
-                .orElseThrow(
-                    () ->
-                        new VerificationException(
-                            "epoch " + epoch.number() + " has no type " + proposal.type())));
+    checkChanges(proposal, decision, epoch);
+    long requiredWeight = epoch.getRequiredWeight(proposal);
     switch (decision.outcome()) {
       case PASSED, SUPERSEDED ->
           check(
@@ -253,5 +248,21 @@ public final class ReceiptVerifier {
       case WITHDRAWN -> {}
     }
     return requiredWeight;
+  }
+
+  private static void checkChanges(Proposal proposal, Entry.Decision decision, Epoch epoch) {
+    check(
+        !proposal.isExtended() || !epoch.isVersion1(),
+        "epoch %s has rules version 1, which has no extended proposal",
+        epoch.number());
+    for (String type : proposal.types()) {
+      check(epoch.findType(type).isPresent(), "epoch %s has no type %s", epoch.number(), type);
+    }
+    int expectedCount = decision.outcome() == Outcome.PASSED ? proposal.changeCount() - 1 : 0;
+    check(
+        decision.furtherKeyVersions().size() == expectedCount,
+        "further_key_versions must have %s elements, got %s",
+        expectedCount,
+        decision.furtherKeyVersions().size());
   }
 }

@@ -9,6 +9,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.vote.Statement;
@@ -17,7 +18,9 @@ import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -73,13 +76,29 @@ record ReceiptForger(TestNetwork network) {
                 weights[0],
                 weights[1],
                 weights[2],
-                outcome == Outcome.PASSED ? 1 : 0));
+                outcome == Outcome.PASSED ? 1 : 0,
+                Collections.nCopies(
+                    outcome == Outcome.PASSED ? proposal.proposal().changeCount() - 1 : 0, 1L)));
     return new Receipt(
         proposal, opening, List.of(), records, entry, List.of(), signHead(entry), List.of());
   }
 
   Receipt createReceipt(String type, Outcome outcome, String choicesByNode) {
     return createReceipt(type, outcome, choicesByNode, UnaryOperator.identity());
+  }
+
+  /** Returns a receipt of a passed proposal with one change per type, each of its own key. */
+  Receipt createExtendedReceipt(
+      String choicesByNode, String rationale, OptionalLong effectiveMs, String... types) {
+    List<KeyChange> changes =
+        IntStream.range(0, types.length)
+            .mapToObj(index -> new KeyChange(types[index], "key-" + index, "1", index - 1))
+            .toList();
+    return createReceipt(
+        types[0],
+        Outcome.PASSED,
+        choicesByNode,
+        _ -> network.createProposal(changes, rationale, effectiveMs, DEADLINE_MS));
   }
 
   /** Returns a head of a ledger that holds only {@code entry}. */

@@ -24,6 +24,7 @@ import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519EdgeCases;
+import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -84,6 +86,7 @@ final class TestVectorGenerator {
     addSyntaxCases();
     addEvidenceCases();
     addEpochChainCases();
+    addExtendedProposalCases();
     contentsByFile.put("genesis.json", format(sample.genesis()));
     contentsByFile.put("ed25519.json", format(Ed25519EdgeCases.createCases()));
     contentsByFile.put("encodings.json", format(createEncodings()));
@@ -213,6 +216,76 @@ final class TestVectorGenerator {
         tree ->
             tree.<ObjectNode>set("entry", toTree(inflated))
                 .set("head", toTree(forger.signHead(inflated))));
+  }
+
+  private void addExtendedProposalCases() {
+    String dispatch = ProposalType.DISPATCH_RULE;
+    String tariff = ProposalType.TARIFF_PARAMETER;
+    OptionalLong none = OptionalLong.empty();
+    Receipt several =
+        forger.createExtendedReceipt(
+            "yyyyy--", "süd", OptionalLong.of(0), dispatch, tariff, dispatch);
+    Receipt explained = forger.createExtendedReceipt("yyyy---", "why", none, dispatch);
+    addCase(
+        "receipt", "several-changes", true, "yes 76 of 101 at the highest threshold, 75%", several);
+    addCase("receipt", "rationale", true, "one change with a rationale", explained);
+    addCase(
+        "receipt",
+        "effective-time",
+        true,
+        "one change with an effective time",
+        forger.createExtendedReceipt(
+            "yyyy---", "", OptionalLong.of(TestChain.START_TIME_MS), dispatch));
+    addCase(
+        "receipt",
+        "several-changes-75",
+        false,
+        "only the first change has its threshold",
+        forger.createExtendedReceipt("yyy-y--", "", none, dispatch, tariff));
+    addCase(
+        "receipt",
+        "several-changes-unknown-type",
+        false,
+        "the second change has a type that the epoch lacks",
+        forger.createExtendedReceipt("yyyyyyy", "", none, dispatch, "unknown"));
+    addEdit(
+        "receipt",
+        "rationale-removed",
+        "the rationale is removed",
+        explained,
+        tree -> tree.withObject("/proposal").remove("rationale"));
+    addEdit(
+        "receipt",
+        "rationale-empty",
+        "an absent rationale is written as an empty one",
+        getReceipt("unanimous"),
+        tree -> tree.withObject("/proposal").put("rationale", ""));
+    addEdit(
+        "receipt",
+        "change-removed",
+        "the last change is removed",
+        several,
+        tree -> tree.withArray("/proposal/changes").remove(2));
+    addEdit(
+        "receipt",
+        "one-change-as-list",
+        "one change is written as a list",
+        explained,
+        tree -> {
+          ObjectNode proposal = tree.withObject("/proposal");
+          ObjectNode change = proposal.deepCopy().retain("type", "key", "value");
+          proposal.remove(List.of("type", "key", "value")).putArray("changes").add(change);
+        });
+    ObjectNode entry = toTree(several.entry());
+    entry.withArray("/further_key_versions").remove(1);
+    Entry shortened = Json.MAPPER.convertValue(entry, Entry.class);
+    addEdit(
+        "receipt",
+        "key-version-missing",
+        "a finalized entry lacks the version of one key",
+        several,
+        tree ->
+            tree.<ObjectNode>set("entry", entry).set("head", toTree(forger.signHead(shortened))));
   }
 
   private void addFinalizationCases() {
