@@ -19,6 +19,7 @@
     <module>node</module>
     <module>simulation</module>
     <module>cli</module>
+    <module>testbed</module>
     <module>faults</module>
   </modules>
 

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>coop.cirrane</groupId>
-      <artifactId>cirrane-cli</artifactId>
+      <artifactId>cirrane-testbed</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

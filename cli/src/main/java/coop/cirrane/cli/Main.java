@@ -6,8 +6,11 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +33,6 @@ public final class Main {
    */
   private static final ImmutableMap<String, String> SUBCOMMAND_CLASS_NAMES =
       ImmutableMap.<String, String>builder()
-          .put("demo", "devnet.DemoCommand")
           .put("propose", "member.ProposeCommand")
           .put("receipt", "member.ReceiptCommand")
           .put("head", "member.HeadCommand")
@@ -45,10 +47,6 @@ public final class Main {
           .put("watch", "member.WatchCommand")
           .put("status", "member.StatusCommand")
           .put("evidence", "member.EvidenceCommand")
-          .put("devnet", "devnet.DevnetCommand")
-          .put("bench", "bench.BenchCommand")
-          .put("bench-merge", "bench.MergeCommand")
-          .put("bench-plot", "bench.PlotCommand")
           .put("weights", "weights.WeightsCommand")
           .put("ballots", "policy.BallotsCommand")
           .put("verify", "proof.VerifyCommand")
@@ -108,8 +106,9 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     String invokedName =
         Arrays.stream(arguments).filter(word -> !word.startsWith("-")).findFirst().orElse("");
-    boolean isKnown = SUBCOMMAND_CLASS_NAMES.containsKey(invokedName);
-    SUBCOMMAND_CLASS_NAMES.forEach(
+    Map<String, String> classNames = findSubcommands(invokedName);
+    boolean isKnown = classNames.containsKey(invokedName);
+    classNames.forEach(
         (name, className) -> {
           if (!isKnown || name.equals(invokedName)) {
             commandLine.addSubcommand(name, loadClass(className));
@@ -142,11 +141,23 @@ public final class Main {
     return exitCode;
   }
 
-  private static Class<?> loadClass(String relativeName) {
+  /** Searches other modules only if {@code invokedName} is not a command of this one. */
+  private static Map<String, String> findSubcommands(String invokedName) {
+    Map<String, String> classNames = new LinkedHashMap<>();
+    SUBCOMMAND_CLASS_NAMES.forEach(
+        (name, className) -> classNames.put(name, Main.class.getPackageName() + "." + className));
+    if (!classNames.containsKey(invokedName)) {
+      ServiceLoader.load(CommandProvider.class)
+          .forEach(provider -> classNames.putAll(provider.getClassNames()));
+    }
+    return classNames;
+  }
+
+  private static Class<?> loadClass(String className) {
     try {
-      return Class.forName(Main.class.getPackageName() + "." + relativeName);
+      return Class.forName(className);
     } catch (ClassNotFoundException e) {
-      throw new AssertionError("subcommand class " + relativeName + " is missing", e);
+      throw new AssertionError("subcommand class " + className + " is missing", e);
     }
   }
 }

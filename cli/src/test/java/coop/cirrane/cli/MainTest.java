@@ -14,19 +14,14 @@ class MainTest {
   void helpLoadsEveryRegisteredCommand() {
     CommandResult result = runCommand("--help");
     assertEquals(ExitCode.SUCCESS, result.exitCode(), result.stderr());
-    assertTrue(result.stdout().contains("bench-merge"), result.stdout());
+    assertTrue(result.stdout().contains("membership"), result.stdout());
   }
 
   @Test
   void badUsageNamesItsCause() {
     runCommand().assertBadInput("Missing required subcommand");
-    runCommand("devnet").assertBadInput("Missing required subcommand");
+    runCommand("ballots").assertBadInput("Missing required subcommand");
     runCommand("benchmark").assertBadInput("benchmark");
-    runCommand("bench", "--dir", "d", "--rate", 1, "--duration", 30).assertBadInput("such as 30s");
-    runCommand("bench", "--dir", "d", "--rate", "NaN", "--duration", "1s")
-        .assertBadInput("--rate must be");
-    runCommand("bench", "--dir", "d", "--rate", 1, "--duration", "1s")
-        .assertBadInput("holds no network");
     runCommand("weights", "analyze", "missing.csv").assertBadInput("missing.csv: no such file");
   }
 

@@ -2,8 +2,6 @@ package coop.cirrane.faults;
 
 import coop.cirrane.cli.DurationConverter;
 import coop.cirrane.cli.ExitCode;
-import coop.cirrane.cli.devnet.Devnet;
-import coop.cirrane.cli.devnet.DevnetNode;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.faults.checker.HistoryChecker;
 import coop.cirrane.faults.history.History;
@@ -11,6 +9,8 @@ import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.faults.recorder.Recorder;
 import coop.cirrane.faults.scenario.Scenario;
 import coop.cirrane.faults.scenario.ScenarioRunner;
+import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.DevnetNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

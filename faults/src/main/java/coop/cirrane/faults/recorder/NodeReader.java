@@ -3,7 +3,6 @@ package coop.cirrane.faults.recorder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.cli.devnet.DevnetNode;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
@@ -26,6 +25,7 @@ import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.HistoryWriter;
+import coop.cirrane.testbed.devnet.DevnetNode;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

@@ -2,11 +2,11 @@ package coop.cirrane.faults.recorder;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.cli.devnet.DevnetNode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.testbed.devnet.DevnetNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

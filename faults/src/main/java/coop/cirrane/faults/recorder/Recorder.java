@@ -1,8 +1,5 @@
 package coop.cirrane.faults.recorder;
 
-import coop.cirrane.cli.devnet.Devnet;
-import coop.cirrane.cli.devnet.DevnetNode;
-import coop.cirrane.cli.devnet.DevnetTypes;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.Limits;
@@ -21,6 +18,9 @@ import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.DevnetTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

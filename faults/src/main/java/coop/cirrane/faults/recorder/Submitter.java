@@ -3,8 +3,6 @@ package coop.cirrane.faults.recorder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.cli.devnet.Devnet;
-import coop.cirrane.cli.devnet.DevnetNode;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.Limits;
@@ -20,6 +18,8 @@ import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.node.config.MemberKey;
+import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.DevnetNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package coop.cirrane.faults.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.cli.devnet.DevnetTypes;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.testbed.devnet.DevnetTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

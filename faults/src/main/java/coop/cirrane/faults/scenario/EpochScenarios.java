@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coop.cirrane.cli.devnet.DevnetNode;
-import coop.cirrane.cli.devnet.DevnetTypes;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -21,6 +19,8 @@ import coop.cirrane.faults.recorder.DoubleSigner;
 import coop.cirrane.faults.recorder.Submitter;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.DevnetTypes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

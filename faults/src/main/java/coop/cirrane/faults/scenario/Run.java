@@ -2,7 +2,6 @@ package coop.cirrane.faults.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.cli.devnet.NodeProber;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.ballot.Choice;
@@ -15,6 +14,7 @@ import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.faults.recorder.Polling;
 import coop.cirrane.faults.recorder.Recorder;
 import coop.cirrane.faults.recorder.Submitter;
+import coop.cirrane.testbed.devnet.NodeProber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

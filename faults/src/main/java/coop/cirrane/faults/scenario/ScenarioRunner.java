@@ -2,12 +2,12 @@ package coop.cirrane.faults.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.cli.devnet.DevnetNode;
-import coop.cirrane.cli.devnet.PortReservation;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.faults.checker.HistoryChecker;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.recorder.Recorder;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

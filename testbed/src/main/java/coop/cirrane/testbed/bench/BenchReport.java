@@ -1,0 +1,279 @@
+package coop.cirrane.testbed.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Computes the result of a run from its recording. docs/benchmarking.md defines the fields. */
+final class BenchReport {
+  private static final long SECOND_US = 1_000_000;
+  private static final int MAX_LISTED_OUTAGE_COUNT = 20;
+
+  private final Recording recording;
+  private final BenchSettings settings;
+  private final Samples proposals;
+  private final Outages outages;
+  private final List<NodeReport.Lag> lags;
+  private final long[] receiptTimesUs;
+  private final boolean[] isUnreachable;
+  private final boolean[] isWrong;
+
+  BenchReport(Recording recording) {
+    this.recording = recording;
+    settings = recording.settings();
+    proposals = recording.proposals();
+    outages = new Outages(recording.nodes());
+    lags = NodeReport.computeLags(recording.nodes());
+    receiptTimesUs =
+        proposals
+            .streamIndexes()
+            .filter(proposals::isVerified)
+            .mapToLong(proposals::getCompletionUs)
+            .sorted()
+            .toArray();
+    isUnreachable = new boolean[proposals.scheduledUs().length];
+    isWrong = new boolean[isUnreachable.length];
+    Map<Integer, BallotModel> models =
+        Map.copyOf(
+            Maps.transformValues(
+                recording.weightsByEpoch(), weights -> new BallotModel(settings.votes(), weights)));
+    proposals
+        .streamIndexes()
+        .parallel()
+        .forEach(
+            index ->
+                classifyProposal(index, requireNonNull(models.get(proposals.epochs()[index]))));
+  }
+
+  private void classifyProposal(int index, BallotModel model) {
+    BallotModel.Tally tally =
+        model
+        .new Tally(proposals.proposalIdPrefixes()[index], proposals.thresholdPercents()[index]);
+    isUnreachable[index] =
+        outages.hasSegment(
+            proposals.scheduledUs()[index] / 1000,
+            proposals.getCompletionUs(index) / 1000,
+            segment -> !tally.isDecidableWithout(segment.stoppedNodeIds()));
+    int result = proposals.results()[index];
+    isWrong[index] =
+        proposals.isVerified(index)
+            && result != tally.getExpectedOutcome().ordinal()
+            && !(isUnreachable[index] && result == Outcome.EXPIRED.ordinal());
+  }
+
+  /** Returns 1 after any wrong answer, 3 if no proposal got a receipt, and otherwise 0. */
+  int getExitCode() {
+    if (proposals.streamIndexes().anyMatch(index -> isWrong[index]) || countStaleHeads() > 0) {
+      return ExitCode.NEGATIVE_RESULT;
+    }
+    return receiptTimesUs.length == 0 && isWrong.length > 0
+        ? ExitCode.UNAVAILABLE
+        : ExitCode.SUCCESS;
+  }
+
+  ObjectNode toJson() {
+    IntPredicate isMeasured = index -> settings.isMeasured(proposals.scheduledUs()[index]);
+    IntPredicate isReachable = isMeasured.and(index -> !isUnreachable[index]);
+    ObjectNode json = summarizeCounts(proposals, isMeasured);
+    json.put(
+        "wrong_outcome_count", proposals.streamIndexes().filter(index -> isWrong[index]).count());
+    long receiptCount = Arrays.stream(receiptTimesUs).filter(settings::isMeasured).count();
+    json.put(
+        "decisions_per_second", Quantiles.roundTo(receiptCount * 1e3 / settings.durationMs(), 1));
+    List<NodeTrace> nodes = recording.nodes();
+    json.put(
+        "ballots_recorded_per_second",
+        Math.round(
+            NodeReport.computeMedian(nodes, usage -> usage.computeRate(usage.ballotCount()))));
+    json.set("latency_ms", computeLatencies(proposals, isReachable).toJson());
+    json.put(
+        "max_commit_gap_ms",
+        computeMaxGapMs(settings.getMeasuredStartUs(), settings.getMeasuredEndUs()));
+    Optional<NodeReport.Lag> maxLag =
+        lags.stream()
+            .filter(lag -> settings.isMeasured(lag.timeMs() * 1000))
+            .max(Comparator.comparingLong(NodeReport.Lag::lagMs));
+    json.put("max_node_lag_ms", maxLag.map(NodeReport.Lag::lagMs).orElse(null));
+    json.put("max_lag_node_id", maxLag.map(NodeReport.Lag::nodeId).orElse(null));
+    json.put(
+        "blocks_per_second",
+        Quantiles.roundTo(
+            NodeReport.computeMedian(nodes, usage -> usage.computeRate(usage.blockCount())), 1));
+    json.put(
+        "nullified_window_count",
+        Math.round(NodeReport.computeMedian(nodes, NodeTrace.Usage::nullifiedWindowCount)));
+
+    ObjectNode thresholds = json.putObject("by_threshold");
+    Arrays.stream(proposals.thresholdPercents())
+        .distinct()
+        .sorted()
+        .forEach(
+            percent ->
+                thresholds.set(
+                    Integer.toString(percent),
+                    summarizeSamples(
+                        proposals,
+                        isReachable.and(
+                            index -> proposals.thresholdPercents()[index] == percent))));
+    ObjectNode outcomeCounts = json.putObject("outcome_counts");
+    Arrays.stream(Outcome.values())
+        .forEach(
+            outcome ->
+                outcomeCounts.put(
+                    Json.toName(outcome),
+                    proposals
+                        .streamIndexes()
+                        .filter(isMeasured)
+                        .filter(index -> proposals.results()[index] == outcome.ordinal())
+                        .count()));
+    json.set("error_counts", Json.MAPPER.valueToTree(recording.errorCounts()));
+    if (!outages.getOutages().isEmpty()) {
+      json.set(
+          "unreachable",
+          summarizeSamples(proposals, isMeasured.and(index -> isUnreachable[index])));
+      addOutages(json);
+    }
+    if (settings.warmupMs() > 0) {
+      json.set("warmup", summarizeSamples(proposals, isMeasured.negate()));
+    }
+    if (settings.headReadRate() > 0) {
+      Samples reads = recording.headReads();
+      json.set(
+          "head_reads",
+          summarizeSamples(reads, index -> settings.isMeasured(reads.scheduledUs()[index]))
+              .put("stale_count", countStaleHeads()));
+    }
+    json.put("observed_node_count", nodes.size());
+    json.set("per_node", NodeReport.summarizeUsage(nodes));
+    json.set("generators", Json.MAPPER.valueToTree(recording.generators()));
+    json.set("settings", Json.MAPPER.valueToTree(settings));
+    json.set("time_series", computeTimeSeries());
+    return json;
+  }
+
+  private long countStaleHeads() {
+    return Arrays.stream(recording.headReads().results())
+        .filter(result -> result == Samples.STALE_HEAD)
+        .count();
+  }
+
+  private void addOutages(ObjectNode json) {
+    json.put("outage_count", outages.getOutages().size());
+    ArrayNode rows = json.putArray("outages");
+    outages.getOutages().stream()
+        .sorted(Comparator.comparingLong(Outages.Outage::startMs))
+        .limit(MAX_LISTED_OUTAGE_COUNT)
+        .forEach(
+            outage ->
+                rows.addObject()
+                    .put("node_id", outage.nodeId())
+                    .put("start_ms", outage.startMs())
+                    .put(
+                        "end_ms",
+                        outage.endMs() == Long.MAX_VALUE ? null : Long.valueOf(outage.endMs())));
+  }
+
+  private static ObjectNode summarizeCounts(Samples samples, IntPredicate isSelected) {
+    long offeredCount = samples.streamIndexes().filter(isSelected).count();
+    long verifiedCount =
+        samples.streamIndexes().filter(isSelected.and(samples::isVerified)).count();
+    return Output.createObject()
+        .put("offered_count", offeredCount)
+        .put("verified_count", verifiedCount)
+        .put("failed_count", offeredCount - verifiedCount);
+  }
+
+  private static ObjectNode summarizeSamples(Samples samples, IntPredicate isSelected) {
+    return summarizeCounts(samples, isSelected)
+        .set("latency_ms", computeLatencies(samples, isSelected).toJson());
+  }
+
+  private static Quantiles computeLatencies(Samples samples, IntPredicate isSelected) {
+    return new Quantiles(
+        samples.streamIndexes().filter(isSelected).mapToLong(samples::getLatencyUs));
+  }
+
+  /** Returns the index of the first receipt at or after {@code timeUs}. */
+  private int findReceiptIndex(long timeUs) {
+    int position = Arrays.binarySearch(receiptTimesUs, timeUs);
+    int index = position >= 0 ? position : -position - 1;
+    while (index > 0 && receiptTimesUs[index - 1] == timeUs) {
+      index--;
+    }
+    return index;
+  }
+
+  /**
+   * Returns the longest time without a receipt that overlaps the interval. A gap starts no earlier
+   * than the load does, and ends with the interval if no receipt follows.
+   */
+  private double computeMaxGapMs(long startUs, long endUs) {
+    int index = findReceiptIndex(startUs);
+    long loadStartUs = startUs >= settings.getMeasuredStartUs() ? settings.getMeasuredStartUs() : 0;
+    long previousUs = Math.max(loadStartUs, index > 0 ? receiptTimesUs[index - 1] : 0);
+    long maxGapUs = 0;
+    for (; previousUs < endUs; index++) {
+      long nextUs = index < receiptTimesUs.length ? receiptTimesUs[index] : endUs;
+      maxGapUs = Math.max(maxGapUs, nextUs - previousUs);
+      previousUs = nextUs;
+    }
+    return Quantiles.toMilliseconds(maxGapUs);
+  }
+
+  /** Returns one row per second. Latencies belong to the second of the scheduled time. */
+  private ArrayNode computeTimeSeries() {
+    int secondCount = Math.toIntExact(Math.ceilDiv(settings.getMeasuredEndUs(), SECOND_US));
+    List<LongStream.Builder> latenciesUs =
+        Stream.generate(LongStream::builder).limit(secondCount).toList();
+    long[] offeredCounts = new long[secondCount];
+    long[] unreachableCounts = new long[secondCount];
+    for (int index = 0; index < isUnreachable.length; index++) {
+      int second = (int) (proposals.scheduledUs()[index] / SECOND_US);
+      offeredCounts[second]++;
+      if (isUnreachable[index]) {
+        unreachableCounts[second]++;
+      } else {
+        latenciesUs.get(second).add(proposals.getLatencyUs(index));
+      }
+    }
+    Map<Long, Long> maxLagsMs =
+        lags.stream()
+            .collect(
+                Collectors.toMap(
+                    lag -> Math.floorDiv(lag.timeMs(), 1000), NodeReport.Lag::lagMs, Math::max));
+    ArrayNode rows = Output.createArray();
+    for (int second = 0; second < secondCount; second++) {
+      long startUs = second * SECOND_US;
+      long endUs = Math.min(startUs + SECOND_US, settings.getMeasuredEndUs());
+      Quantiles quantiles = new Quantiles(latenciesUs.get(second).build());
+      ObjectNode row =
+          rows.addObject()
+              .put("second", second)
+              .put("offered_count", offeredCounts[second])
+              .put("unreachable_count", unreachableCounts[second])
+              .put("receipt_count", findReceiptIndex(endUs) - findReceiptIndex(startUs));
+      row.set("p50_ms", quantiles.getQuantileMs(500));
+      row.set("p99_ms", quantiles.getQuantileMs(990));
+      row.put(
+          "max_gap_ms",
+          offeredCounts[second] == 0 ? null : Double.valueOf(computeMaxGapMs(startUs, endUs)));
+      row.put("max_node_lag_ms", maxLagsMs.get((long) second));
+    }
+    return rows;
+  }
+}

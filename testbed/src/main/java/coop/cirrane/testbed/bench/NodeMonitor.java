@@ -1,0 +1,98 @@
+package coop.cirrane.testbed.bench;
+
+import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.NodeProber;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the diagnostics of a shard's nodes at a fixed interval, staggered over that interval. */
+final class NodeMonitor implements AutoCloseable {
+  private final BenchSettings settings;
+  private final RunClock clock;
+  private final NodeProber prober;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final List<Tracer> tracers;
+
+  NodeMonitor(
+      BenchSettings settings,
+      RunClock clock,
+      NodeProber prober,
+      List<DevnetNode> nodes,
+      Duration interval) {
+    this.settings = settings;
+    this.clock = clock;
+    this.prober = prober;
+    tracers = nodes.stream().map(node -> new Tracer(node)).toList();
+    long intervalUs = interval.toNanos() / 1000;
+    for (int index = 0; index < tracers.size(); index++) {
+      long delayUs = Math.max(0, -clock.getTimeUs()) + intervalUs * index / tracers.size();
+      timer.scheduleAtFixedRate(
+          tracers.get(index)::startProbe, delayUs, intervalUs, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  List<NodeTrace> getTraces() {
+    return tracers.stream().map(Tracer::getTrace).toList();
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  private final class Tracer {
+    private final DevnetNode node;
+    private final List<NodeTrace.Probe> probes = new ArrayList<>();
+    private NodeTrace.Usage usage = NodeTrace.Usage.NONE;
+    private @Nullable NodeDiagnostics previousAnswer;
+    private long previousTimeMs;
+    private boolean isProbePending;
+
+    Tracer(DevnetNode node) {
+      this.node = node;
+    }
+
+    synchronized void startProbe() {
+      if (!isProbePending) {
+        isProbePending = true;
+        prober
+            .probeNode(node)
+            .thenAccept(answer -> recordProbe(answer.filter(NodeProber::isReady).orElse(null)));
+      }
+    }
+
+    private synchronized void recordProbe(@Nullable NodeDiagnostics answer) {
+      isProbePending = false;
+      long timeMs = clock.getTimeUs() / 1000;
+      if (answer == null) {
+        probes.add(new NodeTrace.Probe(timeMs, NodeTrace.Probe.NOT_RUNNING, 0));
+      } else {
+        // A node that has committed nothing since its start reports no commit time.
+        long commitTimeMs =
+            answer.lastCommitTimeMs() == 0
+                ? timeMs
+                : answer.lastCommitTimeMs() - settings.startTimeMs();
+        probes.add(new NodeTrace.Probe(timeMs, answer.finalizedHeight(), commitTimeMs));
+        // A restart resets the counters.
+        if (previousAnswer != null
+            && answer.cpuTimeMs() >= previousAnswer.cpuTimeMs()
+            && settings.isMeasured(previousTimeMs * 1000)
+            && settings.isMeasured(timeMs * 1000)) {
+          usage = usage.addInterval(timeMs - previousTimeMs, previousAnswer, answer);
+        }
+      }
+      previousAnswer = answer;
+      previousTimeMs = timeMs;
+    }
+
+    synchronized NodeTrace getTrace() {
+      return new NodeTrace(node.nodeId(), List.copyOf(probes), usage);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package coop.cirrane.testbed.bench;
+
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.testbed.devnet.DevnetTypes;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** Draws the arrival times and the proposal contents of the reference workload. */
+final class Workload {
+  private static final int KEY_COUNT = 100_000;
+  private static final long DEADLINE_INTERVAL_MS = 60_000;
+
+  private final WeightedSampler keySampler =
+      new WeightedSampler(WeightedSampler.computeZipfProbabilities(KEY_COUNT));
+  private final BenchSettings settings;
+
+  Workload(BenchSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns the times of a Poisson process that runs during the warm-up and measured periods. */
+  long[] drawArrivalTimesUs(double ratePerSecond, SplittableRandom random) {
+    LongStream.Builder timesUs = LongStream.builder();
+    double endUs = (settings.warmupMs() + settings.durationMs()) * 1e3;
+    double meanIntervalUs = 1e6 / ratePerSecond;
+    for (double timeUs = random.nextExponential() * meanIntervalUs;
+        timeUs < endUs;
+        timeUs += random.nextExponential() * meanIntervalUs) {
+      timesUs.add(
+          (long) timeUs + (timeUs < settings.warmupMs() * 1e3 ? 0 : settings.idleMs() * 1000));
+    }
+    return timesUs.build().toArray();
+  }
+
+  static ProposalType drawType(SplittableRandom random) {
+    int percentile = random.nextInt(100);
+    return DevnetTypes.WORKLOAD_TYPES.get(percentile < 70 ? 0 : percentile < 90 ? 1 : 2);
+  }
+
+  Proposal drawProposal(
+      MemberInfo member, ProposalType type, long scheduledUs, SplittableRandom random) {
+    return new Proposal(
+        member.memberId(),
+        member.key(),
+        type.name(),
+        settings.votes().getKeyPrefix() + keySampler.drawIndex(random),
+        drawValue(random),
+        settings.startTimeMs() + scheduledUs / 1000 + DEADLINE_INTERVAL_MS,
+        Proposal.ANY_VERSION,
+        random.nextLong());
+  }
+
+  /** Returns a JSON string of random Base64 characters. Its size includes the quotes. */
+  private static String drawValue(SplittableRandom random) {
+    int percentile = random.nextInt(100);
+    int byteCount =
+        percentile < 90
+            ? random.nextInt(64, 257)
+            : percentile < 99 ? random.nextInt(257, 1025) : random.nextInt(1025, 8193);
+    byte[] randomBytes = new byte[Math.ceilDiv(byteCount * 3, 4)];
+    random.nextBytes(randomBytes);
+    byte[] text = Base64.getEncoder().encode(randomBytes);
+    text[0] = '"';
+    text[byteCount - 1] = '"';
+    return new String(text, 0, byteCount, StandardCharsets.US_ASCII);
+  }
+}
