@@ -1,10 +1,11 @@
 package coop.cirrane.consensus;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.codec.ByteReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
@@ -12,19 +13,35 @@ import java.util.function.BiConsumer;
  */
 final class EarlyMessages {
   private static final int MAX_COUNT_PER_PEER = 8;
-  private static final long MAX_BYTES = 8 << 20;
 
-  private record Held(String peerId, Message message) {}
+  /** Each peer may hold this much, whatever the others hold. It covers votes and small blocks. */
+  static final int RESERVED_BYTES_PER_PEER = 4 << 10;
+
+  /** A larger block is fetched in its epoch. */
+  static final int MAX_BYTES_PER_PEER = 1 << 20;
+
+  static final int MAX_BYTES = 8 << 20;
+
+  /** Encoded, since a decoded message can be many times larger. */
+  private record Held(String peerId, byte[] encoded) {}
 
   private final List<Held> messages = new ArrayList<>();
-  private final Map<String, Integer> countsByPeer = new HashMap<>();
-  private long byteCount;
+  private final Multiset<String> countsByPeer = HashMultiset.create();
+  private final Multiset<String> byteCountsByPeer = HashMultiset.create();
 
+  /** Requires a peer of the current snapshot, which bounds the number of peers. */
   void add(String peerId, Message message) {
-    if (byteCount < MAX_BYTES
-        && countsByPeer.merge(peerId, 1, Integer::sum) <= MAX_COUNT_PER_PEER) {
-      byteCount += message.encode().length;
-      messages.add(new Held(peerId, message));
+    if (countsByPeer.count(peerId) == MAX_COUNT_PER_PEER) {
+      return;
+    }
+    countsByPeer.add(peerId);
+    byte[] encoded = message.encode();
+    int peerByteCount = byteCountsByPeer.count(peerId) + encoded.length;
+    if (peerByteCount <= RESERVED_BYTES_PER_PEER
+        || (peerByteCount <= MAX_BYTES_PER_PEER
+            && byteCountsByPeer.size() + encoded.length <= MAX_BYTES)) {
+      byteCountsByPeer.add(peerId, encoded.length);
+      messages.add(new Held(peerId, encoded));
     }
   }
 
@@ -32,7 +49,8 @@ final class EarlyMessages {
     List<Held> drained = List.copyOf(messages);
     messages.clear();
     countsByPeer.clear();
-    byteCount = 0;
-    drained.forEach(held -> deliver.accept(held.peerId(), held.message()));
+    byteCountsByPeer.clear();
+    drained.forEach(
+        held -> deliver.accept(held.peerId(), ByteReader.decode(held.encoded(), Message::read)));
   }
 }

@@ -63,7 +63,7 @@ final class MessageRouter {
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {
           routeCurrentMessage(instance, senderIndex, message);
-        } else if (message.epoch() == epochNumber + 1) {
+        } else if (message.epoch() == epochNumber + 1 && senderIndex >= 0) {
           earlyMessages.add(peerId, message);
         } else if (message.epoch() < epochNumber) {
           routeOldMessage(epochNumber, peerId, message);

@@ -10,6 +10,7 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
+import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
@@ -20,10 +21,7 @@ import coop.cirrane.core.vote.Views;
  * tree.
  */
 public final class BlockReceiver {
-  /**
-   * Blocks further ahead are dropped and fetched later, which bounds a faulty leader's use of
-   * memory.
-   */
+  /** Blocks further ahead are dropped, and fetched when they are due. */
   private static final int MAX_VIEW_LEAD = 12;
 
   private final EpochContext context;
@@ -31,6 +29,7 @@ public final class BlockReceiver {
   private final BlockTree tree;
   private final Pacemaker pacemaker;
   private final BlockFetcher fetcher;
+  private final BlockBudget budget;
   private final Relay relay;
   private final LeaderRoute leaderRoute;
   private final EquivocationDetector detector;
@@ -49,6 +48,7 @@ public final class BlockReceiver {
     this.tree = tree;
     this.pacemaker = pacemaker;
     this.fetcher = fetcher;
+    budget = new BlockBudget(certificates, tree);
     this.relay = relay;
     this.leaderRoute = leaderRoute;
     this.detector = detector;
@@ -82,13 +82,15 @@ public final class BlockReceiver {
         header.view() < leadStartView + MAX_VIEW_LEAD
             && !tree.hasBlockAt(header.view())
             && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
-    if (isExpected || fetcher.isRequested(signed.block().hash())) {
+    if ((isExpected || fetcher.isRequested(signed.block().hash()))
+        && budget.hasSpace(signed.block())) {
       pacemaker.onHeartbeat(header.leaderIndex());
       PendingBlock pending = PendingBlock.createReceived(signed);
       if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
         leaderRoute.onBlockReceived(pending.block(), senderIndex);
       }
       tree.add(pending);
+      budget.evictExcessBlocks();
       fetcher.onBlockReceived(senderIndex, pending);
     }
   }

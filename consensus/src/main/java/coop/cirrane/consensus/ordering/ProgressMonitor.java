@@ -96,7 +96,7 @@ public final class ProgressMonitor {
       voter.nullify();
     }
     voter.resendVotes(timeoutMs);
-    tree.limitUnexecutedBlocks();
+
     fetcher.requestMissingBlocks();
     requestMissingCertificates();
     boolean isLeader = context.isLeader(certificates.getCurrentWindow());

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.safety;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.block.BlockHeader;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The blocks above the committed view. It executes each one as soon as its parent is executed. */
 public final class BlockTree {
-  /** Bounds the blocks that a node holds while it lacks their ancestors. */
-  private static final int MAX_UNEXECUTED_COUNT = 32;
 
   private final Ledger ledger;
   private final CertificateStore certificates;
@@ -132,7 +131,7 @@ public final class BlockTree {
 
   /** Returns whether the caller must write {@code pending} to disk, which is true at most once. */
   public boolean requestStorage(PendingBlock pending) {
-    if (pending.storage != PendingBlock.Storage.NONE) {
+    if (pending.isStorageRequested()) {
       return false;
     }
     pending.storage = PendingBlock.Storage.REQUESTED;
@@ -197,19 +196,25 @@ public final class BlockTree {
     }
   }
 
-  /** Drops the oldest blocks that a lagging node cannot execute. Catch-up fetches them again. */
-  public void limitUnexecutedBlocks() {
-    List<PendingBlock> unexecuted =
-        getBlocksFrom(0).stream()
-            .filter(
-                pending ->
-                    pending.executed == null
-                        && !pending.isDurable()
-                        && pending.view() <= certificates.getFinalizedView())
-            .toList();
-    unexecuted
-        .subList(0, Math.max(0, unexecuted.size() - MAX_UNEXECUTED_COUNT))
-        .forEach(this::remove);
+  /** Returns the hashes of the notarized blocks and of their known ancestors, held or not. */
+  public Set<Digest> computeCertifiedHashes() {
+    Set<Digest> hashes = new HashSet<>();
+    certificates.getNotarizations().forEach(notarization -> hashes.add(notarization.blockHash()));
+    for (PendingBlock pending : getBlocksFrom(0).reversed()) {
+      if (hashes.contains(pending.hash())) {
+        hashes.add(pending.header().parentHash());
+      }
+    }
+    return hashes;
+  }
+
+  /** Drops a block to save memory. Requires that no child of it is executed. */
+  public void evict(PendingBlock pending) {
+    checkArgument(
+        !pending.isStorageRequested(),
+        "this node may have voted for the block at view %s",
+        pending.view());
+    remove(pending);
   }
 
   private void remove(PendingBlock pending) {

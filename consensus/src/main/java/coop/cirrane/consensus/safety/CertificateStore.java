@@ -80,6 +80,11 @@ public final class CertificateStore {
     return Optional.ofNullable(notarizations.lastEntry()).map(Map.Entry::getValue);
   }
 
+  /** Returns one certificate for each notarized view, from the committed view on. */
+  Collection<Certificate> getNotarizations() {
+    return notarizations.values();
+  }
+
   public Optional<Certificate> findNotarization(long view) {
     return Optional.ofNullable(notarizations.get(view));
   }

@@ -64,6 +64,10 @@ public final class PendingBlock {
     return hasValidSignatures;
   }
 
+  public boolean isStorageRequested() {
+    return storage != Storage.NONE;
+  }
+
   public boolean isDurable() {
     return storage == Storage.DURABLE;
   }

@@ -28,6 +28,7 @@ public final class BlockFetcher {
   private static final class MissingBlock {
     final long view;
     final Optional<NodeSet> holders;
+    boolean isCertified;
     long requestMs;
     int attempt;
 
@@ -85,9 +86,13 @@ public final class BlockFetcher {
 
   public void requestMissingBlocks() {
     updateMissingBlocks();
-    // Copies of many blocks would deepen the congestion that delays them.
+    // Copies of many blocks would deepen the congestion that delays them. Certified blocks come
+    // first, so that a faulty leader cannot use up the requests.
     missingBlocks.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> entry.getValue().view))
+        .sorted(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((MissingBlock missing) -> !missing.isCertified)
+                    .thenComparingLong(missing -> missing.view)))
         .limit(certificates.isLagging() ? 1 : MAX_REQUESTED_COUNT)
         .filter(entry -> context.getNowMs() >= entry.getValue().requestMs)
         .forEach(
@@ -178,6 +183,7 @@ public final class BlockFetcher {
       Map<Digest, MissingBlock> found) {
     long view = startView;
     Digest blockHash = startHash;
+    boolean isCertified = certificates.isNotarized(view, blockHash);
     for (PendingBlock pending = tree.find(blockHash);
         pending != null;
         pending = tree.find(blockHash)) {
@@ -186,6 +192,11 @@ public final class BlockFetcher {
       }
       view = pending.header().parentView();
       blockHash = pending.header().parentHash();
+      isCertified |= certificates.isNotarized(view, blockHash);
+    }
+    // Only a certificate makes a block of another window useful.
+    if (!isCertified && Views.getWindow(view) != certificates.getCurrentWindow()) {
+      return;
     }
     // A node that is far behind gets the final blocks in bulk, through catch-up.
     boolean isBulkFaster =
@@ -195,11 +206,12 @@ public final class BlockFetcher {
     if (view > certificates.getCommittedView()
         && !isBulkFaster
         && found.size() < MAX_MISSING_COUNT) {
-      found.putIfAbsent(
-          blockHash,
-          missingBlocks.getOrDefault(
-              blockHash,
-              new MissingBlock(view, holders, context.getNowMs() + getRequestDelayMs())));
+      MissingBlock missing = missingBlocks.get(blockHash);
+      if (missing == null) {
+        missing = new MissingBlock(view, holders, context.getNowMs() + getRequestDelayMs());
+      }
+      missing.isCertified |= isCertified;
+      found.putIfAbsent(blockHash, missing);
     }
   }
 }

@@ -1,0 +1,142 @@
+package coop.cirrane.consensus.safety;
+
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One node's safety state over a real ledger, with factories for blocks and certificates. */
+public final class SafetyFixture {
+  public final TestNetwork network = TestNetwork.createModelled(1, 1, 1, 1);
+  public final TestChain chain = new TestChain(network);
+  public final Epoch epoch = chain.getState().epoch();
+  public final Schedule schedule = new Schedule(epoch);
+  public final CertificateStore certificates = new CertificateStore(Views.BASE_VIEW);
+  public final List<String> invalidBlockCauses = new ArrayList<>();
+  public final BlockTree tree =
+      new BlockTree(chain.ledger(), certificates, (_, cause) -> invalidBlockCauses.add(cause));
+
+  /** Makes each block differ from all earlier ones. */
+  private long timeMs = chain.getTimeMs();
+
+  /** Returns a valid empty child of the committed block. */
+  public ExecutedBlock buildBlock(long view) {
+    return buildBlock(chain.getState(), view, _ -> {});
+  }
+
+  public ExecutedBlock buildBlock(ExecutedBlock parent, long view) {
+    return buildBlock(parent.state(), view, _ -> {});
+  }
+
+  public ExecutedBlock buildBlock(LedgerState parent, long view, Consumer<BlockBuilder> addInputs) {
+    BlockBuilder builder = chain.ledger().startBlock(parent, view, getLeader(view), ++timeMs);
+    addInputs.accept(builder);
+    return builder.build();
+  }
+
+  /** Returns a block that no node can execute, with {@code byteCount} zero bytes as its body. */
+  public Block forgeBlock(long view, long parentView, Digest parentHash, int byteCount) {
+    Digest zero = Digest.ZERO;
+    return Block.readBody(
+        new ByteReader(new ByteWriter().writeBytes(new byte[byteCount]).toBytes()),
+        bodyHash ->
+            new BlockHeader(
+                epoch.number(),
+                epoch.snapshot().hash(),
+                view,
+                1,
+                parentView,
+                parentHash,
+                getLeader(view),
+                ++timeMs,
+                bodyHash,
+                0,
+                zero,
+                0,
+                zero,
+                zero,
+                zero,
+                zero));
+  }
+
+  public int getLeader(long view) {
+    return schedule.getLeader(Views.getWindow(view));
+  }
+
+  /** Signs with the key of the leader that the header names. */
+  public SignedBlock signBlock(Block block) {
+    return signBlock(block, block.header().leaderIndex());
+  }
+
+  public SignedBlock signBlock(Block block, int signerIndex) {
+    Statement statement = new Statement(VoteKind.PROPOSE, block.view(), block.hash());
+    return new SignedBlock(
+        block,
+        network
+            .getEd25519Signer(TestNetwork.getNodeId(signerIndex))
+            .sign(statement.toSignedBytes(epoch.id())));
+  }
+
+  /** Adds {@code block} to the tree, and executes all that can be executed. */
+  public PendingBlock addBlock(Block block) {
+    PendingBlock pending = PendingBlock.createReceived(signBlock(block));
+    tree.add(pending);
+    while (tree.executeNext().isPresent()) {}
+    return pending;
+  }
+
+  public PendingBlock addBlock(ExecutedBlock block) {
+    return addBlock(block.block());
+  }
+
+  public Certificate createCertificate(Statement statement) {
+    Attestation.Aggregate aggregate =
+        network.attestAggregate(epoch, statement.toSignedBytes(epoch.id()), 0, 1, 2);
+    return new Certificate(statement, aggregate.signers(), aggregate.signature());
+  }
+
+  public Certificate addNotarization(Block block) {
+    return addCertificate(new Statement(VoteKind.NOTARIZE, block.view(), block.hash()));
+  }
+
+  public Certificate addFinalization(Block block) {
+    return addCertificate(new Statement(VoteKind.FINALIZE, block.view(), block.hash()));
+  }
+
+  public Certificate addNullification(long view) {
+    return addCertificate(Statement.createNullify(view));
+  }
+
+  public Certificate addCertificate(Statement statement) {
+    Certificate certificate = createCertificate(statement);
+    certificates.add(certificate);
+    return certificate;
+  }
+
+  public void commitBlock(ExecutedBlock block) {
+    chain.commit(block);
+    certificates.onCommitted(block.block().view());
+    tree.prune();
+  }
+
+  public List<Long> listHeldViews() {
+    return tree.getBlocksFrom(0).stream().map(PendingBlock::view).toList();
+  }
+}
