@@ -63,3 +63,17 @@ record. Each has a planted fault.
 
 The rule that a node stops notarizing in a window that it has nullified turned out not to be needed for
 any checked property.
+
+## Resume, forced recovery, upgrade and deadlines
+
+These depend on real time, so each is a small model with true interleavings.
+
+- The first `forced.pml` had three windows, separate notarize steps and the forced node's new journal. Its search was
+  stopped after 200 s. A notarize vote disables no step, and from its first voting window on the forced node is an ordinary
+  node, so the model now ends there: 5.7 million states.
+- With weights under which the honest nodes are a quorum without the restarted one, trusting a third of the weight that
+  reports recovery violated nothing, provided that all nodes had answered. Those reports then achieve only what silence
+  achieves 4 s later. The fault appears once faulty nodes may report recovery and go on voting, and the model now
+  includes that.
+- An upgrade as a subset of the votes of `ordering.pml` is safe by construction, so that model could show nothing.
+  `upgrade.pml` gives each node a journal that an upgrade can lose.
