@@ -42,6 +42,7 @@ import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.StorageMaintenance;
 import coop.cirrane.node.transport.PeerTransport;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -114,7 +115,7 @@ public final class CirraneNode implements AutoCloseable {
             config.signer() == null
                 ? new LocalSigner(
                     SigningKeys.read(config.signingKeyFile()), directory.getJournalFile())
-                : RemoteSigner.connect(config.signer(), tlsKey));
+                : RemoteSigner.connect(config.signer(), tlsKey, this::fail));
     identity = new NodeIdentity(config.nodeId(), signer.getEd25519Key(), signer.getBlsKey());
     storage = resources.add(LedgerStorage.open(directory.getRoot(), genesis, scheme, this::fail));
     BlockLog blockLog = resources.add(new BlockLog(directory.getBlockLogDirectory()));
@@ -122,7 +123,8 @@ public final class CirraneNode implements AutoCloseable {
     List<JournalRecord> journalRecords = signer.getRecords();
     transport =
         resources.add(
-            new PeerTransport(replicaThread, genesis.ledgerId(), config.nodeId(), tlsKey));
+            new PeerTransport(
+                replicaThread, genesis.ledgerId(), config.nodeId(), tlsKey, this::fail));
     transport.registerMetrics(meterRegistry);
     NodeHost host =
         resources.add(
@@ -134,9 +136,19 @@ public final class CirraneNode implements AutoCloseable {
                 storage::sync,
                 meterRegistry,
                 this::fail));
+    // The host waits for its signer thread, which may be waiting for an unreachable signer.
+    resources.add(
+        () -> {
+          if (!signer.isConnected()) {
+            signer.close();
+          }
+        });
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);
     resources.add(services);
+    Gauge.builder("cirrane.signer.connected", () -> signer.isConnected() ? 1 : 0)
+        .description("0 while the separate signer is unreachable, else 1")
+        .register(meterRegistry);
     transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);

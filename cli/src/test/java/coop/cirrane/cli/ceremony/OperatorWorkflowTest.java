@@ -214,9 +214,9 @@ class OperatorWorkflowTest {
     passProposal(ProposalType.DISPATCH_RULE, "first", "1");
     signer.close();
     passProposal(ProposalType.DISPATCH_RULE, "without-signer", "1");
-    waitUntil(
-        "the node stops", nodes.get(SIGNER_NODE_INDEX).getTermination()::isCompletedExceptionally);
     startSigner();
+    // A weight change needs the ballot of the node whose signer has restarted.
+    passProposal(ProposalType.WEIGHT_CHANGE, "n1", "11");
     for (int index = 3; index >= 0; index--) {
       nodes.get(index).close();
       if (index == 1) {

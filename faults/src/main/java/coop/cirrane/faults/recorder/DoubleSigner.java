@@ -105,7 +105,8 @@ public final class DoubleSigner implements AutoCloseable {
             thread,
             epoch.genesis().ledgerId(),
             nodeId,
-            TlsKey.read(configDirectory.resolve(NodeConfig.TLS_KEY_FILE_NAME)));
+            TlsKey.read(configDirectory.resolve(NodeConfig.TLS_KEY_FILE_NAME)),
+            Throwable::printStackTrace);
     // Nodes also use the ledger and storage channels, which this peer ignores.
     transport.registerChannel(
         NodeHost.CONSENSUS_CHANNEL,

@@ -20,6 +20,11 @@ public interface SigningService extends AutoCloseable {
   /** Returns one result per request, after the journal is synced. */
   List<SigningResult> process(List<SigningRequest> requests) throws IOException;
 
+  /** Returns false while a separate signer is unreachable. Thread-safe. */
+  default boolean isConnected() {
+    return true;
+  }
+
   @Override
   void close() throws IOException;
 }

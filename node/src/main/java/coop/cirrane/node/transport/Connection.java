@@ -54,6 +54,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final long creationTimeNs = System.nanoTime();
   private long remoteIncarnation;
+  private boolean isAccepted;
   private boolean isWriting;
   private boolean isClosed;
 
@@ -77,6 +78,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && remoteIncarnation == newer.remoteIncarnation
         && isDialed != (newer.dialedPeer != null)
         && isDialed == (transport.getIncarnation() < remoteIncarnation);
+  }
+
+  long getRemoteIncarnation() {
+    return remoteIncarnation;
+  }
+
+  /** Starts to deliver frames. Those that arrived since the hello were dropped. */
+  void markAccepted() {
+    isAccepted = true;
   }
 
   Duration getAge() {
@@ -122,7 +132,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void writeHello(boolean isBootstrap) {
     Hello hello = new Hello(transport.getLedgerId(), transport.getIncarnation(), isBootstrap);
-    channel.writeAndFlush(Unpooled.wrappedBuffer(new Frame(Frame.CONTROL_CHANNEL, hello).bytes));
+    writeFrame(new Frame(Frame.CONTROL_CHANNEL, hello));
+  }
+
+  /** Bypasses the peer's queue, so it is only for a connection that is not accepted. */
+  void writeFrame(Frame frame) {
+    channel.writeAndFlush(Unpooled.wrappedBuffer(frame.bytes));
   }
 
   @Override
@@ -147,7 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return;
       }
       transport.incompleteFrames.updateBufferedBytes(this, decoder.getBufferedByteCount());
-      if (payload != null && payload.channel() != Frame.CONTROL_CHANNEL) {
+      if (payload != null && isAccepted) {
         transport.receive(requireNonNull(peer), payload);
       }
     }

@@ -17,7 +17,8 @@ final class Frame {
   static final int MAX_PAYLOAD_BYTES = Message.MAX_BYTE_COUNT;
 
   /**
-   * The first frame in each direction is a {@link Hello} on this channel; later ones are ignored.
+   * The first frame in each direction is a {@link Hello} on this channel; later ones are {@link
+   * ControlMessage}s.
    */
   static final int CONTROL_CHANNEL = 255;
 

@@ -50,7 +50,8 @@ final class Peer {
     if (current != null && current.outranks(candidate)) {
       drain(candidate);
       // If the peer dialed because it had lost the current connection, this provokes a reset.
-      outboundQueue.add(new Frame(Frame.CONTROL_CHANNEL, _ -> {}));
+      outboundQueue.add(
+          new ControlMessage(ControlMessage.Kind.PING, current.getRemoteIncarnation()).toFrame());
     } else {
       connection = candidate;
       outboundQueue.releasePartialFrame();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +65,7 @@ public final class PeerTransport implements AutoCloseable {
   private final PeerSockets sockets;
   private final PeerTls tls;
   private final Dialer dialer;
+  private final DuplicateGuard duplicateGuard;
   private final InboundScheduler inboundScheduler;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
@@ -74,7 +77,13 @@ public final class PeerTransport implements AutoCloseable {
   final TransportMetrics metrics = new TransportMetrics();
   final IncompleteFrames incompleteFrames = new IncompleteFrames();
 
-  public PeerTransport(ReplicaThread thread, Digest ledgerId, String nodeId, TlsKey key)
+  /** {@code onFailure} is called if peers show that another process of this node is running. */
+  public PeerTransport(
+      ReplicaThread thread,
+      Digest ledgerId,
+      String nodeId,
+      TlsKey key,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.thread = thread;
     this.ledgerId = ledgerId;
@@ -82,6 +91,8 @@ public final class PeerTransport implements AutoCloseable {
     sockets = new PeerSockets(thread.getEventLoop());
     tls = new PeerTls(key, peers::isKnownKey);
     dialer = new Dialer(thread, this::dial);
+    duplicateGuard =
+        new DuplicateGuard(thread, incarnation, metrics, this::acceptConnection, onFailure);
     inboundScheduler = new InboundScheduler(thread, this::deliver);
   }
 
@@ -117,6 +128,7 @@ public final class PeerTransport implements AutoCloseable {
   /** Connects to the nodes of {@code snapshot}. The keys that it drops stay allowed as guests. */
   public void setSnapshot(Snapshot snapshot) {
     peers.setSnapshot(snapshot);
+    duplicateGuard.setTotalWeight(snapshot.totalWeight());
     dialer.setPeers(peers.getAll());
   }
 
@@ -199,6 +211,16 @@ public final class PeerTransport implements AutoCloseable {
     if (connection.dialedPeer != null) {
       peer.isDialing = false;
     }
+    duplicateGuard.onEstablished(peer, connection);
+  }
+
+  private void acceptConnection(Connection connection) {
+    Peer peer = requireNonNull(connection.peer);
+    if (peer.isRemoved) {
+      connection.close();
+      return;
+    }
+    connection.markAccepted();
     if (peer.connection == null) {
       peers.addConnected(peer, 1);
       LOG.debug("connected to peer {}", peer.id);
@@ -224,6 +246,9 @@ public final class PeerTransport implements AutoCloseable {
       connection.dialedPeer.isDialing = false;
       dialer.retry(connection.dialedPeer);
     }
+    if (peer != null) {
+      duplicateGuard.onClosed(peer, connection);
+    }
   }
 
   void receive(Peer peer, FrameDecoder.Payload payload) {
@@ -237,7 +262,11 @@ public final class PeerTransport implements AutoCloseable {
       return;
     }
     metrics.receivedFrameCount.increment();
-    Handler handler = handlers.get(payload.channel());
+    Handler handler =
+        payload.channel() == Frame.CONTROL_CHANNEL
+            ? (_, bytes) ->
+                duplicateGuard.onMessage(peer, ByteReader.decode(bytes, ControlMessage::read))
+            : handlers.get(payload.channel());
     if (handler == null) {
       reportInvalidInput(peer.id, "unknown channel " + payload.channel());
       return;

@@ -14,6 +14,7 @@ final class TransportMetrics {
   final LongAdder receivedFrameCount = new LongAdder();
   final LongAdder invalidInputCount = new LongAdder();
   final LongAdder handshakeCount = new LongAdder();
+  final LongAdder duplicateReportCount = new LongAdder();
 
   void register(MeterRegistry registry, OutboundQueue.Totals outboundTotals, PeerTable peers) {
     Map.of(
@@ -28,6 +29,9 @@ final class TransportMetrics {
             (name, count) ->
                 FunctionCounter.builder("cirrane.peer." + name, count, LongAdder::sum)
                     .register(registry));
+    FunctionCounter.builder("cirrane.peer.duplicate.reports", duplicateReportCount, LongAdder::sum)
+        .description("Reports from peers that two running processes use this node's keys")
+        .register(registry);
     Gauge.builder("cirrane.peer.queued.bytes", () -> outboundTotals.byteCount).register(registry);
     Gauge.builder("cirrane.peer.connected.nodes", peers.connectedCount::get).register(registry);
     Gauge.builder("cirrane.peer.connected.weight", peers.connectedWeight::get).register(registry);

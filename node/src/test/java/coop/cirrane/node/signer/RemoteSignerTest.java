@@ -19,7 +19,9 @@ import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -28,10 +30,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteSignerTest {
   private static final EpochId EPOCH_ID =
       new EpochId(new Digest(1, 1, 1, 1), 0, new Digest(2, 2, 2, 2));
+
+  private static final RemoteSigner.Timeouts WITHOUT_PROBES =
+      new RemoteSigner.Timeouts(
+          Duration.ofDays(1), Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofMinutes(1));
 
   @TempDir Path directory;
   private final Resources resources = new Resources();
@@ -70,8 +78,8 @@ class RemoteSignerTest {
             List.of(signer.getBlsKey()),
             createStatement(1).toSignedBytes(EPOCH_ID),
             sign(signer, 1).bls().orElseThrow()));
+    signer.close();
     server.close();
-    assertThrows(IOException.class, () -> sign(signer, 1));
     fixture.startServer();
 
     RemoteSigner restarted = fixture.connect();
@@ -95,23 +103,80 @@ class RemoteSignerTest {
 
   @Test
   void newConnectionReplacesPreviousOne() throws IOException {
-    RemoteSigner first = fixture.connect();
+    RemoteSigner first = fixture.connect(fixture.remoteConfig, WITHOUT_PROBES);
     RemoteSigner second = fixture.connect();
-    assertThrows(IOException.class, () -> sign(first, 1));
     assertTrue(sign(second, 2).bls().isPresent());
+    assertThrows(IOException.class, () -> sign(first, 1));
+  }
+
+  @Test
+  void anIdleNodeReconnectsToARestartedSigner() throws IOException {
+    RemoteSigner signer = fixture.connect();
+    assertTrue(sign(signer, 1).bls().isPresent());
+    server.close();
+    TestSupport.waitUntil("a probe finds the lost connection", () -> !signer.isConnected());
+    fixture.startServer();
+    TestSupport.waitUntil("the node reconnects", signer::isConnected);
+
+    assertTrue(sign(signer, 1).bls().isPresent());
+    assertTrue(sign(signer, 2).refusal().isPresent());
+    assertEquals(List.of(), fixture.probeFailures);
+  }
+
+  @Test
+  void refusesASignerThatReturnsWithAnOlderJournal() throws IOException {
+    byte[] olderJournal = Files.readAllBytes(fixture.getJournalFile());
+    RemoteSigner signer = fixture.connect();
+    assertTrue(sign(signer, 1).bls().isPresent());
+    server.close();
+    Files.write(fixture.getJournalFile(), olderJournal);
+    fixture.startServer();
+
+    TestSupport.waitUntil("a probe fails", () -> !fixture.probeFailures.isEmpty());
+    assertTrue(fixture.probeFailures.getFirst().toString().contains("another journal"));
+    assertThrows(IOException.class, () -> sign(signer, 2));
+  }
+
+  @ParameterizedTest(name = "isRequestDelivered={0}")
+  @ValueSource(booleans = {false, true})
+  void repeatsARequestWhoseFlowWasDropped(boolean isRequestDelivered) throws IOException {
+    DroppingProxy proxy = resources.add(new DroppingProxy(server.getPort()));
+    RemoteSigner signer =
+        fixture.connect(
+            new RemoteSignerConfig(proxy.getAddress(), fixture.remoteConfig.tlsKeyHash()),
+            WITHOUT_PROBES);
+    proxy.dropOpenFlows(isRequestDelivered);
+
+    assertTrue(sign(signer, 1).bls().isPresent());
+    assertTrue(sign(signer, 2).refusal().isPresent());
+  }
+
+  @Test
+  void failsIfTheSignerDoesNotReturn() throws IOException {
+    Duration brief = Duration.ofMillis(300);
+    RemoteSigner signer =
+        fixture.connect(
+            fixture.remoteConfig,
+            new RemoteSigner.Timeouts(brief, Duration.ofSeconds(30), brief, brief));
+    server.close();
+
+    TestSupport.waitUntil("a probe fails", () -> !fixture.probeFailures.isEmpty());
+    assertThrows(IOException.class, () -> sign(signer, 1));
   }
 
   @Test
   void bothEndsRefuseUnpinnedKeyAndKeepTheActiveConnection() throws IOException {
     RemoteSigner signer = fixture.connect();
     assertThrows(
-        IOException.class, () -> RemoteSigner.connect(fixture.remoteConfig, TlsKey.generate()));
+        IOException.class,
+        () -> RemoteSigner.connect(fixture.remoteConfig, TlsKey.generate(), _ -> {}));
     assertThrows(
         IOException.class,
         () ->
             RemoteSigner.connect(
                 new RemoteSignerConfig(fixture.remoteConfig.address(), Digest.ZERO),
-                fixture.nodeKey));
+                fixture.nodeKey,
+                _ -> {}));
     assertTrue(sign(signer, 1).bls().isPresent());
   }
 

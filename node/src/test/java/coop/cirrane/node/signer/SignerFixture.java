@@ -9,11 +9,14 @@ import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The files of a signer on loopback, and the key of the node that may use it. */
 final class SignerFixture {
   final TlsKey nodeKey = TlsKey.generate();
   final RemoteSignerConfig remoteConfig;
+  final List<Throwable> probeFailures = new CopyOnWriteArrayList<>();
   private final SignerConfig config;
   private final Resources resources;
 
@@ -38,6 +41,15 @@ final class SignerFixture {
   }
 
   RemoteSigner connect() throws IOException {
-    return resources.add(RemoteSigner.connect(remoteConfig, nodeKey));
+    return connect(remoteConfig, RemoteSigner.Timeouts.DEFAULT);
+  }
+
+  RemoteSigner connect(RemoteSignerConfig target, RemoteSigner.Timeouts timeouts)
+      throws IOException {
+    return resources.add(RemoteSigner.connect(target, nodeKey, timeouts, probeFailures::add));
+  }
+
+  Path getJournalFile() {
+    return config.dataDirectory().resolve("signing.journal");
   }
 }

@@ -76,7 +76,11 @@ class TransportBenchmark {
       ReplicaThread thread = threads.get(index % threads.size());
       PeerTransport peer =
           new PeerTransport(
-              thread, TransportFixture.LEDGER_ID, "n" + index, fixture.keys.get(index));
+              thread,
+              TransportFixture.LEDGER_ID,
+              "n" + index,
+              fixture.keys.get(index),
+              Throwable::printStackTrace);
       peer.registerChannel(CHANNEL, (_, _) -> arrivals.release());
       // Its snapshot holds the measured node, itself, and two nodes that never start.
       Snapshot snapshot =

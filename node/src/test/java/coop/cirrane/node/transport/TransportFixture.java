@@ -38,19 +38,23 @@ final class TransportFixture implements AutoCloseable {
   final class Endpoint implements AutoCloseable {
     final ReplicaThread thread = new ReplicaThread(failures::add);
     final PeerTransport transport;
+    final List<Throwable> duplicateFailures = new CopyOnWriteArrayList<>();
     final Queue<Received> received = new ConcurrentLinkedDeque<>();
     private final MeterRegistry registry =
         new io.micrometer.core.instrument.simple.SimpleMeterRegistry();
     volatile PeerTransport.Handler handler =
         (peerId, payload) -> received.add(new Received(peerId, payload));
 
-    Endpoint(int index, TlsKey key, Digest ledgerId, Snapshot snapshot) throws IOException {
+    Endpoint(int index, TlsKey key, Digest ledgerId, Snapshot snapshot, String address)
+        throws IOException {
       resources.add(this);
-      transport = new PeerTransport(thread, ledgerId, nodes.get(index).nodeId(), key);
+      transport =
+          new PeerTransport(
+              thread, ledgerId, nodes.get(index).nodeId(), key, duplicateFailures::add);
       transport.registerMetrics(registry);
       transport.registerChannel(CHANNEL, (peerId, payload) -> handler.onFrame(peerId, payload));
       run(() -> transport.setSnapshot(snapshot));
-      transport.listen(Addresses.resolve(nodes.get(index).address()));
+      transport.listen(Addresses.resolve(address));
     }
 
     void run(Runnable task) {
@@ -126,7 +130,18 @@ final class TransportFixture implements AutoCloseable {
 
   Endpoint start(int index, TlsKey key, Digest ledgerId, List<NodeInfo> snapshotNodes)
       throws IOException {
-    return new Endpoint(index, key, ledgerId, createSnapshot(snapshotNodes));
+    return new Endpoint(
+        index, key, ledgerId, createSnapshot(snapshotNodes), nodes.get(index).address());
+  }
+
+  /** Starts another process with the key of node {@code index}, at another address. */
+  Endpoint startCopy(int index) throws IOException {
+    return new Endpoint(
+        index,
+        keys.get(index),
+        LEDGER_ID,
+        createSnapshot(nodes),
+        TestSupport.reserveAddress(resources));
   }
 
   @Override
