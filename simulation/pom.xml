@@ -21,6 +21,12 @@
     </dependency>
     <dependency>
       <groupId>coop.cirrane</groupId>
+      <artifactId>cirrane-node</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>coop.cirrane</groupId>
       <artifactId>cirrane-crypto</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -20,7 +20,7 @@ import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.InvalidBlockLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
-import coop.cirrane.simulation.cluster.Keys;
+import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,7 +208,9 @@ class EpochChangeTest extends ClusterTest {
     SimulatedNode retired = cluster.getNode(6);
     SimulatedNode successor =
         cluster.addNode(
-            retired.getId(), Keys.derive(cluster.getScheme(), "successor"), Behavior.HONEST);
+            retired.getId(),
+            SimulatedKeys.derive(cluster.getScheme(), "successor"),
+            Behavior.HONEST);
     assertOutcome(Outcome.PASSED, client.submitNode(successor, 10, LIFETIME));
     cluster.runUntil(
         "the old key has no vote",

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.invariant.Violation;
 
 /** The Byzantine behaviors. */
 public enum BehaviorKind {
@@ -24,7 +25,19 @@ public enum BehaviorKind {
   MUTATED_MESSAGES,
   SKIPS_VIEWS,
   STALLS_WINDOWS,
-  FORGING_RELAY;
+  FORGING_RELAY,
+  LIES_ABOUT_STATE,
+  ENDS_WINDOWS,
+  FALSE_REJOINS,
+  FILLS_QUOTAS,
+  FRAGMENTS_BALLOTS,
+  LARGE_ANCESTORS,
+  ADAPTIVE_LEADER;
+
+  /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
+  public boolean isExclusive() {
+    return this == TWINS || this == CANCELLING_SIGNATURES;
+  }
 
   public Behavior createBehavior() {
     return switch (this) {
@@ -49,6 +62,17 @@ public enum BehaviorKind {
       case MUTATED_MESSAGES -> new MessageMutator();
       case SKIPS_VIEWS -> new ViewSkippingLeader();
       case STALLS_WINDOWS -> new StallingLeader();
+      case LIES_ABOUT_STATE -> new StateLiar();
+      case ENDS_WINDOWS -> new WindowEnder();
+      case FALSE_REJOINS -> new FalseRejoiner();
+      case FILLS_QUOTAS -> new QuotaFiller();
+      case FRAGMENTS_BALLOTS -> new BallotFragmenter();
+      case LARGE_ANCESTORS -> new LargeAncestorLeader();
+      // Its windows can outlast the liveness timeout while their length is a known fault.
+      case ADAPTIVE_LEADER ->
+          Violation.Kind.PROPOSAL_DELAY.isEnforced() || Violation.Kind.LOST_WINDOW.isEnforced()
+              ? new AdaptiveLeader()
+              : new StallingLeader();
     };
   }
 }

@@ -7,6 +7,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedProcess;
 import java.util.List;
 
 /**
@@ -33,9 +34,10 @@ public final class CancellingSigner implements Behavior {
   }
 
   private static BlsSignature addError(NodeProcess process, BlsSignature signature) {
+    SimulatedProcess simulated = (SimulatedProcess) process;
     long rank =
-        process.getCluster().getNodes().stream()
-            .limit(process.getNode().getIndex())
+        simulated.getCluster().getNodes().stream()
+            .limit(simulated.getNode().getIndex())
             .filter(node -> node.getBehavior() instanceof CancellingSigner)
             .count();
     return ModelledSignatureScheme.addOffset(signature, rank % 2 == 0 ? 7 : -7);

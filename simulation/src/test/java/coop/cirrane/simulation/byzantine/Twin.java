@@ -7,6 +7,7 @@ import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.SimulatedProcess;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -29,8 +30,8 @@ public final class Twin implements Behavior {
 
   @Override
   public void onStart(NodeProcess process) {
-    SimulatedCluster cluster = process.getCluster();
-    SimulatedNode node = process.getNode();
+    SimulatedCluster cluster = ((SimulatedProcess) process).getCluster();
+    SimulatedNode node = ((SimulatedProcess) process).getNode();
     if (cluster.getNodes().stream().filter(other -> other.getId().equals(node.getId())).count()
         == 1) {
       cluster.addNode(node.getId(), node.getKeys(), new Twin(false)).start();
@@ -61,7 +62,7 @@ public final class Twin implements Behavior {
   }
 
   private boolean isOwnPeer(NodeProcess process, String peerId) {
-    long round = process.getCluster().getEvents().getTimeMs() / ROUND_MS;
+    long round = ((SimulatedProcess) process).getCluster().getEvents().getTimeMs() / ROUND_MS;
     return new SplittableRandom(round << 32 ^ peerId.hashCode()).nextBoolean() == isOriginal;
   }
 }

@@ -15,6 +15,7 @@ record MeteredScheme(SignatureScheme scheme, CostModel costs, Processor processo
   @Override
   public boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature) {
     processor.charge(costs.ed25519VerifyNs());
+    processor.countSignatureChecks(1);
     return scheme.verifyEd25519(key, message, signature);
   }
 
@@ -26,6 +27,7 @@ record MeteredScheme(SignatureScheme scheme, CostModel costs, Processor processo
   @Override
   public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
     processor.charge(costs.blsVerifyNs() + keys.size() * costs.blsKeyAdditionNs());
+    processor.countSignatureChecks(1);
     return scheme.verifyBls(keys, message, signature);
   }
 
@@ -36,12 +38,14 @@ record MeteredScheme(SignatureScheme scheme, CostModel costs, Processor processo
           (index == 0 ? costs.blsVerifyNs() : costs.blsFurtherMessageNs())
               + checks.get(index).keys().size() * costs.blsKeyAdditionNs());
     }
+    processor.countSignatureChecks(checks.size());
     return scheme.verifyAllBls(checks);
   }
 
   @Override
   public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
     processor.charge(costs.blsVerifyNs());
+    processor.countSignatureChecks(1);
     return scheme.verifyPossession(key, proof);
   }
 

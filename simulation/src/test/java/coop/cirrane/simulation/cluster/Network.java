@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -107,10 +108,19 @@ public final class Network {
                 + Trace.describe(message)
                 + " to "
                 + (peerIds.size() > 8 ? peerIds.size() + " nodes" : peerIds));
-    byte[] bytes = message.encode();
-    checkState(bytes.length <= Message.MAX_BYTE_COUNT, "message has %s bytes", bytes.length);
-    Message delivered = encodesMessages ? ByteReader.decode(bytes, Message::read) : message;
-    int byteCount = bytes.length;
+    int byteCount;
+    Message delivered;
+    if (message instanceof Message.BlockProposal proposal
+        && proposal.block().block().getBodyByteCount() >= RetainedMemory.SHARED_BODY_BYTES) {
+      // Copying and hashing the body would take most of a run's time.
+      byteCount = proposal.block().block().getBodyByteCount();
+      delivered = message;
+    } else {
+      byte[] bytes = message.encode();
+      checkState(bytes.length <= Message.MAX_BYTE_COUNT, "message has %s bytes", bytes.length);
+      byteCount = bytes.length;
+      delivered = encodesMessages ? ByteReader.decode(bytes, Message::read) : message;
+    }
     for (String peerId : peerIds) {
       processor.charge(costs.sendNs() + byteCount * costs.byteNs());
       sender.countSentBytes(byteCount);

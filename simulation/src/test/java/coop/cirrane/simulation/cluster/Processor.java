@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The one core of a process. It runs tasks in arrival order, each for the time that it charges. */
-final class Processor {
+public final class Processor {
   /** A worker thread is preempted after this long. */
   private static final long TIME_SLICE_NS = 1_000_000;
 
@@ -17,6 +17,7 @@ final class Processor {
   private boolean isStopped;
   private long chargedNs;
   private long totalBusyNs;
+  private long signatureCheckCount;
 
   Processor(EventQueue events) {
     this.events = events;
@@ -37,6 +38,14 @@ final class Processor {
 
   void charge(long costNs) {
     chargedNs += costNs;
+  }
+
+  void countSignatureChecks(int count) {
+    signatureCheckCount += count;
+  }
+
+  long getSignatureCheckCount() {
+    return signatureCheckCount;
   }
 
   void schedule(long delayUs, Runnable task) {

@@ -139,7 +139,7 @@ public final class SimulatedClient {
       return;
     }
     SimulatedNode node = nodes.get(cluster.getRandom().nextInt(nodes.size()));
-    NodeProcess process = node.getProcess();
+    SimulatedProcess process = node.getProcess();
     List<Rejection> rejections = new ArrayList<>();
     node.execute(
         replica -> {

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.cluster;
 
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -18,8 +19,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
@@ -51,6 +54,7 @@ public final class SimulatedCluster {
   private final Invariants invariants;
   private final List<Ed25519Signer> memberKeys = new ArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<String, Keys> faultyKeys = new TreeMap<>();
   private final List<CommitListener> commitListeners = new ArrayList<>();
 
   SimulatedCluster(ClusterOptions options) {
@@ -62,7 +66,7 @@ public final class SimulatedCluster {
             events, trace, random.split(), options.weights.size() <= MAX_ENCODING_NODE_COUNT);
     List<MemberInfo> members = new ArrayList<>();
     for (int index = 0; index < MEMBER_COUNT; index++) {
-      memberKeys.add(Keys.derive(options.scheme, formatMemberId(index)).ed25519());
+      memberKeys.add(SimulatedKeys.derive(options.scheme, formatMemberId(index)).ed25519());
       members.add(new MemberInfo(formatMemberId(index), memberKeys.getLast().getPublicKey()));
     }
     List<NodeInfo> nodeInfos = new ArrayList<>();
@@ -73,7 +77,7 @@ public final class SimulatedCluster {
     types.add(new ProposalType(SUPERMAJORITY_TYPE, 80));
     // The name enters the ledger ID, and thereby the leader schedule.
     genesis = new Genesis("seed-" + options.seed, 0, types, new Snapshot(0, members, nodeInfos));
-    invariants = new Invariants(genesis, options.scheme);
+    invariants = new Invariants(this);
     nodes.stream()
         .filter(node -> !node.isHonest())
         .forEach(node -> invariants.addFaultyNode(node.getId()));
@@ -93,7 +97,7 @@ public final class SimulatedCluster {
     String nodeId = formatNodeId(nodes.size());
     return addNode(
         nodeId,
-        Keys.derive(options.scheme, nodeId),
+        SimulatedKeys.derive(options.scheme, nodeId),
         options.behaviors.getOrDefault(nodes.size(), Behavior.HONEST));
   }
 
@@ -102,6 +106,9 @@ public final class SimulatedCluster {
     SimulatedNode node = new SimulatedNode(this, options, nodes.size(), nodeId, keys, behavior);
     nodes.add(node);
     network.addNode(node);
+    if (!node.isHonest()) {
+      faultyKeys.put(nodeId, keys);
+    }
     return node;
   }
 
@@ -147,13 +154,20 @@ public final class SimulatedCluster {
 
   /** Returns the leader of the newest view that an active node has entered. */
   public SimulatedNode getLeader() {
-    String leaderId =
-        getActiveNodes().stream()
-            .map(SimulatedNode::getStatus)
-            .max(Comparator.comparing(status -> new EpochView(status.epoch(), status.view())))
-            .orElseThrow()
-            .leaderId();
+    String leaderId = getNewestStatus().leaderId();
     return nodes.stream().filter(node -> node.getId().equals(leaderId)).findFirst().orElseThrow();
+  }
+
+  /** Returns the status of the active node that has entered the newest view. */
+  public ReplicaStatus getNewestStatus() {
+    return getActiveNodes().stream()
+        .map(SimulatedNode::getStatus)
+        .max(Comparator.comparing(status -> new EpochView(status.epoch(), status.view())))
+        .orElseThrow();
+  }
+
+  Map<String, Keys> getFaultyKeys() {
+    return faultyKeys;
   }
 
   public Ed25519Signer getMemberKey(int memberIndex) {
@@ -212,11 +226,16 @@ public final class SimulatedCluster {
    * expectation}.
    */
   public void runUntil(String expectation, Duration timeout, BooleanSupplier condition) {
+    runUntil(expectation, timeout, condition, Violation.Kind.LIVENESS);
+  }
+
+  private void runUntil(
+      String expectation, Duration timeout, BooleanSupplier condition, Violation.Kind kind) {
     long deadlineMs = events.getTimeMs() + timeout.toMillis();
     while (!condition.getAsBoolean()) {
       if (events.getTimeMs() >= deadlineMs) {
         throw new Violation(
-            Violation.Kind.LIVENESS,
+            kind,
             "expected within " + timeout.toSeconds() + " s: " + expectation + describeNodes());
       }
       advanceTime(Duration.ofMillis(POLL_INTERVAL_MS));
@@ -243,6 +262,10 @@ public final class SimulatedCluster {
    * Runs until no honest node has written to its disk for {@code idleTime}. Every block is a write.
    */
   public void runUntilQuiescent(Duration idleTime, Duration timeout) {
+    runUntilQuiescent(idleTime, timeout, Violation.Kind.LIVENESS);
+  }
+
+  public void runUntilQuiescent(Duration idleTime, Duration timeout, Violation.Kind kind) {
     long[] lastWrite = {-1, 0};
     runUntil(
         "no disk write for " + idleTime.toSeconds() + " s",
@@ -254,7 +277,8 @@ public final class SimulatedCluster {
             lastWrite[1] = events.getTimeMs();
           }
           return events.getTimeMs() - lastWrite[1] >= idleTime.toMillis();
-        });
+        },
+        kind);
   }
 
   public long countDiskWrites() {

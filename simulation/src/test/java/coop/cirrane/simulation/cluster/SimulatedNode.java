@@ -22,7 +22,7 @@ public final class SimulatedNode {
   private final Keys keys;
   private final Behavior behavior;
   private SimulatedDisk disk = SimulatedDisk.createInitialized();
-  private @Nullable NodeProcess process;
+  private @Nullable SimulatedProcess process;
   private long clockOffsetMs;
   private int maxStallMs;
   private long sentByteCount;
@@ -79,7 +79,7 @@ public final class SimulatedNode {
     return isStarted() && getStatus().phase() == ReplicaStatus.Phase.READY;
   }
 
-  public NodeProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return requireNonNull(process, () -> this + " is not started");
   }
 
@@ -104,7 +104,7 @@ public final class SimulatedNode {
   public void start() {
     if (process == null) {
       log("starts");
-      process = new NodeProcess(cluster, this, options);
+      process = new SimulatedProcess(cluster, this, options);
       process.start();
     } else if (!isRunning()) {
       log("resumes");

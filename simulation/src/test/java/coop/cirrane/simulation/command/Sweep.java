@@ -50,10 +50,14 @@ final class Sweep {
   }
 
   private void runSeed(long seed) {
+    RandomScenario scenario = new RandomScenario(seed);
     try {
-      addResult(new RandomScenario(seed).run());
+      addResult(scenario.run());
     } catch (RuntimeException | Error failure) {
       addFailure(seed, failure);
+      System.err.printf(
+          "seed %d (%s): %s%n",
+          seed, scenario.describeFaults(), failure.toString().lines().findFirst().orElseThrow());
     }
   }
 

@@ -9,6 +9,7 @@ import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** All blocks that are committed, or for which a finalization can be assembled, form one chain. */
@@ -27,6 +28,10 @@ final class ChainInvariant {
   BlockHeader getHeader(Digest blockHash) {
     return requireNonNull(
         headers.get(blockHash), () -> "no node stored or sent block " + blockHash);
+  }
+
+  Optional<BlockHeader> findHeader(Digest blockHash) {
+    return Optional.ofNullable(headers.get(blockHash));
   }
 
   long getHeight() {

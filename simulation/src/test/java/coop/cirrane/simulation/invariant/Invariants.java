@@ -11,6 +11,7 @@ import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -23,6 +24,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every signature, commit and read barrier of the honest nodes when it happens. */
 public final class Invariants {
@@ -43,7 +46,16 @@ public final class Invariants {
 
   private static final Pattern IGNORED_NODE = Pattern.compile("ignoring (\\S+) for the rest");
 
+  private record IgnoredPeer(SimulatedNode node, String peerId, long epoch) {}
+
+  private final SimulatedCluster cluster;
   private final SignatureScheme scheme;
+  private final MemoryInvariant memory = new MemoryInvariant();
+  private final WorkInvariant work;
+  private final DeadlineInvariant deadlines = new DeadlineInvariant();
+  private final ReceiptInvariant receipts = new ReceiptInvariant();
+  private final Set<IgnoredPeer> ignoredPeers = new HashSet<>();
+  private @Nullable DelayInvariant delays;
   private final ChainInvariant chain;
   private final SigningInvariant signing = new SigningInvariant();
   private final TallyInvariant tally;
@@ -61,11 +73,45 @@ public final class Invariants {
 
   private boolean isEnabled = true;
 
-  public Invariants(Genesis genesis, SignatureScheme scheme) {
-    this.scheme = scheme;
+  public Invariants(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheme = cluster.getScheme();
+    Genesis genesis = cluster.getGenesis();
+    work = new WorkInvariant(genesis.snapshot().nodeCount());
     chain = new ChainInvariant(genesis.ledgerId());
     tally = new TallyInvariant(scheme, faultyIds::contains);
     epochs.add(Epoch.createFirst(genesis));
+  }
+
+  /** Requires that from now on only the Byzantine nodes fail. */
+  public DelayInvariant startDelayChecks() {
+    delays = new DelayInvariant(cluster);
+    return delays;
+  }
+
+  long getTimeMs() {
+    return cluster.getEvents().getTimeMs();
+  }
+
+  Epoch getEpoch(long epochNumber) {
+    return epochs.get((int) epochNumber);
+  }
+
+  boolean canCertify(Snapshot snapshot, Statement statement) {
+    return certificates.contains(snapshot, statement);
+  }
+
+  boolean isIgnored(SimulatedNode node, SimulatedNode peer, long epochNumber) {
+    return ignoredPeers.contains(new IgnoredPeer(node, peer.getId(), epochNumber));
+  }
+
+  boolean isSheetOfKnownBatch(Epoch epoch, Sheet sheet) {
+    return chain
+        .findHeader(sheet.openingHash())
+        .filter(
+            header ->
+                header.epoch() == epoch.number() && header.batchSize() == sheet.choices().size())
+        .isPresent();
   }
 
   public void addFaultyNode(String nodeId) {
@@ -124,14 +170,18 @@ public final class Invariants {
 
   public void onRollback(SimulatedNode node) {
     rollbacks.put(
-        node.getId(), new Rollback(node.getDisk().load(), signing.listSheets(node.getId())));
+        node.getId(),
+        new Rollback(
+            node.getDisk().load(),
+            signing.listSheets(node.getId()),
+            signing.listStatements(node.getId())));
   }
 
   public void onSent(SimulatedNode node, Message message) {
     if (message instanceof BlockProposal proposal) {
       addHeader(proposal.block().block());
     } else if (message instanceof RecoveryQuery query && rollbacks.containsKey(node.getId())) {
-      rollbacks.get(node.getId()).onQuery(query);
+      rollbacks.get(node.getId()).onQuery(query, getTimeMs());
     }
   }
 
@@ -144,7 +194,31 @@ public final class Invariants {
         && reply.epoch() == node.getStatus().epoch()) {
       rollbacks
           .get(node.getId())
-          .onReply(reply, epochs.get((int) reply.epoch()).snapshot().indexOf(node.getId()));
+          .onReply(
+              reply,
+              epochs.get((int) reply.epoch()).snapshot().indexOf(node.getId()),
+              node,
+              getTimeMs());
+    }
+  }
+
+  /** Precedes the delivery of a Byzantine node's message to an honest node. */
+  public void onFaultyMessage(
+      SimulatedNode node, SimulatedNode sender, Message message, int byteCount) {
+    if (isEnabled) {
+      memory.onFaultyMessage(node, byteCount);
+      work.onFaultyMessage(node, sender, byteCount, getTimeMs());
+      if (delays != null) {
+        delays.onFaultyMessage(node, sender, message);
+      }
+    }
+  }
+
+  /** Reports what an honest node did because of a Byzantine node's message. */
+  public void addWork(
+      SimulatedNode node, SimulatedNode sender, long checkCount, long sentByteCount) {
+    if (isEnabled) {
+      work.addWork(node, sender, checkCount, sentByteCount);
     }
   }
 
@@ -177,7 +251,11 @@ public final class Invariants {
         addFaultyNode(nodeId);
       }
     } else if (request instanceof SignVote vote) {
-      addVote(nodeId, epochs.get((int) vote.epochId().epoch()).snapshot(), vote.statement());
+      Snapshot snapshot = getEpoch(vote.epochId().epoch()).snapshot();
+      addVote(nodeId, snapshot, vote.statement());
+      if (delays != null && vote.statement().kind() == VoteKind.PROPOSE) {
+        delays.onProposed(node, snapshot, vote.statement());
+      }
     }
   }
 
@@ -241,6 +319,8 @@ public final class Invariants {
     blocks.add(executed.block());
     entriesByBlock.add(executed.entries());
     tally.addBlock(epoch, executed);
+    deadlines.addBlock(executed);
+    receipts.addBlock(executed.block());
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Offense offense) {
         Violation.check(
@@ -278,6 +358,11 @@ public final class Invariants {
   public void onEvent(SimulatedNode node, String description) {
     Matcher matcher = IGNORED_NODE.matcher(description);
     if (isEnabled && node.isHonest() && matcher.find()) {
+      ignoredPeers.add(
+          new IgnoredPeer(
+              node,
+              matcher.group(1),
+              node.getProcess().getLedger().getFinalizedState().epoch().number()));
       Violation.check(
           isFaulty(matcher.group(1)), Kind.FALSE_ACCUSATION, "%s is %s", node, description);
     }

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.invariant;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -12,6 +13,8 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,28 +25,38 @@ import org.jspecify.annotations.Nullable;
  * while neither its chain nor an answering peer has exposed a signature that its journal lacks.
  */
 final class Rollback {
+  /** A node must wait for an answer that arrives this soon after its query. */
+  private static final long ANSWER_DELAY_MS = 400;
+
   private final SigningHistory journal;
+  private final Set<Statement> earlierStatements;
   private final Set<Sheet> earlierSheets;
   private final Set<Digest> rejoinNonces = new HashSet<>();
   private final Set<Sheet> exposedSheets = new HashSet<>();
   private @Nullable RecoveryQuery query;
+  private long queryMs;
   private boolean isVoteExposed;
   private boolean hasRejoined;
 
-  Rollback(List<JournalRecord> journalRecords, Set<Sheet> earlierSheets) {
+  Rollback(
+      List<JournalRecord> journalRecords,
+      Set<Sheet> earlierSheets,
+      Set<Statement> earlierStatements) {
+    this.earlierStatements = earlierStatements;
     this.earlierSheets = earlierSheets;
     journal = new SigningHistory(journalRecords);
   }
 
-  void onQuery(RecoveryQuery newQuery) {
+  void onQuery(RecoveryQuery newQuery, long nowMs) {
     if (!newQuery.equals(query)) {
+      queryMs = nowMs;
       exposedSheets.clear(); // Another process or epoch has started.
     }
     query = newQuery;
   }
 
   /** Requires a reply of an honest node, in the epoch of the rolled-back node. */
-  void onReply(RecoveryReply reply, int nodeIndex) {
+  void onReply(RecoveryReply reply, int nodeIndex, SimulatedNode node, long nowMs) {
     if (!new RecoveryQuery(reply.epoch(), reply.nonce()).equals(query)) {
       return;
     }
@@ -54,11 +67,22 @@ final class Rollback {
       if (claim.attestation().hasSigner(nodeIndex)) {
         switch (claim) {
           case SignedClaim.OfSheet signed -> exposedSheets.add(signed.sheet());
-          case SignedClaim.OfVote vote ->
-              isVoteExposed |=
-                  !hasRejoined
-                      && journal.covers(new EpochView(reply.epoch(), vote.statement().view()))
-                      && !journal.contains(reply.epoch(), vote.statement());
+          case SignedClaim.OfVote vote -> {
+            if (!hasRejoined
+                && journal.covers(new EpochView(reply.epoch(), vote.statement().view()))
+                && !journal.contains(reply.epoch(), vote.statement())) {
+              isVoteExposed = true;
+              Violation.check(
+                  !earlierStatements.contains(vote.statement())
+                      || nowMs - queryMs > ANSWER_DELAY_MS
+                      || node.getStatus().phase() == ReplicaStatus.Phase.RECOVERING,
+                  Violation.Kind.UNSAFE_RESUME,
+                  "%s resumed before an answer that took %d ms and holds its lost %s",
+                  node,
+                  nowMs - queryMs,
+                  vote.statement());
+            }
+          }
         }
       }
     }

@@ -53,6 +53,13 @@ final class SigningInvariant {
         && finalize.view() >= nullify.view();
   }
 
+  Set<Statement> listStatements(String nodeId) {
+    return statements.entrySet().stream()
+        .filter(entry -> entry.getKey().nodeId().equals(nodeId))
+        .flatMap(entry -> entry.getValue().stream())
+        .collect(Collectors.toSet());
+  }
+
   Set<Sheet> listSheets(String nodeId) {
     return sheets.entrySet().stream()
         .filter(entry -> entry.getKey().nodeId().equals(nodeId))

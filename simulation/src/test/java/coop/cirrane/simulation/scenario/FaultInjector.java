@@ -116,7 +116,15 @@ final class FaultInjector {
 
   private void interrupt(SimulatedNode node, Consumer<SimulatedNode> fault) {
     fault.accept(node);
-    cluster.getEvents().schedule(random.nextInt(1 << random.nextInt(4, 13)), node::start);
+    cluster
+        .getEvents()
+        .schedule(
+            random.nextInt(1 << random.nextInt(4, 13)),
+            () -> {
+              if (!isRepaired) {
+                node.start();
+              }
+            });
   }
 
   private void damageDisk(SimulatedNode node) {

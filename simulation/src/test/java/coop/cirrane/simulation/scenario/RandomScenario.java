@@ -8,17 +8,22 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.byzantine.CombinedBehavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
+import coop.cirrane.simulation.invariant.DelayInvariant;
+import coop.cirrane.simulation.invariant.MemoryInvariant;
+import coop.cirrane.simulation.invariant.ReceiptInvariant;
 import coop.cirrane.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /**
  * One run that a seed determines: a random cluster under random load and faults, and then the
@@ -29,13 +34,20 @@ public final class RandomScenario {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration IDLE_TIME = Duration.ofSeconds(6);
 
+  /** The real storage takes as long as a whole run. */
+  private static final int RECEIPT_CHECK_PERIOD = 16;
+
   private final SplittableRandom random;
   private final List<Integer> weights;
   private final List<Integer> faultyIndexes;
   private final List<Integer> unreliableDiskIndexes = new ArrayList<>();
+  private final ReplicaConfig config;
   private final ClusterOptions options;
   private final StringBuilder description = new StringBuilder();
+  private final boolean isTimely;
+  private final boolean checksReceipts;
   private boolean areVotesUnanimous;
+  private LongSupplier getWallTimeMs = () -> 0;
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
   public RandomScenario(long seed) {
@@ -54,21 +66,52 @@ public final class RandomScenario {
   private RandomScenario(long seed, int nodeCount, List<BehaviorKind> kinds, boolean mixesFaults) {
     random = new SplittableRandom(seed).split();
     weights = WeightTables.drawWeights(random, nodeCount);
+    isTimely = random.nextInt(3) == 0;
+    checksReceipts = random.nextInt(RECEIPT_CHECK_PERIOD) == 0;
     List<Integer> ranks = random.ints(nodeCount).boxed().toList();
-    faultyIndexes = WeightTables.selectFaultyIndexes(weights, Comparator.comparing(ranks::get));
-    ReplicaConfig config = drawConfig();
+    faultyIndexes =
+        new ArrayList<>(
+            WeightTables.selectFaultyIndexes(weights, Comparator.comparing(ranks::get)));
+    // The honest nodes of a timely run reach the lowest threshold alone.
+    while (isTimely
+        && 100L * faultyIndexes.stream().mapToInt(weights::get).sum()
+            > 33 * WeightTables.sumWeights(weights)) {
+      faultyIndexes.removeLast();
+    }
+    config = drawConfig();
     options = new ClusterOptions(seed, weights).setConfig(config).setVotePattern(drawVotePattern());
-    description.append("weights ").append(weights).append(", ").append(config);
-    int byzantinePercent = mixesFaults ? List.of(0, 70, 100, 100).get(random.nextInt(4)) : 100;
+    description.append("weights ").append(weights);
+    description.append(isTimely ? ", timely" : "");
+    // Some faults take several nodes with one plan.
+    List<BehaviorKind> sharedPlan = random.nextBoolean() ? drawPlan(kinds, mixesFaults) : List.of();
+    int byzantinePercent =
+        mixesFaults && !isTimely ? List.of(0, 70, 100, 100).get(random.nextInt(4)) : 100;
     for (int index : faultyIndexes) {
       if (random.nextInt(100) < byzantinePercent) {
-        BehaviorKind kind = kinds.get(random.nextInt(kinds.size()));
-        options.setBehavior(index, kind.createBehavior());
-        description.append(", node ").append(index).append(' ').append(kind);
+        List<BehaviorKind> plan = sharedPlan.isEmpty() ? drawPlan(kinds, mixesFaults) : sharedPlan;
+        options.setBehavior(
+            index,
+            CombinedBehavior.combine(plan.stream().map(BehaviorKind::createBehavior).toList()));
+        description.append(", node ").append(index).append(' ').append(plan);
       } else {
         unreliableDiskIndexes.add(index);
       }
     }
+  }
+
+  /** Returns one behavior, or up to three that stack. */
+  private List<BehaviorKind> drawPlan(List<BehaviorKind> kinds, boolean combinesKinds) {
+    List<BehaviorKind> plan =
+        random
+            .ints(combinesKinds ? Math.max(1, random.nextInt(4)) : 1, 0, kinds.size())
+            .distinct()
+            .mapToObj(kinds::get)
+            .toList();
+    return plan.stream().anyMatch(BehaviorKind::isExclusive) ? plan.subList(0, 1) : plan;
+  }
+
+  public String describeFaults() {
+    return description.toString();
   }
 
   public ClusterOptions getOptions() {
@@ -88,6 +131,10 @@ public final class RandomScenario {
 
   /** Includes a policy that defers ballots, and answers differently each time that it is asked. */
   private VotePattern drawVotePattern() {
+    if (isTimely) {
+      return (nodeIndex, proposal) ->
+          TimelyRun.decide(nodeIndex, proposal, getWallTimeMs.getAsLong());
+    }
     SplittableRandom policyRandom = random.split();
     List<Choice> choices =
         List.of(
@@ -113,8 +160,44 @@ public final class RandomScenario {
   /** Throws {@link Violation}, or whatever a replica throws. */
   public SimulatedCluster run() {
     SimulatedCluster cluster = options.start();
-    cluster.getTrace().log("scenario", description::toString);
+    cluster.getTrace().log("scenario", () -> description + ", " + config);
     SimulatedClient client = new SimulatedClient(cluster);
+    getWallTimeMs = cluster::getWallTimeMs;
+    if (isTimely) {
+      TimelyRun run = new TimelyRun(cluster, client, random.split());
+      DelayInvariant delays = run.offerLoad();
+      checkIdleCluster(cluster);
+      delays.stop();
+      checkResources(cluster);
+      run.rollBackHonestNode();
+    } else {
+      injectFaults(cluster, client);
+      checkLiveness(cluster, client);
+      checkResources(cluster);
+      checkQuiescence(cluster, client);
+    }
+    return cluster;
+  }
+
+  private void checkResources(SimulatedCluster cluster) {
+    List<SimulatedNode> nodes = cluster.getActiveNodes();
+    SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+    MemoryInvariant.checkNode(node);
+    if (checksReceipts) {
+      ReceiptInvariant.checkReceipts(cluster, node);
+    }
+  }
+
+  /** The Byzantine nodes stay active. They submit no proposal that a block could open. */
+  private static void checkIdleCluster(SimulatedCluster cluster) {
+    if (Violation.Kind.IDLE_WRITES.isEnforced()) {
+      cluster.runUntilQuiescent(IDLE_TIME, RECOVERY_TIMEOUT, Violation.Kind.IDLE_WRITES);
+    } else {
+      cluster.advanceTime(IDLE_TIME);
+    }
+  }
+
+  private void injectFaults(SimulatedCluster cluster, SimulatedClient client) {
     RandomWorkload workload =
         new RandomWorkload(cluster, client, random.split(), weights, faultyIndexes);
     FaultInjector faults =
@@ -130,9 +213,6 @@ public final class RandomScenario {
     }
     faults.repairAll();
     areVotesUnanimous = true;
-    checkLiveness(cluster, client);
-    checkQuiescence(cluster, client);
-    return cluster;
   }
 
   /**

@@ -10,7 +10,6 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
-import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class CertificateAssembler implements Behavior {
     if (message instanceof Vote vote
         && vote.epoch() == adversary.getEpoch().number()
         && senderIndex >= 0) {
-      if (!process.getCluster().getInvariants().isFaulty(peerId)) {
+      if (!process.getFaultyKeys().containsKey(peerId)) {
         addVote(adversary, senderIndex, vote);
       }
     } else {
@@ -69,12 +68,16 @@ public final class CertificateAssembler implements Behavior {
     Epoch epoch = adversary.getEpoch();
     byte[] bytes = statement.toSignedBytes(epoch.id());
     Map<Integer, BlsSignature> faultySignatures = new TreeMap<>();
-    for (SimulatedNode node : adversary.process().getCluster().getNodes()) {
-      int index = epoch.snapshot().indexOf(node.getId());
-      if (!node.isHonest() && index >= 0) {
-        faultySignatures.put(index, node.getKeys().bls().sign(bytes));
-      }
-    }
+    adversary
+        .process()
+        .getFaultyKeys()
+        .forEach(
+            (nodeId, keys) -> {
+              int index = epoch.snapshot().indexOf(nodeId);
+              if (index >= 0) {
+                faultySignatures.put(index, keys.bls().sign(bytes));
+              }
+            });
     return faultySignatures;
   }
 }

@@ -42,7 +42,7 @@ public final class Replayer implements Behavior {
 
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
-    if (!(message instanceof Status) && !process.getCluster().getInvariants().isFaulty(peerId)) {
+    if (!(message instanceof Status) && !process.getFaultyKeys().containsKey(peerId)) {
       messages.add(message);
     }
     Behavior.super.receive(process, peerId, message);

@@ -29,10 +29,12 @@ public final class StallingLeader implements Behavior {
     onStart(process);
     Adversary adversary = new Adversary(process);
     ReplicaStatus status = process.getReplica().getStatus();
-    if (status.leaderId().equals(process.getNode().getId())) {
-      boolean isFirst = lastBlock == null || Views.isWindowStart(status.view());
+    if (status.leaderId().equals(process.getNodeId())) {
+
       Digest parentHash =
-          isFirst ? process.getLedger().getFinalizedState().blockHash() : lastBlock.hash();
+          lastBlock == null || Views.isWindowStart(status.view())
+              ? process.getLedger().getFinalizedState().blockHash()
+              : lastBlock.hash();
       forger
           .buildChild(adversary, parentHash, status.view(), process.getWallTimeMs())
           .ifPresent(

@@ -14,27 +14,34 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.execution.StateMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a node, from its start to its crash: the real replica and signer on a simulated host.
  */
-public final class NodeProcess implements Host, ReplicaListener {
+public final class SimulatedProcess implements NodeProcess, Host, ReplicaListener {
   private record PendingSignature(SigningRequest request, Consumer<SigningResult> onResult) {}
+
+  private static final long REFUSAL_DELAY_US = 2_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -50,7 +57,10 @@ public final class NodeProcess implements Host, ReplicaListener {
   private final Set<Digest> droppedProposalIds = new HashSet<>();
   private boolean isSignerBusy;
 
-  NodeProcess(SimulatedCluster cluster, SimulatedNode node, ClusterOptions options) {
+  /** The faulty peer whose message the running task handles. */
+  private @Nullable SimulatedNode chargedPeer;
+
+  SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, ClusterOptions options) {
     this.cluster = cluster;
     this.node = node;
     disk = node.getDisk();
@@ -97,10 +107,38 @@ public final class NodeProcess implements Host, ReplicaListener {
     return node;
   }
 
+  @Override
+  public String getNodeId() {
+    return node.getId();
+  }
+
+  @Override
+  public Keys getKeys() {
+    return node.getKeys();
+  }
+
+  @Override
+  public Map<String, Keys> getFaultyKeys() {
+    return cluster.getFaultyKeys();
+  }
+
+  @Override
+  public SignedProposal createProposal(String value, Duration lifetime) {
+    return new SimulatedClient(cluster)
+        .createProposal(ProposalType.DISPATCH_RULE, "key", value, lifetime);
+  }
+
+  @Override
+  public SignatureScheme getScheme() {
+    return cluster.getScheme();
+  }
+
+  @Override
   public Replica getReplica() {
     return replica;
   }
 
+  @Override
   public Ledger getLedger() {
     return ledger;
   }
@@ -121,11 +159,32 @@ public final class NodeProcess implements Host, ReplicaListener {
               .log(node, () -> "receives " + Trace.describe(message) + " from " + sender);
           processor.charge(costs.receiveNs() + byteCount * costs.byteNs());
           cluster.getInvariants().onReceived(node, sender, message);
-          node.getBehavior().receive(this, sender.getId(), message);
+          if (node.isHonest() && !sender.isHonest()) {
+            cluster.getInvariants().onFaultyMessage(node, sender, message, byteCount);
+            runForPeer(sender, () -> node.getBehavior().receive(this, sender.getId(), message));
+          } else {
+            node.getBehavior().receive(this, sender.getId(), message);
+          }
         });
   }
 
-  /** Puts a message on the network without passing it through the node's behavior. */
+  /** Runs a task, and reports its work as caused by {@code peer}. */
+  private void runForPeer(SimulatedNode peer, Runnable task) {
+    long checkCount = processor.getSignatureCheckCount();
+    long sentByteCount = node.getSentByteCount();
+    chargedPeer = peer;
+    task.run();
+    chargedPeer = null;
+    cluster
+        .getInvariants()
+        .addWork(
+            node,
+            peer,
+            processor.getSignatureCheckCount() - checkCount,
+            node.getSentByteCount() - sentByteCount);
+  }
+
+  @Override
   public void transmit(List<String> peerIds, Message message) {
     cluster.getInvariants().onSent(node, message);
     cluster.getNetwork().send(node, peerIds, message, processor, costs);
@@ -158,7 +217,21 @@ public final class NodeProcess implements Host, ReplicaListener {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
-    processor.schedule(drawWorkerDelayUs(), () -> processor.runPreemptibly(work, onResult));
+    SimulatedNode peer = chargedPeer;
+    if (peer == null) {
+      processor.schedule(drawWorkerDelayUs(), () -> processor.runPreemptibly(work, onResult));
+      return;
+    }
+    List<T> results = new ArrayList<>();
+    processor.schedule(
+        drawWorkerDelayUs(),
+        () ->
+            processor.runPreemptibly(
+                () -> {
+                  runForPeer(peer, () -> results.add(work.get()));
+                  return results.getFirst();
+                },
+                result -> runForPeer(peer, () -> onResult.accept(result))));
   }
 
   /** Without a cost model, random delays stand in for the cost, and reorder the results. */
@@ -168,6 +241,10 @@ public final class NodeProcess implements Host, ReplicaListener {
 
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    if (!node.getBehavior().allowsSigning(this, request)) {
+      processor.schedule(REFUSAL_DELAY_US, () -> onResult.accept(Behavior.REFUSAL));
+      return;
+    }
     pendingSignatures.add(new PendingSignature(request, onResult));
     if (!isSignerBusy) {
       isSignerBusy = true;

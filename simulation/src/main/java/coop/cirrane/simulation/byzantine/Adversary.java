@@ -1,9 +1,11 @@
 package coop.cirrane.simulation.byzantine;
 
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -15,8 +17,10 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
@@ -24,19 +28,83 @@ import java.util.stream.IntStream;
 
 /** What a faulty process can do with its keys, bypassing its signer. */
 public record Adversary(NodeProcess process) {
+  private static final int MAX_SEARCHED_WINDOW_COUNT = 4_096;
+
   public Epoch getEpoch() {
     return process.getLedger().getFinalizedState().epoch();
   }
 
   /** Returns this node's index in the current snapshot, or -1 after its ban. */
   public int getIndex() {
-    return getEpoch().snapshot().indexOf(process.getNode().getId());
+    return getEpoch().snapshot().indexOf(process.getNodeId());
+  }
+
+  public ReplicaStatus getStatus() {
+    return process.getReplica().getStatus();
+  }
+
+  public boolean isLeader() {
+    return getStatus().leaderId().equals(process.getNodeId());
+  }
+
+  public boolean isFaulty(String nodeId) {
+    return process.getFaultyKeys().containsKey(nodeId);
+  }
+
+  public String getLeaderId(long window) {
+    return getEpoch().snapshot().getNode(new Schedule(getEpoch()).getLeader(window)).nodeId();
+  }
+
+  /**
+   * Returns the first view from {@code fromView} on that this node leads, or some later view if it
+   * leads none of the next windows.
+   */
+  public long findOwnView(long fromView) {
+    Schedule schedule = new Schedule(getEpoch());
+    long view = fromView;
+    for (int count = 0;
+        count < MAX_SEARCHED_WINDOW_COUNT
+            && schedule.getLeader(Views.getWindow(view)) != getIndex();
+        count++) {
+      view = Views.getFirstView(Views.getWindow(view) + 1);
+    }
+    return view;
+  }
+
+  /** Returns a header of the leader of {@code view} that no execution yields. */
+  public BlockHeader createHeader(long view, Digest parentHash, Digest bodyHash) {
+    LedgerState finalized = process.getLedger().getFinalizedState();
+    return new BlockHeader(
+        getEpoch().number(),
+        getEpoch().snapshot().hash(),
+        view,
+        finalized.height() + 2,
+        view - 1,
+        parentHash,
+        getIndex(),
+        process.getWallTimeMs(),
+        bodyHash,
+        0,
+        Digest.ZERO,
+        finalized.ledgerSize(),
+        Digest.ZERO,
+        Digest.ZERO,
+        Digest.ZERO,
+        Digest.ZERO);
+  }
+
+  public void sendToLeader(Message message) {
+    if (isLeader()) {
+      process.deliver(process.getNodeId(), message);
+    } else {
+      process.transmit(List.of(getStatus().leaderId()), message);
+    }
   }
 
   public List<String> getPeerIds() {
     return getEpoch().snapshot().nodes().stream()
         .map(NodeInfo::nodeId)
-        .filter(id -> !id.equals(process.getNode().getId()))
+        .filter(id -> !id.equals(process.getNodeId()))
         .toList();
   }
 
@@ -85,11 +153,11 @@ public record Adversary(NodeProcess process) {
     return new Vote(
         getEpoch().number(),
         statement,
-        process.getNode().getKeys().bls().sign(statement.toSignedBytes(epochId)));
+        process.getKeys().bls().sign(statement.toSignedBytes(epochId)));
   }
 
   public SheetVote signSheet(EpochId epochId, Sheet sheet) {
-    Keys keys = process.getNode().getKeys();
+    Keys keys = process.getKeys();
     byte[] bytes = sheet.toSignedBytes(epochId);
     return new SheetVote(
         getEpoch().number(), sheet, keys.bls().sign(bytes), keys.ed25519().sign(bytes));
@@ -100,7 +168,7 @@ public record Adversary(NodeProcess process) {
         new Statement(VoteKind.PROPOSE, block.view(), block.hash()).toSignedBytes(getEpoch().id());
     return new BlockProposal(
         getEpoch().number(),
-        new SignedBlock(block, process.getNode().getKeys().ed25519().sign(bytes)),
+        new SignedBlock(block, process.getKeys().ed25519().sign(bytes)),
         certificates);
   }
 
@@ -119,7 +187,7 @@ public record Adversary(NodeProcess process) {
   }
 
   public BlsSignature aggregate(List<BlsSignature> signatures) {
-    return process.getCluster().getScheme().aggregate(signatures).orElseThrow();
+    return process.getScheme().aggregate(signatures).orElseThrow();
   }
 
   /**

@@ -1,13 +1,20 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a node departs from the protocol. It stands between the real replica and its surroundings.
  */
 public interface Behavior {
   Behavior HONEST = new Behavior() {};
+
+  SigningResult REFUSAL =
+      new SigningResult(
+          Optional.empty(), Optional.empty(), Optional.of("the behavior withholds it"));
 
   default void onStart(NodeProcess process) {}
 
@@ -18,6 +25,11 @@ public interface Behavior {
 
   /** Handles a message that arrives for the replica. */
   default void receive(NodeProcess process, String peerId, Message message) {
-    process.getReplica().onMessage(peerId, message);
+    process.deliver(peerId, message);
+  }
+
+  /** Returns whether the replica gets the signature. If not, it gets a refusal. */
+  default boolean allowsSigning(NodeProcess process, SigningRequest request) {
+    return true;
   }
 }

@@ -51,7 +51,7 @@ public final class MessageMutator implements Behavior {
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
     Adversary adversary = new Adversary(process);
-    if (!process.getCluster().getInvariants().isFaulty(peerId) && adversary.drawInt(4) == 0) {
+    if (!process.getFaultyKeys().containsKey(peerId) && adversary.drawInt(4) == 0) {
       mutate(adversary, message, Message::read).ifPresent(adversary::sendToSubset);
     }
     Behavior.super.receive(process, peerId, message);

@@ -4,12 +4,10 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
-import coop.cirrane.simulation.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 
@@ -38,7 +36,7 @@ public final class InvalidSigner implements Behavior {
                       vote.epoch(),
                       vote.sheet(),
                       vote.blsSignature(),
-                      process.getNode().getKeys().ed25519().sign(new byte[1]));
+                      process.getKeys().ed25519().sign(new byte[1]));
               case Message.Submission submission when !submission.items().proposals().isEmpty() ->
                   forgeProposal(process, submission);
               default -> message;
@@ -47,9 +45,7 @@ public final class InvalidSigner implements Behavior {
 
   private static Message forgeProposal(NodeProcess process, Message.Submission submission) {
     SignedProposal genuine = submission.items().proposals().getFirst();
-    SignedProposal other =
-        new SimulatedClient(process.getCluster())
-            .createProposal(ProposalType.DISPATCH_RULE, "key", "1", Duration.ZERO);
+    SignedProposal other = process.createProposal("1", Duration.ZERO);
     return new Message.Submission(
         submission.epoch(),
         BlockBody.ofProposals(List.of(new SignedProposal(genuine.proposal(), other.signature()))));
@@ -60,6 +56,6 @@ public final class InvalidSigner implements Behavior {
     adversary.process().getRandom().nextBytes(bytes);
     return adversary.drawBoolean()
         ? BlsSignature.fromBytes(bytes)
-        : adversary.process().getNode().getKeys().bls().sign(bytes);
+        : adversary.process().getKeys().bls().sign(bytes);
   }
 }

@@ -1,0 +1,136 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BarrierQuery;
+import coop.cirrane.consensus.protocol.Message.ChainRequest;
+import coop.cirrane.consensus.protocol.Message.Claims;
+import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Status;
+import coop.cirrane.consensus.protocol.Message.Submission;
+import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Endless series of distinct messages, each of which a peer could hold or answer. */
+public enum Flood {
+  VOTES,
+  SHEETS,
+  RELAYED_SHEETS,
+  FORWARDED_CLAIMS,
+  PROPOSALS,
+  REJOINS,
+  BLOCKS,
+  RELAY_ASSIGNMENTS,
+  ANNOUNCEMENTS,
+  QUERIES,
+  NEXT_EPOCH;
+
+  /** Requires that the adversary is in the current snapshot. */
+  public Message createMessage(Adversary adversary) {
+    NodeProcess process = adversary.process();
+    Epoch epoch = adversary.getEpoch();
+    long epochNumber = epoch.number();
+    int nodeCount = epoch.snapshot().nodeCount();
+    return switch (this) {
+      case VOTES -> adversary.signVote(adversary.drawStatement());
+      case SHEETS -> signUnknownSheet(adversary);
+      case RELAYED_SHEETS -> {
+        SheetVote vote = signUnknownSheet(adversary);
+        yield new Message.SheetBundle(
+            epochNumber,
+            vote.sheet().openingHash(),
+            List.of(
+                new Message.SheetBundle.Item(
+                    adversary.drawInt(nodeCount),
+                    vote.sheet().choices(),
+                    vote.blsSignature(),
+                    vote.ed25519Signature())));
+      }
+      case FORWARDED_CLAIMS -> {
+        SheetVote vote = signUnknownSheet(adversary);
+        yield new Claims(
+            epochNumber,
+            List.of(
+                new SignedClaim.OfSheet(
+                    vote.sheet(),
+                    new Attestation.Single(
+                        adversary.drawInt(nodeCount), vote.ed25519Signature()))));
+      }
+      case PROPOSALS ->
+          new Submission(
+              epochNumber,
+              BlockBody.ofProposals(List.of(process.createProposal("1", Duration.ZERO))));
+      case REJOINS -> {
+        Digest nonce = adversary.drawDigest();
+        Rejoin rejoin =
+            new Rejoin(
+                adversary.getIndex(),
+                nonce,
+                process.getKeys().ed25519().sign(Rejoin.toSignedBytes(epoch.id(), nonce)));
+        yield new Submission(
+            epochNumber,
+            new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin)));
+      }
+      case BLOCKS ->
+          adversary.signBlock(
+              Block.create(
+                  BlockBody.EMPTY,
+                  bodyHash ->
+                      adversary.createHeader(
+                          adversary.findOwnView(adversary.drawStatement().view()),
+                          adversary.drawDigest(),
+                          bodyHash)),
+              List.of());
+      case RELAY_ASSIGNMENTS -> {
+        NodeSet allNodes = NodeSet.of(nodeCount, IntStream.range(0, nodeCount));
+        yield new Message.RelayAssignment(
+            epochNumber,
+            adversary.findOwnView(adversary.drawStatement().view()),
+            allNodes,
+            allNodes);
+      }
+      case ANNOUNCEMENTS ->
+          new Status(
+              epochNumber,
+              adversary.drawInt(Integer.MAX_VALUE),
+              List.of(),
+              Optional.of(
+                  new Statement(
+                      VoteKind.PROPOSE, adversary.drawStatement().view(), adversary.drawDigest())));
+      case QUERIES ->
+          switch (adversary.drawInt(4)) {
+            case 0 -> new BarrierQuery(epochNumber, process.getRandom().nextLong());
+            case 1 -> new RecoveryQuery(epochNumber, process.getRandom().nextLong());
+            case 2 -> new Message.CertificateRequest(epochNumber, adversary.drawInt(64));
+            default -> new ChainRequest(epochNumber, adversary.drawInt(64));
+          };
+      case NEXT_EPOCH -> {
+        Vote vote = adversary.signVote(adversary.drawStatement());
+        yield new Vote(epochNumber + 1 + adversary.drawInt(2), vote.statement(), vote.signature());
+      }
+    };
+  }
+
+  private static SheetVote signUnknownSheet(Adversary adversary) {
+    return adversary.signSheet(
+        adversary.getEpoch().id(),
+        new Sheet(adversary.drawDigest(), ChoiceVector.create(1, _ -> Choice.YES)));
+  }
+}

@@ -1,0 +1,93 @@
+package coop.cirrane.simulation.byzantine;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Domain;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.lang.reflect.Constructor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Proposes blocks of the greatest size that descend from a long chain of such blocks, which it
+ * serves on request. No node can execute any of them.
+ */
+public final class LargeAncestorLeader implements Behavior {
+  private static final int ANCESTOR_COUNT = 96;
+  private static final long POLL_INTERVAL_MS = 60;
+
+  /** All blocks share one body, so that the sender needs no memory and hashes it once. */
+  private static final byte[] BODY = new byte[Limits.MAX_BODY_BYTES];
+
+  private static final Digest BODY_HASH = Domain.BODY.hash(Digest.hash(BODY));
+
+  private final Map<Digest, BlockProposal> blocks = new HashMap<>();
+  private EpochView lastWindow = new EpochView(0, Views.BASE_VIEW);
+
+  @Override
+  public void onStart(NodeProcess process) {
+    Adversary adversary = new Adversary(process);
+    adversary.repeat(POLL_INTERVAL_MS, () -> proposeChain(adversary));
+  }
+
+  private void proposeChain(Adversary adversary) {
+    ReplicaStatus status = adversary.getStatus();
+    EpochView window =
+        new EpochView(status.epoch(), Views.getFirstView(Views.getWindow(status.view())));
+    if (!adversary.isLeader() || window.equals(lastWindow)) {
+      return;
+    }
+    lastWindow = window;
+    // The ancestors claim views of far windows, or start at the current view.
+    long view = adversary.drawInt(4) == 0 ? status.view() : 1L << (20 + adversary.drawInt(20));
+    Digest parentHash = adversary.drawDigest();
+    boolean pushesAncestors = adversary.drawInt(4) == 0;
+    for (int count = 0; count < ANCESTOR_COUNT; count++) {
+      view = adversary.findOwnView(view + 1);
+      BlockProposal ancestor = signLargeBlock(adversary, view, parentHash);
+      parentHash = ancestor.block().block().hash();
+      if (pushesAncestors) {
+        adversary.sendToSubset(ancestor);
+      }
+    }
+    long tipView = adversary.findOwnView(status.view() + 1 + adversary.drawInt(10));
+    adversary
+        .process()
+        .transmit(adversary.getPeerIds(), signLargeBlock(adversary, tipView, parentHash));
+  }
+
+  private BlockProposal signLargeBlock(Adversary adversary, long view, Digest parentHash) {
+    try {
+      Constructor<Block> constructor =
+          Block.class.getDeclaredConstructor(BlockHeader.class, byte[].class, BlockBody.class);
+      constructor.setAccessible(true);
+      Block block =
+          constructor.newInstance(adversary.createHeader(view, parentHash, BODY_HASH), BODY, null);
+      return blocks.computeIfAbsent(block.hash(), _ -> adversary.signBlock(block, List.of()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create a Block that shares its body", e);
+    }
+  }
+
+  @Override
+  public void receive(NodeProcess process, String peerId, Message message) {
+    if (message instanceof Message.BlockRequest request
+        && blocks.containsKey(request.blockHash())) {
+      process.transmit(List.of(peerId), requireNonNull(blocks.get(request.blockHash())));
+    } else {
+      process.deliver(peerId, message);
+    }
+  }
+}

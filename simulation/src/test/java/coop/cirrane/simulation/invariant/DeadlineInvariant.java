@@ -1,0 +1,36 @@
+package coop.cirrane.simulation.invariant;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.simulation.invariant.Violation.Kind;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Nothing passes after its deadline. */
+final class DeadlineInvariant {
+  /** How far a block's time may be ahead of the clocks of its voters. */
+  static final long MAX_LEAD_MS = 2_000;
+
+  private final Map<Digest, Long> deadlinesMs = new HashMap<>();
+
+  void addBlock(ExecutedBlock executed) {
+    for (SignedProposal proposal : executed.block().getBody().proposals()) {
+      deadlinesMs.put(proposal.id(), proposal.proposal().deadlineMs());
+    }
+    long timestampMs = executed.block().header().timestampMs();
+    for (Entry entry : executed.entries()) {
+      if (entry.content() instanceof Entry.Decision decision) {
+        long deadlineMs = deadlinesMs.remove(decision.proposalId());
+        Violation.check(
+            decision.outcome() != Outcome.PASSED || timestampMs <= deadlineMs,
+            Kind.LATE_PASS,
+            "%s passed %d ms after its deadline",
+            decision.proposalId(),
+            timestampMs - deadlineMs);
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package coop.cirrane.simulation.invariant;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Message.SheetVote;
+import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the offenses of which honest nodes have received both halves from the offender. A half
+ * counts if it is valid and concerns its receiver's current window, or a batch that a block opened.
+ */
+final class OffenseObserver {
+  /** The retention that docs/promises.md states, less a margin for the first half's delivery. */
+  private static final long RETENTION_MS = 25_000;
+
+  record Offense(String nodeId, long epoch, OffenseKind kind) {
+    boolean isProvedBy(Entry.Offense entry) {
+      return equals(new Offense(entry.nodeId(), entry.offenseEpoch(), entry.kind()));
+    }
+  }
+
+  /** {@code subject} is a window number or an opening hash. */
+  private record ClaimKey(String nodeId, long epoch, Object subject) {}
+
+  private final SignatureScheme scheme;
+  private final Invariants invariants;
+  private final Map<ClaimKey, Map<SignedClaim, Long>> receivedTimesMs = new HashMap<>();
+  private final Set<Offense> offenses = new HashSet<>();
+
+  OffenseObserver(SignatureScheme scheme, Invariants invariants) {
+    this.scheme = scheme;
+    this.invariants = invariants;
+  }
+
+  /** Returns the offenses that {@code message} newly completes. */
+  List<Offense> observe(SimulatedNode node, SimulatedNode sender, Message message) {
+    if (!(message instanceof Vote || message instanceof SheetVote)
+        || message.epoch() != node.getStatus().epoch()
+        || invariants.isIgnored(node, sender, message.epoch())) {
+      return List.of();
+    }
+    Epoch epoch = invariants.getEpoch(message.epoch());
+    int signerIndex = epoch.snapshot().indexOf(sender.getId());
+    Optional<SignedClaim> found =
+        signerIndex < 0 ? Optional.empty() : findClaim(node, epoch, signerIndex, message);
+    if (found.isEmpty() || !found.get().verify(scheme, epoch)) {
+      return List.of();
+    }
+    SignedClaim claim = found.get();
+    Object subject =
+        message instanceof SheetVote vote
+            ? vote.sheet().openingHash()
+            : (Object) ((Vote) message).statement().window();
+    Map<SignedClaim, Long> earlierClaims =
+        receivedTimesMs.computeIfAbsent(
+            new ClaimKey(sender.getId(), epoch.number(), subject), _ -> new LinkedHashMap<>());
+
+    if (earlierClaims.putIfAbsent(claim, invariants.getTimeMs()) != null) {
+      return List.of();
+    }
+    return earlierClaims.entrySet().stream()
+        .filter(earlier -> invariants.getTimeMs() - earlier.getValue() < RETENTION_MS)
+        .flatMap(earlier -> earlier.getKey().findOffense(claim).stream())
+        .map(kind -> new Offense(sender.getId(), epoch.number(), kind))
+        .filter(offenses::add)
+        .toList();
+  }
+
+  private Optional<SignedClaim> findClaim(
+      SimulatedNode node, Epoch epoch, int signerIndex, Message message) {
+    return switch (message) {
+      case SheetVote vote when invariants.isSheetOfKnownBatch(epoch, vote.sheet()) ->
+          Optional.of(
+              new SignedClaim.OfSheet(
+                  vote.sheet(), new Attestation.Single(signerIndex, vote.ed25519Signature())));
+      case Vote vote
+          when vote.statement().kind() != VoteKind.PROPOSE
+              && vote.statement().window() == Views.getWindow(node.getStatus().view()) ->
+          scheme
+              .aggregate(List.of(vote.signature()))
+              .map(
+                  signature ->
+                      new SignedClaim.OfVote(
+                          vote.statement(),
+                          new Attestation.Aggregate(
+                              NodeSet.of(epoch.snapshot().nodeCount(), IntStream.of(signerIndex)),
+                              signature)));
+      default -> Optional.empty();
+    };
+  }
+}
