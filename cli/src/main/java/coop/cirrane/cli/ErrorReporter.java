@@ -11,6 +11,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -53,6 +54,7 @@ record ErrorReporter(boolean isJson)
                 case OVERLOADED, UNAVAILABLE, INTERNAL -> ExitCode.UNAVAILABLE;
                 default -> ExitCode.BAD_INPUT;
               };
+          case FileSystemException e when isDiskFailure(e) -> ExitCode.UNAVAILABLE;
           case IllegalArgumentException _, FileSystemException _, JsonProcessingException _ ->
               ExitCode.BAD_INPUT;
           case IOException _, TimeoutException _, InterruptedException _ -> ExitCode.UNAVAILABLE;
@@ -75,6 +77,13 @@ record ErrorReporter(boolean isJson)
         ExitCode.UNAVAILABLE,
         "the command could not run: " + getMessage(Throwables.getRootCause(error)));
     return ExitCode.UNAVAILABLE;
+  }
+
+  /** Other failures of the file system mean a wrong path or wrong permissions. */
+  private static boolean isDiskFailure(FileSystemException failure) {
+    return failure.getClass() == FileSystemException.class
+        && !Set.of("Not a directory", "Is a directory", "File name too long")
+            .contains(String.valueOf(failure.getReason()));
   }
 
   private static String getMessage(Throwable cause) {

@@ -3,10 +3,13 @@ package coop.cirrane.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.NodeDiagnostics;
@@ -35,6 +38,7 @@ import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -51,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 public final class CirraneClient implements AutoCloseable {
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
+
+  /** How long one request waits for an outcome where no stream reaches the node. */
+  private static final Duration POLL_TIME = Duration.ofSeconds(2);
 
   private final ClientContext context;
   private final List<URI> distinctNodes;
@@ -88,12 +95,56 @@ public final class CirraneClient implements AutoCloseable {
    * receipt omits the transitions to epochs that the verifier knows; see {@link #getReceipt}.
    */
   public CompletableFuture<VerifiedReceipt> propose(SignedProposal proposal, Duration timeout) {
-    return tracker.track(proposal.id(), proposal, timeout);
+    return trackOutcome(proposal.id(), proposal, timeout);
   }
 
   /** Waits for the outcome of a proposal that was, or will be, submitted. */
   public CompletableFuture<VerifiedReceipt> awaitOutcome(Digest proposalId, Duration timeout) {
-    return tracker.track(proposalId, null, timeout);
+    return trackOutcome(proposalId, null, timeout);
+  }
+
+  private CompletableFuture<VerifiedReceipt> trackOutcome(
+      Digest proposalId, @Nullable SignedProposal proposal, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    CompletableFuture<Optional<VerifiedReceipt>> streamed =
+        tracker.track(proposalId, proposal, timeout);
+    CompletableFuture<VerifiedReceipt> result = new CompletableFuture<>();
+    streamed
+        .thenCompose(
+            receipt ->
+                receipt
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> pollOutcome(proposalId, proposal, deadlineNs)))
+        .thenApply(result::complete)
+        .exceptionally(failure -> result.completeExceptionally(Throwables.getRootCause(failure)));
+    result.whenComplete((_, _) -> streamed.cancel(false));
+    return result;
+  }
+
+  /** Submits the proposal again before each wait, because its node may have lost it. */
+  private CompletableFuture<VerifiedReceipt> pollOutcome(
+      Digest proposalId, @Nullable SignedProposal proposal, long deadlineNs) {
+    Duration timeout = Duration.ofNanos(deadlineNs - System.nanoTime());
+    CompletableFuture<?> submitted =
+        proposal == null
+            ? CompletableFuture.completedFuture(proposalId)
+            : submit(proposal, timeout);
+    return submitted
+        .thenCompose(
+            _ ->
+                requests.execute(
+                    createTarget("/v1/proposals/" + proposalId + "/receipt")
+                        .add("wait_ms", POLL_TIME.toMillis())
+                        .toGet(),
+                    POLL_TIME,
+                    Duration.ofNanos(deadlineNs - System.nanoTime()),
+                    body -> answers.verifyReceipt(Json.parse(body, Receipt.class), proposalId)))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof ApiException refusal
+                        && refusal.getError().code() == ErrorCode.NOT_FOUND
+                    ? pollOutcome(proposalId, proposal, deadlineNs)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Hands a proposal to one node. That is not a commit, and a crash of the node can lose it. */

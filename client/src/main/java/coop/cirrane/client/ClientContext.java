@@ -1,5 +1,6 @@
 package coop.cirrane.client;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Genesis;
@@ -20,6 +21,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -39,6 +41,7 @@ public final class ClientContext implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ExecutorService verifierThreads;
   private final Supplier<SslContext> tlsContext;
+  private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
 
   /** Uses one I/O thread and one verifier thread. */
@@ -115,6 +118,7 @@ public final class ClientContext implements AutoCloseable {
     int port = node.getPort() >= 0 ? node.getPort() : isTls ? 443 : 80;
     return new Bootstrap()
         .group(eventLoop)
+        .resolver(resolver)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .option(ChannelOption.TCP_NODELAY, true)
@@ -130,7 +134,18 @@ public final class ClientContext implements AutoCloseable {
                 channel.pipeline().addLast(handlers);
               }
             })
-        .connect(node.getHost(), port);
+        .connect(node.getHost(), port)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                resolver.recordFailure(node.getHost());
+              }
+            });
+  }
+
+  /** Returns {@code target} under the node's URL, whose path is the prefix of a reverse proxy. */
+  static String prefixTarget(URI node, String target) {
+    return CharMatcher.is('/').trimTrailingFrom(node.getRawPath()) + target;
   }
 
   /** Stops the threads. Close the clients first, so that their pending calls fail. */

@@ -14,6 +14,10 @@ final class Deliveries {
     unrefusedCount++;
   }
 
+  boolean isUnsent() {
+    return unrefusedCount == 0;
+  }
+
   void recordUndelivered() {
     unrefusedCount--;
   }

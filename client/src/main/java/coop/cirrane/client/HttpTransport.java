@@ -105,7 +105,7 @@ final class HttpTransport {
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
             body == null ? HttpMethod.GET : HttpMethod.POST,
-            request.target(),
+            ClientContext.prefixTarget(node, request.target()),
             body == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
     message.headers().set(HttpHeaderNames.HOST, node.getRawAuthority());
     if (body != null) {

@@ -6,13 +6,14 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A proposal whose receipt a client waits for. Confined to the client's event loop. */
 final class PendingProposal {
   /** One call that waits. Several calls can wait for one proposal, each with its own timeout. */
-  record Caller(CompletableFuture<VerifiedReceipt> result, long deadlineNs) {}
+  record Caller(CompletableFuture<Optional<VerifiedReceipt>> result, long deadlineNs) {}
 
   final Digest id;
   final List<Caller> callers = new ArrayList<>(1);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,10 @@ final class ReceiptTracker implements StreamPool.Listener {
     return pool.connect();
   }
 
-  /** Thread-safe. */
-  CompletableFuture<VerifiedReceipt> track(
+  /**
+   * Thread-safe. The result is empty if only plain HTTP reaches the nodes; nothing was sent then.
+   */
+  CompletableFuture<Optional<VerifiedReceipt>> track(
       Digest id, @Nullable SignedProposal proposal, Duration timeout) {
     var caller =
         new PendingProposal.Caller(
@@ -170,6 +173,12 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     StreamConnection connection = selectConnection(pending, nowNs);
     if (connection == null) {
+      if (pending.deliveries.isUnsent()
+          && connections.stream().allMatch(StreamConnection::isSuspect)
+          && connections.stream().anyMatch(StreamConnection::lacksUpgrade)) {
+        remove(pending);
+        pending.callers.forEach(caller -> caller.result().complete(Optional.empty()));
+      }
       return;
     }
     if (cause != null) {
@@ -292,7 +301,7 @@ final class ReceiptTracker implements StreamPool.Listener {
         pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
     pending.holders.remove(connection);
     remove(pending);
-    pending.callers.forEach(caller -> caller.result().complete(receipt));
+    pending.callers.forEach(caller -> caller.result().complete(Optional.of(receipt)));
   }
 
   private void fail(PendingProposal pending, ApiError error) {

@@ -17,7 +17,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
@@ -65,6 +67,7 @@ final class StreamConnection {
   private boolean isOpen;
   private boolean isSilent;
   private boolean isBehind;
+  private boolean lacksUpgrade;
   private long silentSinceNs;
   private long reportedLedgerSize;
   private long progressTimeNs = System.nanoTime();
@@ -85,6 +88,13 @@ final class StreamConnection {
   /** Returns whether the node answers on an open stream. */
   boolean isResponsive() {
     return isOpen && !isSilent;
+  }
+
+  /**
+   * Returns whether the last handshake got status 400, as it does from a proxy that drops Upgrade.
+   */
+  boolean lacksUpgrade() {
+    return lacksUpgrade;
   }
 
   /** Returns whether there is evidence against the node. A node that is untried has none. */
@@ -115,7 +125,7 @@ final class StreamConnection {
     }
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri(node.resolve(ApiLimits.STREAM_PATH))
+            .webSocketUri(node.resolve(ClientContext.prefixTarget(node, ApiLimits.STREAM_PATH)))
             .subprotocol(ApiLimits.STREAM_SUBPROTOCOL)
             .maxFramePayloadLength(ApiLimits.MAX_RESPONSE_BYTES)
             .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS)
@@ -274,6 +284,7 @@ final class StreamConnection {
       } else { // A node starts each stream with a pong.
         silenceDetector.recordOpen();
         isOpen = true;
+        lacksUpgrade = false;
         failureCount = 0;
         listener.onOpened(StreamConnection.this);
       }
@@ -286,6 +297,10 @@ final class StreamConnection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+      lacksUpgrade |=
+          cause instanceof WebSocketClientHandshakeException refusal
+              && refusal.response() != null
+              && refusal.response().status().equals(HttpResponseStatus.BAD_REQUEST);
       closeChannel(handlerContext.channel(), describeFailure(cause));
     }
   }

@@ -1,5 +1,7 @@
 package coop.cirrane.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
 import java.io.IOException;
@@ -24,6 +26,9 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkArgument(
+        dataDirectory == null || !dataDirectory.toString().isBlank(),
+        "--data-dir must not be empty");
     NodeConfig config = NodeConfig.read(configFile);
     CirraneNode node =
         CirraneNode.start(

@@ -31,7 +31,7 @@ final class AccessPolicy {
   }
 
   /** Throws {@link ApiException} unless the request may proceed. */
-  void checkRequest(HttpHeaders headers, boolean isOperatorOnly) {
+  void checkRequest(HttpHeaders headers, String path, boolean isOperatorOnly) {
     String host = headers.get(HttpHeaderNames.HOST, "");
     // A web page reaches a private listener under its own origin by rebinding its DNS name.
     if ((isOperatorOnly || isLoopbackOnly) && !isAllowedHost(host)) {
@@ -42,7 +42,12 @@ final class AccessPolicy {
               + "\"");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
+    // A browser sends Origin for the explorer's scripts, and a reverse proxy may have replaced
+    // Host.
     if (origin != null
+        && !path.startsWith("/explorer/")
+        && !path.startsWith("/verifier-js/")
+        && !"same-origin".equals(headers.get("sec-fetch-site"))
         && !origin.equalsIgnoreCase("http://" + host)
         && !origin.equalsIgnoreCase("https://" + host)) {
       throw new ApiException(

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;
+import coop.cirrane.node.runtime.FileDescriptors;
 import coop.cirrane.node.transport.Addresses;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -44,7 +45,7 @@ public final class ApiServer implements AutoCloseable {
   private final InetSocketAddress address;
   private final @Nullable SslContext tlsContext;
   private final Router router = new Router();
-  private final ConnectionGuard.Totals connectionTotals = new ConnectionGuard.Totals();
+  private final ConnectionGuard.Totals connectionTotals;
   private final ExecutorService requestThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("api-request").factory());
   private final ExecutorService receiptThread =
@@ -65,6 +66,9 @@ public final class ApiServer implements AutoCloseable {
         !address.isUnresolved(),
         "cannot resolve the API's listen_address %s",
         config.listenAddress());
+    int nodeCount = node.ledger().getFinalizedState().epoch().snapshot().nodeCount();
+    FileDescriptors.checkLimit(nodeCount);
+    connectionTotals = new ConnectionGuard.Totals(FileDescriptors.getListenerShare(nodeCount));
     tlsContext = createTlsContext(config);
     ApiMetrics metrics = new ApiMetrics(node.meterRegistry());
     gateway = new ReplicaGateway(node);

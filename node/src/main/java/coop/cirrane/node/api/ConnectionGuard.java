@@ -22,10 +22,14 @@ final class ConnectionGuard extends ChannelDuplexHandler {
 
   /** The state that all connections of a server share. */
   static final class Totals {
-    private final FairLimiter<InetAddress> connections = new FairLimiter<>(MAX_CONNECTION_COUNT);
+    private final FairLimiter<InetAddress> connections;
     private final FairLimiter<InetAddress> bufferedBytes = new FairLimiter<>(MAX_BUFFERED_BYTES);
     private final FairLimiter<InetAddress> unsentBytes = new FairLimiter<>(MAX_UNSENT_BYTES);
     private final AtomicLong sentByteCount = new AtomicLong();
+
+    Totals(int descriptorCount) {
+      connections = new FairLimiter<>(Math.min(MAX_CONNECTION_COUNT, descriptorCount));
+    }
 
     long getSentByteCount() {
       return sentByteCount.get();

@@ -87,14 +87,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     QueryStringDecoder target =
         QueryStringDecoder.builder().semicolonIsNormalChar(true).build(message.uri());
     if (target.rawPath().equals(ApiLimits.STREAM_PATH)) {
-      services.accessPolicy().checkRequest(message.headers(), false);
+      services.accessPolicy().checkRequest(message.headers(), target.rawPath(), false);
       services.monitor().checkNotHalted();
       new StreamSocket(services.streamServices(), guard, context.channel())
           .upgrade(context, message);
       return;
     }
     Router.Match match = services.router().match(message.method().name(), target.rawPath());
-    services.accessPolicy().checkRequest(message.headers(), match.route().isOperatorOnly());
+    services
+        .accessPolicy()
+        .checkRequest(message.headers(), target.rawPath(), match.route().isOperatorOnly());
     if (!DiagnosticRoutes.PATHS_SERVED_WHILE_HALTED.contains(target.rawPath())) {
       services.monitor().checkNotHalted();
     }

@@ -128,7 +128,11 @@ public final class ConfigFiles {
           @Override
           public Path deserialize(JsonParser parser, DeserializationContext context)
               throws IOException {
-            return directory.resolve(context.readValue(parser, String.class)).normalize();
+            String path = context.readValue(parser, String.class);
+            if (path.isBlank()) {
+              throw JsonMappingException.from(parser, "a path must not be empty");
+            }
+            return directory.resolve(path).normalize();
           }
         });
     return Json.MAPPER

@@ -21,6 +21,11 @@ public final class SecretFiles {
       PosixFilePermissions.fromString("rw-------");
   private static final Set<PosixFilePermission> OTHERS =
       PosixFilePermissions.fromString("---rwxrwx");
+
+  /** Kubernetes mounts a secret with this mode for the group of the pod. */
+  private static final Set<PosixFilePermission> MOUNTED_SECRET =
+      PosixFilePermissions.fromString("r--r-----");
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private SecretFiles() {}
@@ -33,11 +38,14 @@ public final class SecretFiles {
     DurableFiles.syncParent(file);
   }
 
-  /** Reads {@code file}, and refuses one that its group or other users can access. */
+  /**
+   * Reads {@code file}, and refuses one that its group or other users can access, unless it has
+   * mode 0440.
+   */
   public static String read(Path file) throws IOException {
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
     checkArgument(
-        Collections.disjoint(permissions, OTHERS),
+        Collections.disjoint(permissions, OTHERS) || permissions.equals(MOUNTED_SECRET),
         "%s has permissions %s, but only its owner may access it; run: chmod 600 %s",
         file,
         PosixFilePermissions.toString(permissions),

@@ -3,7 +3,9 @@ package coop.cirrane.node.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 
 /** Parses addresses of the form {@code host:port}. */
 public final class Addresses {
@@ -26,7 +28,20 @@ public final class Addresses {
 
   /** Looks up the host, which can block. An unknown host gives an unresolved address. */
   public static InetSocketAddress resolve(String address) {
+    return resolve(address, 0);
+  }
+
+  /**
+   * Like {@link #resolve}, but each failure moves to the next address of a host that has several.
+   */
+  static InetSocketAddress resolve(String address, int failureCount) {
     HostAndPort parsed = HostAndPort.fromString(address);
-    return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+    try {
+      InetAddress[] addresses = InetAddress.getAllByName(parsed.getHost());
+      return new InetSocketAddress(
+          addresses[Math.floorMod(failureCount, addresses.length)], parsed.getPort());
+    } catch (UnknownHostException e) {
+      return InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort());
+    }
   }
 }

@@ -37,7 +37,6 @@ final class PeerSockets implements AutoCloseable {
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
   private static final int ACCEPTS_PER_INTERVAL = 5;
   private static final long ACCEPT_INTERVAL_MS = 20;
-  private static final int MAX_RESOLVER_THREAD_COUNT = 4;
 
   private static final ImmutableMap<ChannelOption<?>, Object> OPTIONS =
       ImmutableMap.<ChannelOption<?>, Object>builder()
@@ -63,10 +62,11 @@ final class PeerSockets implements AutoCloseable {
 
   private final EventLoop eventLoop;
 
-  /** Name lookups block. The threads exist only once an address is not an IP literal. */
+  /**
+   * Name lookups block, and a slow one must not delay another peer. A peer has one dial at a time.
+   */
   private final ExecutorService resolver =
-      Executors.newFixedThreadPool(
-          MAX_RESOLVER_THREAD_COUNT, Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
   PeerSockets(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -95,8 +95,8 @@ final class PeerSockets implements AutoCloseable {
   }
 
   /** Dials {@code address}. The channel is closed if that fails, also if the name is unknown. */
-  void connect(String address, Consumer<Channel> initializeChannel) {
-    Runnable connect = () -> connect(Addresses.resolve(address), initializeChannel);
+  void connect(String address, int failureCount, Consumer<Channel> initializeChannel) {
+    Runnable connect = () -> connect(Addresses.resolve(address, failureCount), initializeChannel);
     if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())) {
       connect.run();
     } else {

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.FileDescriptors;
 import coop.cirrane.node.runtime.ReplicaThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -183,7 +184,10 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   private void dial(Peer peer) {
-    sockets.connect(requireNonNull(peer.address), channel -> initializeChannel(channel, peer));
+    sockets.connect(
+        requireNonNull(peer.address),
+        peer.failedDialCount,
+        channel -> initializeChannel(channel, peer));
   }
 
   private void initializeChannel(Channel channel, @Nullable Peer dialedPeer) {
@@ -193,7 +197,9 @@ public final class PeerTransport implements AutoCloseable {
     channel.closeFuture().addListener(_ -> thread.execute(() -> onClosed(connection)));
     if (dialedPeer == null) {
       unauthenticatedConnections.add(connection);
-      if (unauthenticatedConnections.size() > Limits.MAX_NODE_COUNT) {
+      if (unauthenticatedConnections.size()
+          > Math.min(
+              Limits.MAX_NODE_COUNT, FileDescriptors.getListenerShare(peers.getAll().size()))) {
         Connection oldest = unauthenticatedConnections.iterator().next();
         unauthenticatedConnections.remove(oldest);
         oldest.close();

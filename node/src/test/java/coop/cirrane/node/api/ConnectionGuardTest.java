@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConnectionGuardTest {
-  private final ConnectionGuard.Totals totals = new ConnectionGuard.Totals();
+  private final ConnectionGuard.Totals totals = new ConnectionGuard.Totals(Integer.MAX_VALUE);
   private final List<ChannelPromise> unsentWrites = new ArrayList<>();
   private int readCount;
 

@@ -79,6 +79,8 @@ class NodeConfigTest {
         assertThrows(IllegalArgumentException.class, () -> SigningKeys.read(file))
             .getMessage()
             .contains("signing_keys"));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+    assertEquals(key.toMemberInfo(), MemberKey.read(file).toMemberInfo());
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
     assertTrue(
         assertThrows(IllegalArgumentException.class, () -> MemberKey.read(file))
