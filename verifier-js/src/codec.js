@@ -125,6 +125,28 @@ export const CHOICES = defineText(
 );
 
 /**
+ * Returns the binary form of a leaf's ballots: their range if it is dense, else their gaps.
+ *
+ * @param {number} firstPosition
+ * @param {string} choices starts and ends with a ballot
+ */
+export function encodeSparseChoices(firstPosition, choices) {
+  const items = [];
+  let gap = firstPosition;
+  for (const choice of choices) {
+    if (choice === "-") {
+      gap++;
+    } else {
+      items.push(encodeCount(4 * gap + CHOICE_CHARACTERS.indexOf(choice)));
+      gap = 0;
+    }
+  }
+  return choices.length + 12 <= 4 * items.length
+    ? encodeCount(0) + encodeCount(firstPosition) + CHOICES.encode(choices)
+    : encodeCount(items.length) + items.join("");
+}
+
+/**
  * @template {string} const N
  * @param {N[]} names
  * @param {number} firstCode the u8 of names[0]

@@ -1,10 +1,12 @@
 import { fromHex } from "./bytes.js";
+import { encodeSparseChoices } from "./codec.js";
 import { checkEqual, checkProof, UnsupportedRulesError } from "./errors.js";
-import { encodeTag, hashTagged, HEADER, I64, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
+import { encodeTag, hashTagged, HEADER, I32, I64, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
+import { computeRoot } from "./merkle.js";
 import { decodeBlsKey, verifyBlsAggregate, verifyEd25519 } from "./primitives.js";
 import { applyChanges, hashSnapshot, sumWeights, validateSnapshot } from "./snapshot.js";
 
-/** @import { Attestation, Head, Header, Node, Sheet, Snapshot, Statement, Transition } from "./formats.js" */
+/** @import { Attestation, Head, Header, Leaf, Node, Snapshot, Statement, Transition } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
@@ -64,12 +66,21 @@ export class Epoch {
   }
 
   /**
+   * Verifies a sheet or a leaf of a ballot set, and returns its signers.
+   *
    * @param {string} path
-   * @param {Sheet} sheet
-   * @param {Attestation} attestation
+   * @param {string} openingHash
+   * @param {Leaf | ({choices: string} & Attestation)} ballot
    */
-  verifySheet(path, sheet, attestation) {
-    return this.#verifyAttestation(path, encodeTag("sheet") + this.#scope + SHEET.encode(sheet), attestation);
+  verifyBallot(path, openingHash, ballot) {
+    if (!("first_position" in ballot)) {
+      const sheet = SHEET.encode({ opening_hash: openingHash, choices: ballot.choices });
+      return this.#verifyAttestation(path, encodeTag("sheet") + this.#scope + sheet, ballot);
+    }
+    const leaf = openingHash + encodeSparseChoices(ballot.first_position, ballot.choices);
+    const root = computeRoot(`${path}.set_path`, leaf, ballot.set_index, ballot.set_size, ballot.set_path);
+    const message = encodeTag("ballot_set") + this.#scope + I32.encode(ballot.set_size) + root;
+    return this.#verifyAttestation(path, message, ballot);
   }
 
   /**

@@ -1,6 +1,6 @@
 import { verifyTransitions, WINDOW_SIZE } from "./epoch.js";
 import { checkProof } from "./errors.js";
-import { CLAIM, EVIDENCE, hashTagged } from "./formats.js";
+import { CLAIM, EVIDENCE, expandChoices, hashTagged } from "./formats.js";
 
 /** @import { Claim, EvidenceProof, Sheet, Statement } from "./formats.js" */
 
@@ -19,7 +19,9 @@ export function verifyEvidence(genesis, { evidence, transitions }) {
     const claim = evidence[field];
     const path = `evidence.${field}`;
     return new Set(
-      "opening_hash" in claim ? epoch.verifySheet(path, claim, claim) : epoch.verifyVote(path, claim, claim),
+      "opening_hash" in claim
+        ? epoch.verifyBallot(path, claim.opening_hash, claim)
+        : epoch.verifyVote(path, claim, claim),
     );
   });
   const offenders = [...firstSigners].filter((node) => secondSigners.has(node));
@@ -65,10 +67,11 @@ function findStatementOffenseKind(first, second) {
  * @param {Sheet} second
  */
 function haveConflictingChoice(first, second) {
+  const otherChoices = expandChoices(second);
   return (
     first.opening_hash === second.opening_hash &&
-    [...first.choices].some((choice, position) => {
-      const otherChoice = second.choices[position] ?? "-";
+    [...expandChoices(first)].some((choice, position) => {
+      const otherChoice = otherChoices[position] ?? "-";
       return choice !== "-" && otherChoice !== "-" && choice !== otherChoice;
     })
   );

@@ -15,9 +15,11 @@ import {
   defineString,
   defineU8,
   defineUnion,
+  encodeSparseChoices,
   encodeString,
   VERSION,
 } from "./codec.js";
+import { checkFormat } from "./errors.js";
 import { sha256 } from "./primitives.js";
 
 /** @import { ValueOf } from "./codec.js" */
@@ -164,6 +166,47 @@ function defineAttested(fields) {
   );
 }
 
+const LEAF_PATH_FIELDS = {
+  set_index: defineCount(),
+  set_size: defineCount(1, 256),
+  set_path: PATH,
+  signer_index: defineCount(),
+  signature: ED25519_SIGNATURE,
+};
+const LEAF_FIELDS = { first_position: defineCount(), choices: CHOICES, ...LEAF_PATH_FIELDS };
+
+/**
+ * A leaf of a ballot set with its path. Its two fields for the choices share one encoding.
+ *
+ * @template {Record<string, import("./codec.js").Codec<any>>} F
+ * @param {F} fields followed by the fields of the leaf
+ */
+function defineLeaf(fields) {
+  const record = defineRecord({ ...fields, ...LEAF_FIELDS });
+  /** @type {typeof record} */
+  const codec = {
+    parse(value, path) {
+      const leaf = record.parse(value, path);
+      const { first_position, choices } = /** @type {Leaf} */ (leaf);
+      checkFormat(
+        !/^-|-$/.test(choices) && first_position + choices.length <= MAX_BATCH_SIZE,
+        `${path}.choices must start and end with a ballot, at positions below ${MAX_BATCH_SIZE}`,
+      );
+      return leaf;
+    },
+    encode: (/** @type {any} */ leaf) =>
+      defineRecord(fields).encode(leaf) +
+      "00" +
+      encodeSparseChoices(leaf.first_position, leaf.choices) +
+      defineRecord(LEAF_PATH_FIELDS).encode(leaf),
+  };
+  return codec;
+}
+
+const BALLOT = defineUnion({ sheet: defineAttested({ choices: CHOICES }), leaf: defineLeaf({}) }, (object) =>
+  "first_position" in object ? "leaf" : "sheet",
+);
+
 const ENTRY_FIELDS = { index: I64, previous_hash: HASH, epoch: I64, timestamp_ms: I64 };
 // A receipt proves only decisions, so the other two kinds of entry have no layout here.
 const DECISION_FIELDS = {
@@ -216,8 +259,9 @@ export const CLAIM = defineUnion(
   {
     statement: defineAttested({ claim_code: defineDiscriminator(0), ...STATEMENT_FIELDS }),
     sheet: defineAttested({ claim_code: defineDiscriminator(1), ...SHEET_FIELDS }),
+    leaf: defineLeaf({ claim_code: defineDiscriminator(2), opening_hash: HASH }),
   },
-  (object) => ("opening_hash" in object ? "sheet" : "statement"),
+  (object) => ("first_position" in object ? "leaf" : "opening_hash" in object ? "sheet" : "statement"),
 );
 export const EVIDENCE = defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM });
 
@@ -227,7 +271,7 @@ export const RECEIPT = defineRecord({
   entry: DECISION_ENTRY,
   opening_header: HEADER,
   batch_path: PATH,
-  ballots: defineList(defineAttested({ choices: CHOICES }), MAX_NODE_COUNT),
+  ballots: defineList(BALLOT, MAX_NODE_COUNT),
   inclusion_path: PATH,
   head: HEAD,
   transitions: TRANSITIONS,
@@ -246,6 +290,8 @@ export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS }
  * @typedef {ValueOf<typeof TRANSITION>} Transition
  * @typedef {ValueOf<typeof STATEMENT>} Statement
  * @typedef {ValueOf<typeof SHEET>} Sheet
+ * @typedef {{[K in keyof typeof LEAF_FIELDS]: ValueOf<(typeof LEAF_FIELDS)[K]>}} Leaf
+ * @typedef {ValueOf<typeof BALLOT>} Ballot
  * @typedef {ValueOf<typeof CLAIM>} Claim
  * @typedef {ValueOf<typeof KEY_CHANGE>} KeyChange
  * @typedef {ValueOf<typeof SIGNED_PROPOSAL>} Proposal
@@ -253,6 +299,15 @@ export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS }
  * @typedef {ValueOf<typeof EVIDENCE_PROOF>} EvidenceProof
  * @typedef {{signer_index: number, signature: string} | {node_count: number, signers: string, signature: string}} Attestation
  */
+
+/**
+ * Returns the choices of a sheet, or those of a leaf from position 0 to its last ballot.
+ *
+ * @param {{choices: string, first_position?: number}} ballot
+ */
+export function expandChoices({ choices, first_position = 0 }) {
+  return "-".repeat(first_position) + choices;
+}
 
 /** @param {string} name */
 export function encodeTag(name) {

@@ -2,7 +2,7 @@ import { fromHex } from "./bytes.js";
 import { CHOICES } from "./codec.js";
 import { hashHeader, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
-import { DECISION_ENTRY, encodeTag, hashTagged, I32 } from "./formats.js";
+import { DECISION_ENTRY, encodeTag, expandChoices, hashTagged, I32 } from "./formats.js";
 import { computeRoot } from "./merkle.js";
 import { verifyEd25519 } from "./primitives.js";
 import { computeProposalId, describeDecision, verifyChanges } from "./proposal.js";
@@ -112,10 +112,16 @@ function verifyBallots(epoch, { ballots, entry, opening_header }) {
   const choiceByNode = new Map();
   ballots.forEach((ballot, index) => {
     const path = `ballots[${index}]`;
-    checkEqual(`the length of ${path}.choices`, ballot.choices.length, opening_header.batch_size);
-    const choice = ballot.choices[entry.position];
+    const choices = expandChoices(ballot);
+    if ("first_position" in ballot) {
+      checkProof(epoch.rulesVersion > 1, `${path} is a leaf, which rules version 1 does not have`);
+      checkProof(choices.length <= opening_header.batch_size, `${path} has a position that its batch lacks`);
+    } else {
+      checkEqual(`the length of ${path}.choices`, choices.length, opening_header.batch_size);
+    }
+    const choice = choices[entry.position] ?? BLANK;
     checkProof(choice !== BLANK, `${path} is blank at position ${entry.position}`);
-    const signers = epoch.verifySheet(path, { opening_hash: entry.opening_hash, choices: ballot.choices }, ballot);
+    const signers = epoch.verifyBallot(path, entry.opening_hash, ballot);
     const newSigners = signers.filter((node) => !choiceByNode.has(node));
     checkProof(newSigners.length > 0, `${path} has no signer that is not counted already`);
     for (const node of newSigners) choiceByNode.set(node, choice);

@@ -1,5 +1,10 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.SparseChoices;
+import java.util.TreeMap;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -229,6 +234,30 @@ public final class TestNetwork {
     return new BallotRecord(
         choices,
         attest(epoch, new Sheet(openingHash, choices).toSignedBytes(epoch.id()), nodeIndexes));
+  }
+
+  /** Signs one leaf per batch. See {@link #parseChoices}. */
+  public BallotSet signSet(Epoch epoch, int nodeIndex, Map<Digest, String> choicesByBatch) {
+    List<BallotLeaf> leaves =
+        new TreeMap<>(choicesByBatch).entrySet().stream()
+            .map(leaf -> new BallotLeaf(leaf.getKey(), SparseChoices.of(parseChoices(leaf.getValue()))))
+            .toList();
+    return new BallotSet(
+        nodeIndex,
+        leaves,
+        getEd25519Signer(epoch.snapshot().getNode(nodeIndex).nodeId())
+            .sign(BallotSet.toSignedBytes(epoch.id(), leaves)));
+  }
+
+  public LateBallots signLateBallots(
+      Epoch epoch, int nodeIndex, int sequence, Digest proposalId, Choice choice) {
+    List<LateBallots.Item> items = List.of(new LateBallots.Item(proposalId, choice));
+    return new LateBallots(
+        nodeIndex,
+        sequence,
+        items,
+        getEd25519Signer(epoch.snapshot().getNode(nodeIndex).nodeId())
+            .sign(LateBallots.toSignedBytes(epoch.id(), sequence, items)));
   }
 
   /** Returns a head that all nodes of {@code epoch} have signed. */

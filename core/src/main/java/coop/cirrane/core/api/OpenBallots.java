@@ -1,5 +1,7 @@
 package coop.cirrane.core.api;
 
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -17,22 +19,13 @@ public record OpenBallots(
     BlockHeader openingHeader,
     int position,
     List<Digest> batchPath,
-    List<BallotRecord> ballots,
+    List<BallotProof> ballots,
     List<EpochTransition> transitions) {
 
   /** Counts each node's first ballot. */
   public Tally toTally(Epoch epoch) {
-    int nodeCount = epoch.snapshot().nodeCount();
-    Choice[] choices = new Choice[nodeCount];
-    Arrays.fill(choices, Choice.BLANK);
-    for (BallotRecord record : ballots) {
-      record
-          .attestation()
-          .streamSigners()
-          .filter(nodeIndex -> choices[nodeIndex] == Choice.BLANK)
-          .forEach(nodeIndex -> choices[nodeIndex] = record.choices().get(position));
-    }
-    ChoiceVector counted = ChoiceVector.create(nodeCount, nodeIndex -> choices[nodeIndex]);
+    ChoiceVector counted =
+        BallotColumn.count(epoch.snapshot(), ballots, position, Long.MAX_VALUE).choicesByNode();
     return Tally.create(epoch, proposal, null, counted, counted);
   }
 }

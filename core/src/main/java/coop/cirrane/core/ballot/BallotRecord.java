@@ -1,5 +1,6 @@
 package coop.cirrane.core.ballot;
 
+import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -9,7 +10,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.crypto.SignatureScheme;
 
 /** One sheet as the chain records it: signed by a single node or by a group. */
-public record BallotRecord(ChoiceVector choices, Attestation attestation) implements Encodable {
+public record BallotRecord(ChoiceVector choices, Attestation attestation) implements BallotProof {
   public static BallotRecord read(ByteReader reader) {
     return new BallotRecord(ChoiceVector.read(reader), Attestation.read(reader));
   }
@@ -19,8 +20,18 @@ public record BallotRecord(ChoiceVector choices, Attestation attestation) implem
     writer.write(choices).write(attestation);
   }
 
-  public boolean verify(SignatureScheme scheme, Epoch epoch, Digest openingHash) {
-    return attestation.verify(
-        scheme, epoch, new Sheet(openingHash, choices).toSignedBytes(epoch.id()));
+  @Override
+  public Choice getChoice(int position) {
+    return choices.get(position);
+  }
+
+  @Override
+  public boolean fitsBatchSize(int batchSize) {
+    return choices.size() == batchSize;
+  }
+
+  @Override
+  public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
+    return new Sheet(openingHash, choices).toSignedBytes(epochId);
   }
 }

@@ -36,6 +36,29 @@ public final class ChoiceVector implements Encodable {
     return new ChoiceVector(size, new byte[Math.ceilDiv(size, 4)]);
   }
 
+  /** Builds one vector, which starts blank. A position's first ballot stands. */
+  public static final class Builder {
+    private final int size;
+    private final byte[] packed;
+
+    public Builder(int size) {
+      this.size = size;
+      packed = new byte[Math.ceilDiv(size, 4)];
+    }
+
+    public void set(int index, Choice choice) {
+      int shift = (Objects.checkIndex(index, size) & 3) << 1;
+      if (((packed[index >> 2] >> shift) & 3) == 0) {
+        packed[index >> 2] |= (byte) (choice.ordinal() << shift);
+      }
+    }
+
+    /** The builder must not be used afterwards. */
+    public ChoiceVector build() {
+      return new ChoiceVector(size, packed);
+    }
+  }
+
   public static ChoiceVector read(ByteReader reader) {
     int size = reader.readCount(Limits.MAX_BATCH_SIZE);
     byte[] packed = reader.readFixed(Math.ceilDiv(size, 4));
@@ -76,6 +99,32 @@ public final class ChoiceVector implements Encodable {
       merged[index] = (byte) (packed[index] | (later.packed[index] & ~maskBallots(packed[index])));
     }
     return new ChoiceVector(size, merged);
+  }
+
+  /** Returns this vector, blank wherever {@code earlier}, of the same size, has a ballot. */
+  public ChoiceVector subtract(ChoiceVector earlier) {
+    checkArgument(size == earlier.size, "vector sizes differ: %s and %s", size, earlier.size);
+    byte[] remainder = new byte[packed.length];
+    for (int index = 0; index < remainder.length; index++) {
+      remainder[index] = (byte) (packed[index] & ~maskBallots(earlier.packed[index]));
+    }
+    return new ChoiceVector(size, remainder);
+  }
+
+  /** Returns the first position from {@code fromIndex} on that is not blank, or -1. */
+  public int findNextBallot(int fromIndex) {
+    for (int index = fromIndex; index < size; index = (index | 3) + 1) {
+      int choices = Byte.toUnsignedInt(packed[index >> 2]) >>> ((index & 3) << 1);
+      if (choices != 0) {
+        return index + Integer.numberOfTrailingZeros(choices) / 2;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns {@code length} choices from {@code firstIndex} on. */
+  public ChoiceVector copyRange(int firstIndex, int length) {
+    return firstIndex == 0 && length == size ? this : create(length, index -> get(firstIndex + index));
   }
 
   /** Returns whether this vector has a ballot where {@code earlier}, of the same size, is blank. */

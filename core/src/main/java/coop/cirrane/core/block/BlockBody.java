@@ -1,5 +1,8 @@
 package coop.cirrane.core.block;
 
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
+import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.codec.ByteReader;
@@ -22,8 +25,13 @@ public record BlockBody(
     List<BatchBallots> ballots,
     List<Withdrawal> withdrawals,
     List<Evidence> evidence,
-    List<Rejoin> rejoins)
+    List<Rejoin> rejoins,
+    List<BallotSet> ballotSets,
+    List<LateBallots> lateBallots)
     implements Encodable {
+  /** Starts a body that has ballot sets or late ballots. No carry-over count has this value. */
+  private static final int VERSION_2_MARKER = Limits.MAX_BATCH_SIZE + 1;
+
   public static final BlockBody EMPTY =
       new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of());
 
@@ -33,6 +41,24 @@ public record BlockBody(
     withdrawals = List.copyOf(withdrawals);
     evidence = List.copyOf(evidence);
     rejoins = List.copyOf(rejoins);
+    ballotSets = List.copyOf(ballotSets);
+    lateBallots = List.copyOf(lateBallots);
+  }
+
+  /** Creates a body without ballot sets and late ballots, which has the layout of version 1. */
+  public BlockBody(
+      int carryOverCount,
+      List<SignedProposal> proposals,
+      List<BatchBallots> ballots,
+      List<Withdrawal> withdrawals,
+      List<Evidence> evidence,
+      List<Rejoin> rejoins) {
+    this(carryOverCount, proposals, ballots, withdrawals, evidence, rejoins, List.of(), List.of());
+  }
+
+  /** Returns whether the body holds what a version 1 epoch refuses. */
+  public boolean hasVersion2Ballots() {
+    return !ballotSets.isEmpty() || !lateBallots.isEmpty();
   }
 
   public static BlockBody ofProposals(List<SignedProposal> proposals) {
@@ -62,17 +88,28 @@ public record BlockBody(
   }
 
   public static BlockBody read(ByteReader reader) {
-    return new BlockBody(
-        reader.readCount(Limits.MAX_BATCH_SIZE),
+    int firstCount = reader.readCount(VERSION_2_MARKER);
+    boolean isVersion2 = firstCount == VERSION_2_MARKER;
+    BlockBody body = new BlockBody(
+        isVersion2 ? reader.readCount(Limits.MAX_BATCH_SIZE) : firstCount,
         reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
         reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BatchBallots::read),
         reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, Withdrawal::read),
         reader.readList(Limits.MAX_EVIDENCE_PER_BLOCK, Evidence::read),
-        reader.readList(Limits.MAX_REJOINS_PER_BLOCK, Rejoin::read));
+        reader.readList(Limits.MAX_REJOINS_PER_BLOCK, Rejoin::read),
+        isVersion2 ? BallotSet.readAll(reader, Limits.MAX_BALLOT_RECORDS_PER_BLOCK) : List.of(),
+        isVersion2 ? reader.readList(LateBallots.MAX_COUNT_PER_BLOCK, LateBallots::read) : List.of());
+    checkArgument(
+        body.hasVersion2Ballots() == isVersion2,
+        "a body without ballot sets and late ballots must have the version 1 layout");
+    return body;
   }
 
   @Override
   public void write(ByteWriter writer) {
+    if (hasVersion2Ballots()) {
+      writer.writeCount(VERSION_2_MARKER);
+    }
     writer
         .writeCount(carryOverCount)
         .writeList(proposals)
@@ -80,5 +117,9 @@ public record BlockBody(
         .writeList(withdrawals)
         .writeList(evidence)
         .writeList(rejoins);
+    if (hasVersion2Ballots()) {
+      BallotSet.writeAll(writer, ballotSets);
+      writer.writeList(lateBallots);
+    }
   }
 }

@@ -16,6 +16,8 @@ public enum Domain {
   BODY,
   VOTE,
   SHEET,
+  BALLOT_SET,
+  LATE_BALLOTS,
   BALLOTS,
   REJOIN,
   EVIDENCE,

@@ -1,5 +1,10 @@
 package coop.cirrane.core.evidence;
 
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -12,7 +17,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.Optional;
 
-/** A vote or a sheet with its signers: one half of a piece of evidence. */
+/** A vote, a sheet or a leaf with its signers: one half of a piece of evidence. */
 public sealed interface SignedClaim extends Encodable {
   Attestation attestation();
 
@@ -28,9 +33,11 @@ public sealed interface SignedClaim extends Encodable {
   }
 
   static SignedClaim read(ByteReader reader) {
-    return reader.readBoolean()
-        ? new OfSheet(Sheet.read(reader), Attestation.read(reader))
-        : new OfVote(Statement.read(reader), Attestation.read(reader));
+    return switch (reader.readTag(3)) {
+      case 0 -> new OfVote(Statement.read(reader), Attestation.read(reader));
+      case 1 -> new OfSheet(Sheet.read(reader), Attestation.read(reader));
+      default -> new OfLeaf(Digest.read(reader), LeafProof.read(reader));
+    };
   }
 
   /** A signed consensus statement. */
@@ -70,12 +77,74 @@ public sealed interface SignedClaim extends Encodable {
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeBoolean(false).write(statement).write(attestation);
+      writer.writeByte(0).write(statement).write(attestation);
+    }
+  }
+
+  /** Signed ballots on one batch. Sheets and leaves conflict with each other alike. */
+  sealed interface OfBallots extends SignedClaim {
+    static OfBallots create(Digest openingHash, BallotProof proof) {
+      return switch (proof) {
+        case BallotRecord record ->
+            new OfSheet(new Sheet(openingHash, record.choices()), record.attestation());
+        case LeafProof leaf -> new OfLeaf(openingHash, leaf);
+      };
+    }
+
+    /** Returns the ballots. Those of a leaf end at its last ballot, not at the batch size. */
+    Sheet sheet();
+
+    @Override
+    default Optional<OffenseKind> findOffense(SignedClaim other) {
+      return other instanceof OfBallots signed && sheet().conflictsWith(signed.sheet())
+          ? Optional.of(OffenseKind.CONFLICTING_BALLOTS)
+          : Optional.empty();
+    }
+  }
+
+  /** One leaf of a signed ballot set. */
+  record OfLeaf(Digest openingHash, LeafProof proof) implements OfBallots {
+    public static OfLeaf fromSet(BallotSet set, int leafIndex) {
+      return new OfLeaf(
+          set.leaves().get(leafIndex).openingHash(), set.proveLeaf(leafIndex, set.buildTree()));
+    }
+
+    @Override
+    public Sheet sheet() {
+      return new Sheet(openingHash, proof.choices().toVector(proof.choices().getEndPosition()));
+    }
+
+    @Override
+    public Attestation attestation() {
+      return proof.attestation();
+    }
+
+    /** Requires a single attestation, since a set has one signer. */
+    @Override
+    public SignedClaim withAttestation(Attestation replacement) {
+      return new OfLeaf(
+          openingHash,
+          new LeafProof(
+              proof.choices(),
+              proof.setIndex(),
+              proof.setSize(),
+              proof.setPath(),
+              (Attestation.Single) replacement));
+    }
+
+    @Override
+    public byte[] toSignedBytes(EpochId epochId) {
+      return proof.toSignedBytes(epochId, openingHash);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(2).write(openingHash).write(proof);
     }
   }
 
   /** A signed ballot sheet. */
-  record OfSheet(Sheet sheet, Attestation attestation) implements SignedClaim {
+  record OfSheet(Sheet sheet, Attestation attestation) implements OfBallots {
     @Override
     public SignedClaim withAttestation(Attestation replacement) {
       return new OfSheet(sheet, replacement);
@@ -86,16 +155,11 @@ public sealed interface SignedClaim extends Encodable {
       return sheet.toSignedBytes(epochId);
     }
 
-    @Override
-    public Optional<OffenseKind> findOffense(SignedClaim other) {
-      return other instanceof OfSheet signed && sheet.conflictsWith(signed.sheet)
-          ? Optional.of(OffenseKind.CONFLICTING_BALLOTS)
-          : Optional.empty();
-    }
+    
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeBoolean(true).write(sheet).write(attestation);
+      writer.writeByte(1).write(sheet).write(attestation);
     }
   }
 }

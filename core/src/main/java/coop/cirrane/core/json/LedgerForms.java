@@ -1,5 +1,6 @@
 package coop.cirrane.core.json;
 
+import coop.cirrane.core.ballot.BallotProof;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -112,10 +113,10 @@ final class LedgerForms {
     addObjectForm(module, Head.class, "head", VoteForms::writeHead, VoteForms::readHead);
     addObjectForm(
         module,
-        BallotRecord.class,
+        BallotProof.class,
         "ballot",
-        VoteForms::writeBallotRecord,
-        VoteForms::readBallotRecord);
+        VoteForms::writeBallotProof,
+        VoteForms::readBallotProof);
     addObjectForm(
         module, Evidence.class, "evidence", VoteForms::writeEvidence, VoteForms::readEvidence);
     addObjectForm(module, Entry.class, "entry", ReceiptForms::writeEntry, ReceiptForms::readEntry);

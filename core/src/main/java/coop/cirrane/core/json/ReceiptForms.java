@@ -96,7 +96,7 @@ final class ReceiptForms {
         .putObject("entry", receipt.entry(), ReceiptForms::writeEntry)
         .putObject("opening_header", receipt.openingHeader(), VoteForms::writeHeader)
         .putDigests("batch_path", receipt.batchPath())
-        .putObjects("ballots", receipt.ballots(), VoteForms::writeBallotRecord)
+        .putObjects("ballots", receipt.ballots(), VoteForms::writeBallotProof)
         .putDigests("inclusion_path", receipt.inclusionPath())
         .putObject("head", receipt.head(), VoteForms::writeHead)
         .putObjects("transitions", receipt.transitions(), EpochForms::writeTransition);
@@ -108,7 +108,7 @@ final class ReceiptForms {
         in.getObject("proposal", ProposalForms::readSignedProposal),
         in.getObject("opening_header", VoteForms::readHeader),
         in.getDigests("batch_path"),
-        in.getObjects("ballots", Limits.MAX_NODE_COUNT, VoteForms::readBallotRecord),
+        in.getObjects("ballots", Limits.MAX_NODE_COUNT, VoteForms::readBallotProof),
         in.getObject("entry", ReceiptForms::readEntry),
         in.getDigests("inclusion_path"),
         in.getObject("head", VoteForms::readHead),

@@ -1,5 +1,9 @@
 package coop.cirrane.core.json;
 
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.codec.Digest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
@@ -90,11 +94,13 @@ final class VoteForms {
   }
 
   private static Attestation readAttestation(FieldReader in) {
-    return in.has("signer_index")
-        ? new Attestation.Single(
-            (int) in.getInteger("signer_index", 0, Limits.MAX_NODE_COUNT - 1),
-            ProposalForms.readSignature(in))
-        : readAggregate(in);
+    return in.has("signer_index") ? readSingle(in) : readAggregate(in);
+  }
+
+  private static Attestation.Single readSingle(FieldReader in) {
+    return new Attestation.Single(
+        (int) in.getInteger("signer_index", 0, Limits.MAX_NODE_COUNT - 1),
+        ProposalForms.readSignature(in));
   }
 
   private static Attestation.Aggregate readAggregate(FieldReader in) {
@@ -108,12 +114,48 @@ final class VoteForms {
     return BlsSignature.fromBytes(in.getBytes(name, BlsSignature.COMPRESSED_LENGTH));
   }
 
-  static void writeBallotRecord(FieldWriter out, BallotRecord record) {
-    writeAttestation(out.put("choices", record.choices().toString()), record.attestation());
+  static void writeBallotProof(FieldWriter out, BallotProof proof) {
+    switch (proof) {
+      case BallotRecord record -> out.put("choices", record.choices().toString());
+      case LeafProof leaf -> writeLeaf(out, leaf);
+    }
+    writeAttestation(out, proof.attestation());
   }
 
-  static BallotRecord readBallotRecord(FieldReader in) {
-    return new BallotRecord(readChoices(in), readAttestation(in));
+  private static void writeLeaf(FieldWriter out, LeafProof leaf) {
+    ChoiceVector choices = leaf.choices().toVector(leaf.choices().getEndPosition());
+    int firstPosition = choices.findNextBallot(0);
+    out.put("first_position", firstPosition)
+        .put("choices", choices.toString().substring(firstPosition))
+        .put("set_index", leaf.setIndex())
+        .put("set_size", leaf.setSize())
+        .putDigests("set_path", leaf.setPath());
+  }
+
+  static BallotProof readBallotProof(FieldReader in) {
+    return in.has("first_position")
+        ? readLeaf(in)
+        : new BallotRecord(readChoices(in), readAttestation(in));
+  }
+
+  private static LeafProof readLeaf(FieldReader in) {
+    int firstPosition = (int) in.getInteger("first_position", 0, Limits.MAX_BATCH_SIZE - 1);
+    ChoiceVector range = readChoices(in);
+    checkArgument(
+        range.size() > 0
+            && range.get(0) != Choice.BLANK
+            && range.get(range.size() - 1) != Choice.BLANK,
+        "the choices of a leaf must start and end with a ballot");
+    return new LeafProof(
+        SparseChoices.of(
+            ChoiceVector.create(
+                firstPosition + range.size(),
+                position ->
+                    position < firstPosition ? Choice.BLANK : range.get(position - firstPosition))),
+        in.getInt("set_index"),
+        in.getInt("set_size"),
+        in.getDigests("set_path"),
+        readSingle(in));
   }
 
   private static ChoiceVector readChoices(FieldReader in) {
@@ -152,14 +194,15 @@ final class VoteForms {
               .put("block_hash", statement.blockHash());
       case SignedClaim.OfSheet(Sheet sheet, _) ->
           out.put("opening_hash", sheet.openingHash()).put("choices", sheet.choices().toString());
+      case SignedClaim.OfLeaf(Digest openingHash, LeafProof leaf) ->
+          writeLeaf(out.put("opening_hash", openingHash), leaf);
     }
     writeAttestation(out, claim.attestation());
   }
 
   static SignedClaim readClaim(FieldReader in) {
     return in.has("opening_hash")
-        ? new SignedClaim.OfSheet(
-            new Sheet(in.getDigest("opening_hash"), readChoices(in)), readAttestation(in))
+        ? SignedClaim.OfBallots.create(in.getDigest("opening_hash"), readBallotProof(in))
         : new SignedClaim.OfVote(
             new Statement(
                 in.getEnum("kind", VoteKind.values()),

@@ -19,6 +19,11 @@ public final class MerkleHashes {
         : new ByteWriter().writeFixed(LEAF_PREFIX).write(leaf).toDigest();
   }
 
+  /** Like {@link #hashLeaf(Encodable)}, with a buffer for {@code byteCount} encoded bytes. */
+  public static Digest hashLeaf(Encodable leaf, int byteCount) {
+    return new ByteWriter(1 + byteCount).writeFixed(LEAF_PREFIX).write(leaf).toDigest();
+  }
+
   public static Digest hashChildren(Digest left, Digest right) {
     return Digest.hash(NODE_PREFIX, left, right);
   }

@@ -20,6 +20,12 @@ public final class MerkleProofs {
     return foldPath(leafHash, index, size - 1, path).map(Roots::full);
   }
 
+  /** Returns the length of the path of leaf {@code index}, which is in [0, {@code size}). */
+  public static int getPathLength(long index, long size) {
+    int innerLength = Long.SIZE - Long.numberOfLeadingZeros(index ^ (size - 1));
+    return innerLength + Long.bitCount(index >>> innerLength);
+  }
+
   public static boolean verifyInclusion(
       Digest leafHash, long index, long size, List<Digest> path, Digest root) {
     return computeRoot(leafHash, index, size, path).filter(root::equals).isPresent();

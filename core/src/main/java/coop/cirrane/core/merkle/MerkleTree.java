@@ -11,7 +11,12 @@ public final class MerkleTree implements MerkleNodeSource {
   private final List<Digest[]> levels = new ArrayList<>();
 
   public MerkleTree(List<? extends Encodable> leaves) {
-    Digest[] level = leaves.stream().map(MerkleHashes::hashLeaf).toArray(Digest[]::new);
+    this(leaves.stream().map(MerkleHashes::hashLeaf).toArray(Digest[]::new));
+  }
+
+  /** Takes ownership of {@code leafHashes}. */
+  public MerkleTree(Digest[] leafHashes) {
+    Digest[] level = leafHashes;
     levels.add(level);
     while (level.length > 1) {
       Digest[] children = level;

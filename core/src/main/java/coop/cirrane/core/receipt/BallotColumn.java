@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -26,7 +27,7 @@ public record BallotColumn(
    * node's first choice stands. Requires that the records fit the snapshot and the position.
    */
   public static BallotColumn count(
-      Snapshot snapshot, List<BallotRecord> records, Entry.Decision decision) {
+      Snapshot snapshot, List<? extends BallotProof> records, Entry.Decision decision) {
     return count(
         snapshot,
         records,
@@ -39,12 +40,12 @@ public record BallotColumn(
    * expectedWeight}.
    */
   public static BallotColumn count(
-      Snapshot snapshot, List<BallotRecord> records, int position, long expectedWeight) {
+      Snapshot snapshot, List<? extends BallotProof> records, int position, long expectedWeight) {
     Counter counter = new Counter(snapshot);
     BitSet countedRecords = new BitSet(records.size());
     for (int index = 0; index < records.size() && counter.countedWeight < expectedWeight; index++) {
-      BallotRecord record = records.get(index);
-      Choice choice = record.choices().get(position);
+      BallotProof record = records.get(index);
+ Choice choice = record.getChoice(position);
       if (choice == Choice.BLANK) {
         continue;
       }
@@ -69,8 +70,8 @@ public record BallotColumn(
   }
 
   /** Returns the elements of {@code records} whose indexes are set in {@code indexes}. */
-  public static List<BallotRecord> selectRecords(List<BallotRecord> records, BitSet indexes) {
-    return indexes.stream().mapToObj(records::get).toList();
+  public static List<BallotProof> selectRecords(List<? extends BallotProof> records, BitSet indexes) {
+ return indexes.stream().<BallotProof>mapToObj(records::get).toList();
   }
 
   /** Returns whether {@code decision} commits to exactly these ballots and weights. */

@@ -1,61 +1,50 @@
 package coop.cirrane.core.receipt;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Futures;
-import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotRecord;
+import com.google.common.cache.CacheBuilder;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-
+import static java.util.Objects.requireNonNull;
 /**
- * Remembers the valid ballot records of recent batches. Threads that verify the same records share
- * the checks: each runs those that no thread has started, and then waits for the others.
+ * Remembers recent checks of ballot signatures. The leaves of one set share a check. Threads that
+ * verify the same ballots share the work: each runs the checks that no thread has started, and then
+ * waits for the others.
  */
 final class BallotSignatureCache {
-  private static final int MAX_BATCH_COUNT = 128;
-  private static final int MAX_RECORDS_PER_BATCH = 2 * Limits.MAX_NODE_COUNT;
+  /** About ten seconds of the sets of 600 nodes at their highest rate. */
+  private static final int MAX_CHECK_COUNT = 1 << 15;
 
   private final SignatureScheme scheme;
-  private final LoadingCache<BatchKey, Map<BallotRecord, FutureTask<Boolean>>> checksByBatch =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MAX_BATCH_COUNT)
-          .build(CacheLoader.from(() -> new ConcurrentHashMap<>()));
+  private final Map<Check, FutureTask<Boolean>> checks =
+      CacheBuilder.newBuilder().maximumSize(MAX_CHECK_COUNT).<Check, FutureTask<Boolean>>build().asMap();
 
-  /** Together with a record, this is all that the record's signature covers. */
-  private record BatchKey(EpochId epochId, Digest openingHash) {}
+  /** The message names the epoch, and so the signers' keys. */
+  private record Check(Digest messageHash, Attestation attestation) {}
 
   BallotSignatureCache(SignatureScheme scheme) {
     this.scheme = scheme;
   }
 
-  boolean verifyAll(Epoch epoch, Digest openingHash, List<BallotRecord> records) {
-    Map<BallotRecord, FutureTask<Boolean>> checks =
-        checksByBatch.getUnchecked(new BatchKey(epoch.id(), openingHash));
-    if (checks.size() > MAX_RECORDS_PER_BATCH) {
-      checks.clear();
-    }
-    List<FutureTask<Boolean>> results = new ArrayList<>(records.size());
-    for (BallotRecord record : records) {
-      FutureTask<Boolean> check = checks.get(record);
-      if (check == null) {
-        check =
-            checks.computeIfAbsent(
-                record, _ -> new FutureTask<>(() -> record.verify(scheme, epoch, openingHash)));
-        check.run(); // Returns at once if another thread has started it.
-      }
+  boolean verifyAll(Epoch epoch, Digest openingHash, List<BallotProof> proofs) {
+    EpochId epochId = epoch.id();
+    List<FutureTask<Boolean>> results = new ArrayList<>(proofs.size());
+    for (BallotProof proof : proofs) {
+      byte[] message = proof.toSignedBytes(epochId, openingHash);
+      Attestation attestation = proof.attestation();
+      FutureTask<Boolean> check =
+          checks.computeIfAbsent(
+              new Check(Digest.hash(message), attestation),
+              _ -> new FutureTask<>(() -> attestation.verify(scheme, epoch, message)));
+      check.run(); // Returns at once if some thread has started it.
       if (check.isDone() && !awaitResult(check)) {
         return false;
       }

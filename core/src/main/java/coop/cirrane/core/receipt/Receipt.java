@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -13,7 +14,7 @@ import java.util.List;
  * The proof of one proposal's outcome. {@link ReceiptVerifier} checks it offline.
  *
  * @param batchPath the path from the proposal ID to the batch root in {@code openingHeader}
- * @param ballots the records that contribute a counted ballot, in chain order
+ * @param ballots the sheets and leaves that contribute a counted ballot, in chain order
  * @param inclusionPath the path from {@code entry} to the ledger root in {@code head}
  * @param transitions consecutive epoch changes that end in the epoch of {@code head}
  */
@@ -21,7 +22,7 @@ public record Receipt(
     SignedProposal proposal,
     BlockHeader openingHeader,
     List<Digest> batchPath,
-    List<BallotRecord> ballots,
+    List<BallotProof> ballots,
     Entry entry,
     List<Digest> inclusionPath,
     Head head,

@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.ballot.BallotProof;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
@@ -57,7 +58,7 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
    *
    * @param ballots the records that contribute a counted ballot to some item, in chain order
    */
-  public record Group(BlockHeader openingHeader, List<BallotRecord> ballots, List<Item> items)
+  public record Group(BlockHeader openingHeader, List<BallotProof> ballots, List<Item> items)
       implements Encodable {
     public Group {
       checkArgument(!items.isEmpty(), "items must not be empty");
@@ -73,7 +74,7 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
     public static Group read(ByteReader reader) {
       return new Group(
           BlockHeader.read(reader),
-          reader.readList(MAX_RECORD_COUNT, BallotRecord::read),
+          reader.readList(MAX_RECORD_COUNT, BallotProof::read),
           reader.readList(Limits.MAX_BATCH_SIZE, Item::read));
     }
 

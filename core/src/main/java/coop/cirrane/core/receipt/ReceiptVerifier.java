@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.ballot.BallotProof;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.common.collect.Lists;
@@ -152,9 +153,13 @@ public final class ReceiptVerifier {
             : opening.epoch() < epoch.number() && !epoch.isVersion1(),
         "the opening header does not name the snapshot of epoch %s",
         epoch.number());
-    for (BallotRecord record : group.ballots()) {
+    for (BallotProof record : group.ballots()) {
       check(
-          record.choices().size() == opening.batchSize()
+          record instanceof BallotRecord || !epoch.isVersion1(),
+          "epoch %s has rules version 1, which has no ballot sets",
+          epoch.number());
+      check(
+          record.fitsBatchSize(opening.batchSize())
               && record.attestation().fitsNodeCount(snapshot.nodeCount()),
           "a ballot record does not fit the batch size or the node count");
     }

@@ -1,5 +1,7 @@
 package coop.cirrane.core.codec;
 
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.LateBallots;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -54,6 +56,8 @@ class CoreCodecTest {
         new Codec<>("NodeSet", RandomValues::nextNodeSet, NodeSet::read),
         new Codec<>("Sheet", RandomValues::nextSheet, Sheet::read),
         new Codec<>("BatchBallots", RandomValues::nextBatchBallots, BatchBallots::read),
+        new Codec<>("BallotProof", RandomValues::nextBallotProof, BallotProof::read),
+        new Codec<>("LateBallots", RandomValues::nextLateBallots, LateBallots::read),
         new Codec<>("Certificate", RandomValues::nextCertificate, Certificate::read),
         new Codec<>("SignedProposal", RandomValues::nextProposal, SignedProposal::read),
         new Codec<>("Withdrawal", RandomValues::nextWithdrawal, Withdrawal::read),

@@ -1,5 +1,11 @@
 package coop.cirrane.core.codec;
 
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
@@ -104,6 +110,45 @@ public record RandomValues(Random random) {
     return new Sheet(nextDigest(), nextChoices(random.nextInt(200)));
   }
 
+  /** Returns a vector with at least one ballot, of any density. */
+  public ChoiceVector nextSparseVector() {
+    int size = random.nextInt(1, 2 << random.nextInt(12));
+    int certainPosition = random.nextInt(size);
+    int meanGap = 1 << random.nextInt(8);
+    return ChoiceVector.create(
+        size,
+        position ->
+            position == certainPosition || random.nextInt(meanGap) == 0
+                ? nextElement(List.of(Choice.YES, Choice.NO, Choice.ABSTAIN))
+                : Choice.BLANK);
+  }
+
+  public BallotSet nextBallotSet() {
+    return new BallotSet(
+        random.nextInt(600),
+        nextList(1, 5, () -> new Digest(0, 0, 0, random.nextInt(8))).stream()
+            .distinct()
+            .sorted()
+            .map(openingHash -> new BallotLeaf(openingHash, SparseChoices.of(nextSparseVector())))
+            .toList(),
+        nextEd25519Signature());
+  }
+
+  public BallotProof nextBallotProof() {
+    BallotSet set = nextBallotSet();
+    return random.nextBoolean()
+        ? set.proveLeaf(random.nextInt(set.leaves().size()), set.buildTree())
+        : new BallotRecord(nextSparseVector(), nextAttestation());
+  }
+
+  public LateBallots nextLateBallots() {
+    return new LateBallots(
+        random.nextInt(600),
+        random.nextInt(300),
+        nextList(1, 3, () -> new LateBallots.Item(nextDigest(), Choice.NO)),
+        nextEd25519Signature());
+  }
+
   public Attestation nextAttestation() {
     return random.nextBoolean()
         ? new Attestation.Single(random.nextInt(600), nextEd25519Signature())
@@ -164,8 +209,16 @@ public record RandomValues(Random random) {
       Digest openingHash = nextDigest();
       return Evidence.create(
           nextCounter(),
-          new SignedClaim.OfSheet(
-              new Sheet(openingHash, ChoiceVector.create(5, _ -> Choice.YES)), single),
+          SignedClaim.OfBallots.create(
+              openingHash,
+              random.nextBoolean()
+                  ? new BallotRecord(ChoiceVector.create(5, _ -> Choice.YES), single)
+                  : new LeafProof(
+                      SparseChoices.of(ChoiceVector.create(2, _ -> Choice.YES)),
+                      1,
+                      2,
+                      List.of(nextDigest()),
+                      single)),
           new SignedClaim.OfSheet(
               new Sheet(openingHash, ChoiceVector.create(5, _ -> Choice.NO)), group));
     }
@@ -183,7 +236,8 @@ public record RandomValues(Random random) {
         nextList(0, 2, this::nextBatchBallots),
         nextList(0, 1, this::nextWithdrawal),
         nextList(0, 1, this::nextEvidence),
-        nextList(0, 1, this::nextRejoin));
+        nextList(0, 1, this::nextRejoin),
+ nextList(0, 2, this::nextBallotSet), nextList(0, 1, this::nextLateBallots));
   }
 
   public BlockHeader nextHeader(Digest bodyHash) {

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.ballot.BallotProof;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
@@ -214,7 +215,7 @@ final class OpenProposalRoutes {
             new MerkleTree(Lists.transform(batch.proposals(), SignedProposal::id))
                 .proveInclusion(position),
             batch.records().stream()
-                .filter(record -> record.choices().get(position) != Choice.BLANK)
+                .filter(record -> record.choices().get(position) != Choice.BLANK).map(BallotProof.class::cast)
                 .toList(),
             LedgerRoutes.readTransitions(archive, knownEpoch, batch.epoch().number()));
     return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots);

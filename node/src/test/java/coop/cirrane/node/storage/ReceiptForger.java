@@ -1,5 +1,11 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.merkle.MerkleTree;
+import java.util.Map;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -42,7 +48,7 @@ record ReceiptForger(TestNetwork network) {
         editProposal.apply(network.createProposal(type, "key", "1", DEADLINE_MS));
     BlockHeader opening =
         createHeader(1, 1, MerkleHashes.hashLeaf(proposal.id()), 0, MerkleHashes.EMPTY_ROOT);
-    List<BallotRecord> records = new ArrayList<>();
+    List<BallotProof> records = new ArrayList<>();
     long[] weights = new long[3];
     for (int index = 0; index < weights.length; index++) {
       char choice = "yna".charAt(index);
@@ -99,6 +105,51 @@ record ReceiptForger(TestNetwork network) {
         Outcome.PASSED,
         choicesByNode,
         _ -> network.createProposal(changes, rationale, effectiveMs, DEADLINE_MS));
+  }
+
+  /** Returns a passed receipt for position 2 of 12, whose first two ballots are leaves. */
+  Receipt createLeafReceipt() {
+    Epoch epoch = Epoch.createFirst(network.genesis());
+    SignedProposal proposal =
+        network.createProposal(ProposalType.DISPATCH_RULE, "key", "1", DEADLINE_MS);
+    MerkleTree batch = new MerkleTree(Collections.nCopies(12, proposal.id()));
+    BlockHeader opening = createHeader(1, 12, batch.computeRoot(), 0, MerkleHashes.EMPTY_ROOT);
+    Digest openingHash = opening.computeHash();
+    List<BallotProof> ballots =
+        List.of(
+            signLeaf(openingHash, "--y--------n", 0),
+            signLeaf(openingHash, "-nyya-yyyyn", 1),
+            network.signSheet(
+                epoch, openingHash, TestNetwork.parseChoices("y".repeat(12)), 2, 3, 4, 5, 6));
+    Entry entry =
+        new Entry(
+            0,
+            network.genesis().ledgerId(),
+            0,
+            DEADLINE_MS,
+            new Entry.Decision(
+                proposal.id(),
+                Outcome.PASSED,
+                "",
+                openingHash,
+                2,
+                Entry.Decision.hashBallots(TestNetwork.parseChoices("yyyyyyy")),
+                epoch.snapshot().totalWeight(),
+                0,
+                0,
+                1));
+    return new Receipt(
+        proposal, opening, batch.proveInclusion(2), ballots, entry, List.of(), signHead(entry), List.of());
+  }
+
+  /** Returns the first of three leaves that one node of epoch 0 has signed. */
+  LeafProof signLeaf(Digest openingHash, String choices, int nodeIndex) {
+    BallotSet set =
+        network.signSet(
+            Epoch.createFirst(network.genesis()),
+            nodeIndex,
+            Map.of(openingHash, choices, new Digest(-1, -1, -1, -2), "n", new Digest(-1, -1, -1, -1), "-a"));
+    return set.proveLeaf(set.findLeafIndex(openingHash), set.buildTree());
   }
 
   /** Returns a head of a ledger that holds only {@code entry}. */

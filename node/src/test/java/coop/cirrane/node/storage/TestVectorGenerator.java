@@ -1,5 +1,9 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.evidence.Evidence;
+import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -83,6 +87,7 @@ final class TestVectorGenerator {
     addThresholdCases();
     addFinalizationCases();
     addBallotCases();
+ addLeafCases();
     addSyntaxCases();
     addEvidenceCases();
     addEpochChainCases();
@@ -429,6 +434,79 @@ final class TestVectorGenerator {
                             6))));
   }
 
+  private void addLeafCases() {
+    Receipt receipt = forger.createLeafReceipt();
+    addCase("receipt", "leaves", true, "sparse and dense leaves beside a sheet", receipt);
+    addEdit(
+        "receipt",
+        "leaf-other-position",
+        "a leaf's choice at another position is changed",
+        receipt,
+        tree -> tree.withObject("/ballots/0").put("choices", "y--------y"));
+    addEdit(
+        "receipt",
+        "leaf-padded",
+        "a leaf's choices start with a blank",
+        receipt,
+        tree -> tree.withObject("/ballots/0").put("first_position", 1).put("choices", "-y--------n"));
+    addEdit(
+        "receipt",
+        "leaf-other-set-size",
+        "a set size with the same path length",
+        receipt,
+        tree -> tree.withObject("/ballots/0").put("set_size", 4));
+    addEdit(
+        "receipt",
+        "leaf-short-path",
+        "a hash is removed from a leaf's path",
+        receipt,
+        tree -> tree.withArray("/ballots/0/set_path").remove(0));
+    addEdit(
+        "receipt",
+        "leaf-past-batch",
+        "an authentic leaf has a position that the batch lacks",
+        receipt,
+        tree ->
+            tree.withArray("/ballots")
+                .set(
+                    0,
+                    toTree(
+                        forger.signLeaf(
+                            receipt.openingHeader().computeHash(), "--y---------y", 0))));
+
+    Digest openingHash = Digest.ZERO;
+    Epoch epoch = archive.findEpoch(2).orElseThrow();
+    Function<String, SignedClaim> signLeaf =
+        choices ->
+            SignedClaim.OfLeaf.fromSet(
+                network.signSet(
+                    epoch, 3, Map.of(openingHash, choices, Digest.hash(new byte[0]), "a")),
+                0);
+    SignedClaim sheet =
+        SignedClaim.OfBallots.create(
+            openingHash,
+            network.signSheet(epoch, openingHash, TestNetwork.parseChoices("yyny"), 2, 3));
+    Map.of("conflicting-leaves", signLeaf.apply("n-a"), "leaf-and-sheet", sheet)
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(
+            claim ->
+                addCase(
+                    "evidence",
+                    claim.getKey(),
+                    true,
+                    "offenders [3] by index",
+                    new EvidenceProof(
+                        Evidence.create(2, signLeaf.apply("--y"), claim.getValue()),
+                        archive.readTransitions(0, 2))));
+    addClaims(
+        "disjoint-leaves",
+        "leaves with different positions do not conflict",
+        signLeaf.apply("y"),
+        signLeaf.apply("-n"));
+  }
+
   private void addSyntaxCases() {
     Receipt receipt = getReceipt("unanimous");
     addEdit("receipt", "version-2", "an unknown version", receipt, tree -> tree.put("version", 2));
@@ -666,8 +744,15 @@ final class TestVectorGenerator {
     encodings.put("opening_hash", receipt.openingHeader().computeHash().toBytes());
     encodings.put(
         "sheet_message",
-        new Sheet(receipt.openingHeader().computeHash(), receipt.ballots().getFirst().choices())
-            .toSignedBytes(epochId));
+        receipt.ballots().getFirst().toSignedBytes(epochId, receipt.openingHeader().computeHash()));
+    Receipt withLeaves = forger.createLeafReceipt();
+    Digest leafOpeningHash = withLeaves.openingHeader().computeHash();
+    for (int index = 0; index < 2; index++) {
+      LeafProof leaf = (LeafProof) withLeaves.ballots().get(index);
+      String name = index == 0 ? "sparse" : "dense";
+      encodings.put(name + "_leaf", new BallotLeaf(leafOpeningHash, leaf.choices()).encode());
+      encodings.put(name + "_set_message", leaf.toSignedBytes(epochId, leafOpeningHash));
+    }
     encodings.put("entry", receipt.entry().encode());
     encodings.put("entry_hash", receipt.entry().computeHash().toBytes());
     encodings.put(

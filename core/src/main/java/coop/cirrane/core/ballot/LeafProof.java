@@ -1,0 +1,76 @@
+package coop.cirrane.core.ballot;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.merkle.MerkleProofs;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkArgument;
+/** The choices of one leaf of a {@link BallotSet}, with its path to the signed root. */
+public record LeafProof(
+    SparseChoices choices,
+    int setIndex,
+    int setSize,
+    List<Digest> setPath,
+    Attestation.Single attestation)
+    implements BallotProof {
+  public LeafProof {
+    checkArgument(
+        setIndex >= 0 && setIndex < setSize && setSize <= BallotSet.MAX_LEAF_COUNT,
+        "set_index %s must be below set_size %s, which must be at most %s",
+        setIndex,
+        setSize,
+        BallotSet.MAX_LEAF_COUNT);
+    checkArgument(
+        setPath.size() == MerkleProofs.getPathLength(setIndex, setSize),
+        "set_path must have %s hashes, got %s",
+        MerkleProofs.getPathLength(setIndex, setSize),
+        setPath.size());
+    setPath = List.copyOf(setPath);
+  }
+
+  public static LeafProof read(ByteReader reader) {
+    reader.readTag(1);
+    return new LeafProof(
+        SparseChoices.read(reader),
+        reader.readCount(BallotSet.MAX_LEAF_COUNT),
+        reader.readCount(BallotSet.MAX_LEAF_COUNT),
+        reader.readList(MerkleProofs.MAX_PATH_LENGTH, Digest::read),
+        new Attestation.Single(
+            reader.readCount(Limits.MAX_NODE_COUNT - 1), reader.readEd25519Signature()));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeByte(0)
+        .write(choices)
+        .writeCount(setIndex)
+        .writeCount(setSize)
+        .writeList(setPath)
+        .writeCount(attestation.signerIndex())
+        .writeFixed(attestation.signature().toBytes());
+  }
+
+  @Override
+  public Choice getChoice(int position) {
+    return choices.get(position);
+  }
+
+  @Override
+  public boolean fitsBatchSize(int batchSize) {
+    return choices.getEndPosition() <= batchSize;
+  }
+
+  @Override
+  public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
+    Digest leafHash = new BallotLeaf(openingHash, choices).computeHash();
+    return BallotSet.toSignedBytes(
+        epochId,
+        setSize,
+        MerkleProofs.computeRoot(leafHash, setIndex, setSize, setPath).orElseThrow());
+  }
+}
