@@ -1,14 +1,13 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.ballot.SparseChoices;
-import java.util.TreeMap;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -42,6 +41,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -239,9 +239,13 @@ public final class TestNetwork {
   /** Signs one leaf per batch. See {@link #parseChoices}. */
   public BallotSet signSet(Epoch epoch, int nodeIndex, Map<Digest, String> choicesByBatch) {
     List<BallotLeaf> leaves =
-        new TreeMap<>(choicesByBatch).entrySet().stream()
-            .map(leaf -> new BallotLeaf(leaf.getKey(), SparseChoices.of(parseChoices(leaf.getValue()))))
-            .toList();
+        new TreeMap<>(choicesByBatch)
+            .entrySet().stream()
+                .map(
+                    leaf ->
+                        new BallotLeaf(
+                            leaf.getKey(), SparseChoices.of(parseChoices(leaf.getValue()))))
+                .toList();
     return new BallotSet(
         nodeIndex,
         leaves,

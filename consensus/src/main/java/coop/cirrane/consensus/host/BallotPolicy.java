@@ -1,7 +1,9 @@
 package coop.cirrane.consensus.host;
 
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 
 /** Decides a node's ballots. It runs on the replica thread and must not block. */
@@ -15,4 +17,17 @@ public interface BallotPolicy {
    * batches.
    */
   Choice decide(SignedProposal proposal, LedgerState state);
+
+  /**
+   * Returns a choice for each position of {@code batch} that is blank in {@code castChoices}, or
+   * {@link Choice#BLANK} to defer it. A started replica asks once per batch and epoch.
+   */
+  default ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
+    return ChoiceVector.create(
+        batch.size(),
+        position ->
+            castChoices.get(position) == Choice.BLANK
+                ? decide(batch.proposals().get(position), state)
+                : Choice.BLANK);
+  }
 }

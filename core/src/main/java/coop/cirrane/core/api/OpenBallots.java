@@ -1,16 +1,13 @@
 package coop.cirrane.core.api;
 
 import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.receipt.BallotColumn;
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.proposal.SignedProposal;
-import java.util.Arrays;
+import coop.cirrane.core.receipt.BallotColumn;
 import java.util.List;
 
 /** The signed ballots on an open proposal, with the proof of its position in its batch. */

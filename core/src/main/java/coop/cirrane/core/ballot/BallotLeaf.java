@@ -4,6 +4,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.merkle.MerkleHashes;
+
 /** Some of a node's ballots on the batch that {@code openingHash} opened: a leaf of its set. */
 public record BallotLeaf(Digest openingHash, SparseChoices choices) implements Encodable {
   @Override

@@ -7,6 +7,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.crypto.SignatureScheme;
+
 /** Signed ballots on one batch, whose opening hash the context gives: a sheet or a leaf. */
 public sealed interface BallotProof extends Encodable permits BallotRecord, LeafProof {
   Attestation attestation();

@@ -1,13 +1,10 @@
 package coop.cirrane.core.ballot;
 
-import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.core.epoch.EpochId;
 
 /** One sheet as the chain records it: signed by a single node or by a group. */
 public record BallotRecord(ChoiceVector choices, Attestation attestation) implements BallotProof {

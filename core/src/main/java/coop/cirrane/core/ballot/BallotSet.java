@@ -1,5 +1,8 @@
 package coop.cirrane.core.ballot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -22,8 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
+
 /**
  * A node's ballots on many batches, under one Ed25519 signature of their Merkle root. See
  * journal/ballot-sets.md.
@@ -95,7 +97,9 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
         Collections.binarySearch(Lists.transform(leaves, BallotLeaf::openingHash), openingHash));
   }
 
-  /** Returns one leaf with its path in {@code tree}, which holds the nodes of {@link #buildTree}. */
+  /**
+   * Returns one leaf with its path in {@code tree}, which holds the nodes of {@link #buildTree}.
+   */
   public LeafProof proveLeaf(int leafIndex, MerkleNodeSource tree) {
     return new LeafProof(
         leaves.get(leafIndex).choices(),
@@ -117,7 +121,8 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
   /** Writes the sets after one sorted table of their opening hashes, to which the leaves refer. */
   public static void writeAll(ByteWriter writer, List<BallotSet> sets) {
     Map<Digest, Integer> tableIndexes = new HashMap<>();
-    sets.forEach(set -> set.leaves.forEach(leaf -> tableIndexes.putIfAbsent(leaf.openingHash(), 0)));
+    sets.forEach(
+        set -> set.leaves.forEach(leaf -> tableIndexes.putIfAbsent(leaf.openingHash(), 0)));
     List<Digest> table = tableIndexes.keySet().stream().sorted().toList();
     for (int index = 0; index < table.size(); index++) {
       tableIndexes.put(table.get(index), index);

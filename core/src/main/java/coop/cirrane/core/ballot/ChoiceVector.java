@@ -124,7 +124,9 @@ public final class ChoiceVector implements Encodable {
 
   /** Returns {@code length} choices from {@code firstIndex} on. */
   public ChoiceVector copyRange(int firstIndex, int length) {
-    return firstIndex == 0 && length == size ? this : create(length, index -> get(firstIndex + index));
+    return firstIndex == 0 && length == size
+        ? this
+        : create(length, index -> get(firstIndex + index));
   }
 
   /** Returns whether this vector has a ballot where {@code earlier}, of the same size, is blank. */

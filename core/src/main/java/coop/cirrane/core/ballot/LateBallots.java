@@ -1,5 +1,7 @@
 package coop.cirrane.core.ballot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -11,7 +13,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
-import static com.google.common.base.Preconditions.checkArgument;
+
 /**
  * A node's choices on proposals whose batches accept no more ballots. They count for nothing, and
  * the ledger checks none of the IDs: readers do.
@@ -19,10 +21,11 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param sequence the number of late-ballot records of this signer that the epoch holds before this
  *     one, so that nobody can record it twice at the member's expense
  */
-public record LateBallots(int signerIndex, int sequence, List<Item> items, Ed25519Signature signature)
+public record LateBallots(
+    int signerIndex, int sequence, List<Item> items, Ed25519Signature signature)
     implements Encodable {
   public static final int MAX_ITEM_COUNT = 256;
- public static final int MAX_COUNT_PER_BLOCK = 16;
+  public static final int MAX_COUNT_PER_BLOCK = 16;
 
   /** One choice, which is not blank. */
   public record Item(Digest proposalId, Choice choice) implements Encodable {
@@ -64,11 +67,19 @@ public record LateBallots(int signerIndex, int sequence, List<Item> items, Ed255
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeCount(signerIndex).writeCount(sequence).writeList(items).writeFixed(signature.toBytes());
+    writer
+        .writeCount(signerIndex)
+        .writeCount(sequence)
+        .writeList(items)
+        .writeFixed(signature.toBytes());
   }
 
   public static byte[] toSignedBytes(EpochId epochId, int sequence, List<Item> items) {
-    return epochId.startMessage(Domain.LATE_BALLOTS).writeCount(sequence).writeList(items).toBytes();
+    return epochId
+        .startMessage(Domain.LATE_BALLOTS)
+        .writeCount(sequence)
+        .writeList(items)
+        .toBytes();
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {

@@ -1,5 +1,7 @@
 package coop.cirrane.core.ballot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -8,7 +10,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.merkle.MerkleProofs;
 import java.util.List;
-import static com.google.common.base.Preconditions.checkArgument;
+
 /** The choices of one leaf of a {@link BallotSet}, with its path to the signed root. */
 public record LeafProof(
     SparseChoices choices,

@@ -1,12 +1,14 @@
 package coop.cirrane.core.ballot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
+
 /**
  * One or more ballots at distinct positions of a batch. The encoding takes about two bytes per
  * ballot at most, whatever the batch size: it is a list of gaps, or the range from the first ballot

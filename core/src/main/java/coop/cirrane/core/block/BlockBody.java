@@ -1,10 +1,11 @@
 package coop.cirrane.core.block;
 
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
@@ -90,15 +91,18 @@ public record BlockBody(
   public static BlockBody read(ByteReader reader) {
     int firstCount = reader.readCount(VERSION_2_MARKER);
     boolean isVersion2 = firstCount == VERSION_2_MARKER;
-    BlockBody body = new BlockBody(
-        isVersion2 ? reader.readCount(Limits.MAX_BATCH_SIZE) : firstCount,
-        reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
-        reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BatchBallots::read),
-        reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, Withdrawal::read),
-        reader.readList(Limits.MAX_EVIDENCE_PER_BLOCK, Evidence::read),
-        reader.readList(Limits.MAX_REJOINS_PER_BLOCK, Rejoin::read),
-        isVersion2 ? BallotSet.readAll(reader, Limits.MAX_BALLOT_RECORDS_PER_BLOCK) : List.of(),
-        isVersion2 ? reader.readList(LateBallots.MAX_COUNT_PER_BLOCK, LateBallots::read) : List.of());
+    BlockBody body =
+        new BlockBody(
+            isVersion2 ? reader.readCount(Limits.MAX_BATCH_SIZE) : firstCount,
+            reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
+            reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BatchBallots::read),
+            reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, Withdrawal::read),
+            reader.readList(Limits.MAX_EVIDENCE_PER_BLOCK, Evidence::read),
+            reader.readList(Limits.MAX_REJOINS_PER_BLOCK, Rejoin::read),
+            isVersion2 ? BallotSet.readAll(reader, Limits.MAX_BALLOT_RECORDS_PER_BLOCK) : List.of(),
+            isVersion2
+                ? reader.readList(LateBallots.MAX_COUNT_PER_BLOCK, LateBallots::read)
+                : List.of());
     checkArgument(
         body.hasVersion2Ballots() == isVersion2,
         "a body without ballot sets and late ballots must have the version 1 layout");

@@ -4,10 +4,10 @@ import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LeafProof;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
@@ -154,8 +154,6 @@ public sealed interface SignedClaim extends Encodable {
     public byte[] toSignedBytes(EpochId epochId) {
       return sheet.toSignedBytes(epochId);
     }
-
-    
 
     @Override
     public void write(ByteWriter writer) {

@@ -1,18 +1,18 @@
 package coop.cirrane.core.json;
 
-import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.LeafProof;
-import coop.cirrane.core.ballot.SparseChoices;
-import coop.cirrane.core.codec.Digest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.evidence.Evidence;

@@ -1,7 +1,6 @@
 package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.entry.Entry;
@@ -45,7 +44,7 @@ public record BallotColumn(
     BitSet countedRecords = new BitSet(records.size());
     for (int index = 0; index < records.size() && counter.countedWeight < expectedWeight; index++) {
       BallotProof record = records.get(index);
- Choice choice = record.getChoice(position);
+      Choice choice = record.getChoice(position);
       if (choice == Choice.BLANK) {
         continue;
       }
@@ -70,8 +69,9 @@ public record BallotColumn(
   }
 
   /** Returns the elements of {@code records} whose indexes are set in {@code indexes}. */
-  public static List<BallotProof> selectRecords(List<? extends BallotProof> records, BitSet indexes) {
- return indexes.stream().<BallotProof>mapToObj(records::get).toList();
+  public static List<BallotProof> selectRecords(
+      List<? extends BallotProof> records, BitSet indexes) {
+    return indexes.stream().<BallotProof>mapToObj(records::get).toList();
   }
 
   /** Returns whether {@code decision} commits to exactly these ballots and weights. */

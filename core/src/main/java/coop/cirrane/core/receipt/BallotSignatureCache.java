@@ -1,7 +1,9 @@
 package coop.cirrane.core.receipt;
 
-import com.google.common.util.concurrent.Futures;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Futures;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Remembers recent checks of ballot signatures. The leaves of one set share a check. Threads that
  * verify the same ballots share the work: each runs the checks that no thread has started, and then
@@ -25,7 +27,10 @@ final class BallotSignatureCache {
 
   private final SignatureScheme scheme;
   private final Map<Check, FutureTask<Boolean>> checks =
-      CacheBuilder.newBuilder().maximumSize(MAX_CHECK_COUNT).<Check, FutureTask<Boolean>>build().asMap();
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CHECK_COUNT)
+          .<Check, FutureTask<Boolean>>build()
+          .asMap();
 
   /** The message names the epoch, and so the signers' keys. */
   private record Check(Digest messageHash, Attestation attestation) {}

@@ -1,7 +1,6 @@
 package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;

@@ -1,10 +1,9 @@
 package coop.cirrane.core.receipt;
 
-import coop.cirrane.core.ballot.BallotProof;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;

@@ -1,10 +1,10 @@
 package coop.cirrane.core.receipt;
 
-import coop.cirrane.core.ballot.BallotProof;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;

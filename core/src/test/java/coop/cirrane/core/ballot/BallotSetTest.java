@@ -1,5 +1,10 @@
 package coop.cirrane.core.ballot;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
@@ -12,10 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+
 class BallotSetTest {
   @Test
   void sparseChoicesHoldTheBallotsOfTheirVectorInAboutTwoBytesEach() {

@@ -1,11 +1,11 @@
 package coop.cirrane.core.codec;
 
-import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.LateBallots;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;

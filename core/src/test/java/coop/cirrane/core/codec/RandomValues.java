@@ -2,15 +2,15 @@ package coop.cirrane.core.codec;
 
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.ballot.LeafProof;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -237,7 +237,8 @@ public record RandomValues(Random random) {
         nextList(0, 1, this::nextWithdrawal),
         nextList(0, 1, this::nextEvidence),
         nextList(0, 1, this::nextRejoin),
- nextList(0, 2, this::nextBallotSet), nextList(0, 1, this::nextLateBallots));
+        nextList(0, 2, this::nextBallotSet),
+        nextList(0, 1, this::nextLateBallots));
   }
 
   public BlockHeader nextHeader(Digest bodyHash) {

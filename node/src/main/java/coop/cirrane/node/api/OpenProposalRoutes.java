@@ -1,6 +1,5 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.ballot.BallotProof;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
@@ -12,6 +11,7 @@ import coop.cirrane.core.api.OpenBallots;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -215,7 +215,8 @@ final class OpenProposalRoutes {
             new MerkleTree(Lists.transform(batch.proposals(), SignedProposal::id))
                 .proveInclusion(position),
             batch.records().stream()
-                .filter(record -> record.choices().get(position) != Choice.BLANK).map(BallotProof.class::cast)
+                .filter(record -> record.choices().get(position) != Choice.BLANK)
+                .map(BallotProof.class::cast)
                 .toList(),
             LedgerRoutes.readTransitions(archive, knownEpoch, batch.epoch().number()));
     return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots);

@@ -3,10 +3,6 @@ package coop.cirrane.node.storage;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LeafProof;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.merkle.MerkleTree;
-import java.util.Map;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -14,7 +10,9 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.Receipt;
@@ -26,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -139,7 +138,14 @@ record ReceiptForger(TestNetwork network) {
                 0,
                 1));
     return new Receipt(
-        proposal, opening, batch.proveInclusion(2), ballots, entry, List.of(), signHead(entry), List.of());
+        proposal,
+        opening,
+        batch.proveInclusion(2),
+        ballots,
+        entry,
+        List.of(),
+        signHead(entry),
+        List.of());
   }
 
   /** Returns the first of three leaves that one node of epoch 0 has signed. */
@@ -148,7 +154,13 @@ record ReceiptForger(TestNetwork network) {
         network.signSet(
             Epoch.createFirst(network.genesis()),
             nodeIndex,
-            Map.of(openingHash, choices, new Digest(-1, -1, -1, -2), "n", new Digest(-1, -1, -1, -1), "-a"));
+            Map.of(
+                openingHash,
+                choices,
+                new Digest(-1, -1, -1, -2),
+                "n",
+                new Digest(-1, -1, -1, -1),
+                "-a"));
     return set.proveLeaf(set.findLeafIndex(openingHash), set.buildTree());
   }
 

@@ -1,15 +1,12 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.LeafProof;
-import coop.cirrane.core.evidence.Evidence;
-import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -19,6 +16,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.MemberSignature;
@@ -42,6 +40,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Produces the contents of test-vectors/ from fixed keys and times. */
@@ -87,7 +86,7 @@ final class TestVectorGenerator {
     addThresholdCases();
     addFinalizationCases();
     addBallotCases();
- addLeafCases();
+    addLeafCases();
     addSyntaxCases();
     addEvidenceCases();
     addEpochChainCases();
@@ -448,7 +447,8 @@ final class TestVectorGenerator {
         "leaf-padded",
         "a leaf's choices start with a blank",
         receipt,
-        tree -> tree.withObject("/ballots/0").put("first_position", 1).put("choices", "-y--------n"));
+        tree ->
+            tree.withObject("/ballots/0").put("first_position", 1).put("choices", "-y--------n"));
     addEdit(
         "receipt",
         "leaf-other-set-size",
@@ -486,9 +486,7 @@ final class TestVectorGenerator {
         SignedClaim.OfBallots.create(
             openingHash,
             network.signSheet(epoch, openingHash, TestNetwork.parseChoices("yyny"), 2, 3));
-    Map.of("conflicting-leaves", signLeaf.apply("n-a"), "leaf-and-sheet", sheet)
-        .entrySet()
-        .stream()
+    Map.of("conflicting-leaves", signLeaf.apply("n-a"), "leaf-and-sheet", sheet).entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
         .forEach(
             claim ->
