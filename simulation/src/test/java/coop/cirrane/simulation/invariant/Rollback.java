@@ -66,7 +66,7 @@ final class Rollback {
             Lists.transform(reply.certificates(), SignedClaim.OfVote::fromCertificate))) {
       if (claim.attestation().hasSigner(nodeIndex)) {
         switch (claim) {
-          case SignedClaim.OfSheet signed -> exposedSheets.add(signed.sheet());
+          case SignedClaim.OfBallots signed -> exposedSheets.add(signed.sheet());
           case SignedClaim.OfVote vote -> {
             if (!hasRejoined
                 && journal.covers(new EpochView(reply.epoch(), vote.statement().view()))
