@@ -8,15 +8,6 @@ import coop.cirrane.core.proposal.SignedProposal;
 
 /** Limits of the state machine. They decide which blocks are valid, so all nodes must agree. */
 public final class LedgerLimits {
-  public static final int MAX_OPEN_PROPOSALS = 1_000_000;
-  public static final int MAX_OPEN_PROPOSALS_PER_MEMBER = 200_000;
-
-  /** Batches in the state, including those that accept only late sheets. */
-  public static final int MAX_BATCHES = 32_768;
-
-  /** Batches in which one member has open proposals. */
-  public static final int MAX_OPEN_BATCHES_PER_MEMBER = 8_192;
-
   /** The encoded size of a batch's proposals. */
   public static final int MAX_BATCH_BYTES = 2 << 20;
 
@@ -38,7 +29,7 @@ public final class LedgerLimits {
   /** Records per signer and block that are not the signer's first in their batch. */
   public static final int MAX_LATER_SHEETS_PER_SIGNER = 16;
 
-  /** Batches that one block expires, and batches that it carries over. */
+  /** Batches that one block expires. */
   public static final int MAX_LOADED_BATCHES_PER_BLOCK = 64;
 
   /** Fully decided batches that one block removes from the state. */

@@ -36,7 +36,10 @@ public interface LedgerState {
   /** Returns the number of proposals without an outcome. */
   int getOpenProposalCount();
 
-  /** Scans 8 bytes of each open proposal. */
+  /** Reads no block. */
+  Optional<OpenPosition> findOpenPosition(Digest proposalId);
+
+  /** May read the proposal from the store. */
   Optional<OpenProposal> findOpenProposal(Digest proposalId);
 
   /**
@@ -69,12 +72,19 @@ public interface LedgerState {
 
   Optional<KeyValue> findValue(String type, String key);
 
+  /**
+   * Returns whether {@link #epoch} has rules version 1. A node then builds only the boundary block
+   * that upgrades it, and votes for no block whose own state still needs the upgrade.
+   */
+  boolean needsUpgrade();
+
   /** Returns whether carry-over proposals or an epoch boundary wait for a block. */
   boolean hasQueuedWork();
 
   /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
   boolean hasDueExpiry(long timestampMs);
 
-  /** Returns whether a block of this leader at this time brings some proposal closer to expiry. */
-  boolean advancesExpiry(int leaderIndex, long timestampMs);
+  default boolean advancesExpiry(int leaderIndex, long timestampMs) {
+    return hasDueExpiry(timestampMs);
+  }
 }

@@ -14,13 +14,15 @@ public record Rejection(Code code, String message) {
     DUPLICATE,
     /** A withdrawal names no open proposal of its signer. */
     NOT_OPEN,
-    /** A cap on open proposals or a queue is full. A retry can succeed. */
+    /** The member is at a limit on open proposals or out of its byte budget. It can recover. */
+    QUOTA_EXCEEDED,
+    /** A queue is full. A retry can succeed. */
     OVERLOADED,
     /** This node cannot forward submissions. A retry can succeed. */
     UNAVAILABLE;
 
     public boolean isRetryable() {
-      return this == OVERLOADED || this == UNAVAILABLE;
+      return this == QUOTA_EXCEEDED || this == OVERLOADED || this == UNAVAILABLE;
     }
   }
 }

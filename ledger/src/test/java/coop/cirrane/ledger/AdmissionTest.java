@@ -23,9 +23,6 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.crypto.Ed25519Signature;
-import coop.cirrane.ledger.state.BatchIndex;
-import coop.cirrane.ledger.state.ChainState;
-import coop.cirrane.ledger.state.ProposalRules;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -133,34 +130,6 @@ class AdmissionTest {
   }
 
   @Test
-  void capsOpenBatchesPerMember() {
-    Digest firstBatch = chain.openBatch(createForMember(1));
-    for (int count = 1; count < LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER; count++) {
-      chain.openBatch(createForMember(1));
-    }
-    chain.restart();
-    assertEquals(Optional.of(Rejection.Code.OVERLOADED), check(createForMember(1)));
-    assertEquals(Optional.empty(), check(createForMember(2)));
-    chain.approveBatch(firstBatch);
-    assertEquals(Optional.empty(), check(createForMember(1)));
-  }
-
-  @Test
-  void capsOpenProposalsPerMemberAndInTotal() {
-    chain.openBatch(createForMember(1));
-    BatchIndex batches = ((ChainState) chain.getState()).batches;
-    int memberCap = LedgerLimits.MAX_OPEN_PROPOSALS_PER_MEMBER;
-    assertTrue(ProposalRules.checkCapacity(batches, "member-1", 0, memberCap - 2).isEmpty());
-    assertTrue(ProposalRules.checkCapacity(batches, "member-1", 0, memberCap - 1).isPresent());
-    assertTrue(
-        ProposalRules.checkCapacity(batches, "member-2", LedgerLimits.MAX_OPEN_PROPOSALS - 2, 0)
-            .isEmpty());
-    assertTrue(
-        ProposalRules.checkCapacity(batches, "member-2", LedgerLimits.MAX_OPEN_PROPOSALS - 1, 0)
-            .isPresent());
-  }
-
-  @Test
   void keepsBatchWithinItsByteLimit() {
     String value = '"' + "é".repeat(Limits.MAX_VALUE_BYTES / 2 - 1) + '"';
     ExecutedBlock block =
@@ -189,6 +158,9 @@ class AdmissionTest {
         changed = ByteReader.decode(bytes, Block::read);
       } catch (DecodingException e) {
         continue;
+      }
+      if (changed.header().leaderIndex() == 1) {
+        continue; // Consensus checks the leader, and no state depends on it.
       }
       assertThrows(
           InvalidBlockException.class,
@@ -280,24 +252,5 @@ class AdmissionTest {
     assertThrows(
         IllegalStateException.class,
         () -> new TestChain(TestNetwork.createModelled(2, 2, 2, 2), chain.store()));
-  }
-
-  @Test
-  void capsBatchesInTotal() {
-    for (int index = 0; index < LedgerLimits.MAX_BATCHES - 1; index++) {
-      BlockBuilder builder = chain.startBlock(chain.getState());
-      assertTrue(builder.addProposal(createForMember(index % TestNetwork.MEMBER_COUNT)));
-      chain.ledger().commit(builder.build(), Optional.empty());
-    }
-    Digest lastBatch = chain.openBatch(createForMember(1));
-    assertEquals(Optional.of(Rejection.Code.OVERLOADED), check(createForMember(1)));
-    assertFalse(chain.startBlock(chain.getState()).addProposal(createForMember(1)));
-
-    // A decided batch counts until LATE_SHEET_INTERVAL_MS has passed.
-    chain.approveBatch(lastBatch);
-    assertEquals(Optional.of(Rejection.Code.OVERLOADED), check(createForMember(1)));
-    chain.advanceTime(LedgerLimits.LATE_SHEET_INTERVAL_MS + 1);
-    chain.commitEmptyBlock();
-    assertEquals(Optional.empty(), check(createForMember(1)));
   }
 }

@@ -110,7 +110,7 @@ class BlockLimitsTest {
       expiredCounts.add(chain.commitEmptyBlock().entries().size());
     }
     int limit = LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK;
-    assertEquals(List.of(0, 0, limit, limit, 1), expiredCounts);
+    assertEquals(List.of(limit, limit, 1, 0, 0), expiredCounts);
   }
 
   @Test

@@ -149,20 +149,6 @@ class EpochRulesTest {
     assertEquals(0, chain.getState().getOpenProposalCount());
   }
 
-  @Test
-  void carriedProposalGetsThreeLeadersAfterItsDeadline() {
-    chain.openBatch(chain.createProposal(RULE, "key", "1"));
-    applyChange(WEIGHT, "node-0000", "11");
-    chain.advanceTime(61_000);
-    for (int leaderIndex = 0; leaderIndex < 4; leaderIndex++) {
-      chain.setLeader(leaderIndex);
-      assertEquals(
-          leaderIndex < 3 ? List.of() : List.of(Outcome.EXPIRED),
-          TallyRulesTest.listOutcomes(chain.commitEmptyBlock()));
-      chain.advanceTime(1);
-    }
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -8,7 +8,6 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -35,7 +34,6 @@ final class ReferenceLedger {
   private final Deque<SignedProposal> carryOverQueue = new ArrayDeque<>();
   private final Set<Digest> openedIds = new HashSet<>();
   private final Map<List<String>, Long> versions = new HashMap<>();
-  private final List<BlockHeader> epochHeaders = new ArrayList<>();
 
   private record Poll(
       Proposal proposal,
@@ -47,11 +45,10 @@ final class ReferenceLedger {
   /** Returns the expected decisions of the next block, with empty reasons. */
   List<Entry.Decision> applyBlock(Block block, Epoch epoch) {
     BlockBody body = block.getBody();
-    epochHeaders.add(block.header());
     List<Entry.Decision> decisions = new ArrayList<>();
     for (Poll poll : List.copyOf(openPolls.values())) {
       countBallots(poll, body);
-      findOutcome(poll, body, epoch)
+      findOutcome(poll, body, epoch, block.header().timestampMs())
           .ifPresent(outcome -> decisions.add(decide(poll, outcome, epoch.snapshot())));
     }
     for (int position = 0; position < block.header().batchSize(); position++) {
@@ -67,7 +64,6 @@ final class ReferenceLedger {
     if (block.header().closesEpoch()) {
       openPolls.values().forEach(poll -> carryOverQueue.add(poll.signed));
       openPolls.clear();
-      epochHeaders.clear();
     }
     return decisions;
   }
@@ -90,7 +86,10 @@ final class ReferenceLedger {
     }
   }
 
-  private Optional<Outcome> findOutcome(Poll poll, BlockBody body, Epoch epoch) {
+  private Optional<Outcome> findOutcome(Poll poll, BlockBody body, Epoch epoch, long timestampMs) {
+    if (timestampMs > poll.proposal.deadlineMs()) {
+      return Optional.of(Outcome.EXPIRED);
+    }
     Snapshot snapshot = epoch.snapshot();
     long scaledThreshold =
         epoch.findType(poll.proposal.type()).orElseThrow().thresholdPercent()
@@ -112,17 +111,7 @@ final class ReferenceLedger {
         .anyMatch(withdrawal -> withdrawal.proposalId().equals(poll.signed.id()))) {
       return Optional.of(Outcome.WITHDRAWN);
     }
-    long deadlineMs = Math.max(poll.proposal.deadlineMs(), poll.opening.header().timestampMs());
-    List<Integer> leaders =
-        epochHeaders.stream()
-            .filter(header -> header.timestampMs() > deadlineMs)
-            .map(BlockHeader::leaderIndex)
-            .distinct()
-            .toList();
-    long leaderWeight = leaders.stream().mapToLong(snapshot::getWeight).sum();
-    return leaders.size() >= 3 || 2 * leaderWeight > snapshot.totalWeight()
-        ? Optional.of(Outcome.EXPIRED)
-        : Optional.empty();
+    return Optional.empty();
   }
 
   private Entry.Decision decide(Poll poll, Outcome outcome, Snapshot snapshot) {

@@ -174,40 +174,6 @@ class TallyRulesTest {
   }
 
   @Test
-  void expiresOnlyAfterThreeLeadersPastDeadline() {
-    openRules(1);
-    chain.advanceTime(60_000);
-    chain.setLeader(5);
-    chain.commitEmptyBlock();
-    assertFalse(chain.getState().hasDueExpiry(chain.getTimeMs()));
-    chain.advanceTime(1);
-    for (int leaderIndex : new int[] {0, 1, 0, 1}) {
-      chain.setLeader(leaderIndex);
-      assertEquals(List.of(), chain.commitEmptyBlock().entries());
-    }
-    chain.restart();
-    assertFalse(chain.getState().advancesExpiry(0, chain.getTimeMs()));
-    assertTrue(chain.getState().advancesExpiry(5, chain.getTimeMs()));
-    chain.setLeader(5);
-    assertEquals(List.of(Outcome.EXPIRED), listOutcomes(chain.commitEmptyBlock()));
-    assertFalse(chain.getState().hasDueExpiry(Long.MAX_VALUE));
-  }
-
-  @Test
-  void expiresAfterTwoLeadersWithMoreThanHalfOfWeight() {
-    TestChain weighted = new TestChain(TestNetwork.createModelled(30, 30, 20, 20));
-    weighted.openBatch(weighted.createProposal(RULE, "key", "1"));
-    weighted.advanceTime(60_001);
-    weighted.commitEmptyBlock();
-    TestChain half =
-        new TestChain(weighted.network(), ((InMemoryLedgerStore) weighted.store()).copy());
-    half.setLeader(2);
-    assertEquals(List.of(), half.commitEmptyBlock().entries());
-    weighted.setLeader(1);
-    assertEquals(List.of(Outcome.EXPIRED), listOutcomes(weighted.commitEmptyBlock()));
-  }
-
-  @Test
   void withdrawsOnlyOwnOpenProposalAndAfterBallots() {
     SignedProposal first = chain.createProposal(RULE, "a", "1");
     SignedProposal second = chain.createProposal(RULE, "b", "1");

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.execution.StateMachine;
 import java.util.Optional;
@@ -17,6 +18,7 @@ public final class TestChain {
   private final TestNetwork network;
   private final LedgerStore store;
   private StateMachine ledger;
+  private int latestRulesVersion = RulesVersion.LATEST;
   private long timeMs;
   private int leaderIndex;
 
@@ -29,6 +31,19 @@ public final class TestChain {
     this.store = store;
     ledger = new StateMachine(network.genesis(), network.scheme(), store);
     timeMs = Math.max(START_TIME_MS, getState().timestampMs());
+  }
+
+  /** Returns a chain that builds blocks as the last release of rules version 1 did. */
+  public static TestChain createVersion1(TestNetwork network) {
+    TestChain chain = new TestChain(network.withVersion1Genesis());
+    chain.installRelease(RulesVersion.FIRST);
+    return chain;
+  }
+
+  /** Restarts as the release whose highest rules version is {@code rulesVersion}. */
+  public void installRelease(int rulesVersion) {
+    latestRulesVersion = rulesVersion;
+    restart();
   }
 
   public TestNetwork network() {
@@ -61,7 +76,7 @@ public final class TestChain {
 
   /** Discards all memory of the state machine and loads it from the store. */
   public void restart() {
-    ledger = new StateMachine(network.genesis(), network.scheme(), store);
+    ledger = new StateMachine(network.genesis(), network.scheme(), store, latestRulesVersion);
   }
 
   public BlockBuilder startBlock(LedgerState parent) {

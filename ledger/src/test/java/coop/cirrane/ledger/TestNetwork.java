@@ -18,7 +18,9 @@ import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -91,6 +93,35 @@ public final class TestNetwork {
     List<ProposalType> types = new ArrayList<>(ProposalType.DEFAULTS);
     types.add(new ProposalType(CHARTER_TYPE, 80));
     genesis = new Genesis("test", commitQuorumPercent, types, new Snapshot(0, members, nodes));
+  }
+
+  private TestNetwork(SignatureScheme scheme, Genesis genesis) {
+    this.scheme = scheme;
+    this.genesis = genesis;
+  }
+
+  /** Returns a network with the same keys whose genesis has rules version 1. */
+  public TestNetwork withVersion1Genesis() {
+    Snapshot snapshot = genesis.snapshot();
+    return new TestNetwork(
+        scheme,
+        new Genesis(
+            genesis.name(),
+            genesis.commitQuorumPercent(),
+            genesis.types().stream()
+                .filter(type -> !type.name().equals(ProposalType.CHARTER_CHANGE))
+                .toList(),
+            Snapshot.createVersion1(0, snapshot.members(), snapshot.nodes())));
+  }
+
+  /** Returns a network with the same keys whose genesis has {@code quotas}. */
+  public TestNetwork withQuotas(Quotas quotas) {
+    Snapshot snapshot =
+        SnapshotChange.applyAll(
+            genesis.snapshot(), 0, List.of(new SnapshotChange.SetQuotas(quotas)));
+    return new TestNetwork(
+        scheme,
+        new Genesis(genesis.name(), genesis.commitQuorumPercent(), genesis.types(), snapshot));
   }
 
   public static TestNetwork createModelled(int... weights) {

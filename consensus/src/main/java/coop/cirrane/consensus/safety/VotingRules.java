@@ -39,11 +39,15 @@ public final class VotingRules {
         && votes.findNotarizedHash(view).isEmpty();
   }
 
-  /** The block must be durable, so that it can be fetched after every node has lost power. */
+  /**
+   * The block must be durable, so that it can be fetched after every node has lost power. An epoch
+   * of rules version 1 is extended only by the boundary that upgrades it, or by a tail block.
+   */
   public static boolean mayNotarize(
       PendingBlock block, BlockTree tree, CertificateStore certificates, OwnVotes votes) {
     return isOpenForNotarize(block.view(), certificates, votes)
         && block.getExecuted() != null
+        && (block.header().isTail() || !block.getExecuted().state().needsUpgrade())
         && block.hasValidSignatures()
         && block.isDurable()
         && hasSafeParent(block.header(), tree, certificates, votes);

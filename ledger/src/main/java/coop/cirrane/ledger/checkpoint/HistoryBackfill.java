@@ -46,7 +46,13 @@ public final class HistoryBackfill {
     HistoryBackfill backfill =
         new HistoryBackfill(
             new StateMachine(
-                new StateContext(active.genesis, active.scheme, active.store, table, storeBlock)),
+                new StateContext(
+                    active.genesis,
+                    active.scheme,
+                    active.store,
+                    active.latestRulesVersion,
+                    table,
+                    storeBlock)),
             namespaces.backfillEndHeight());
     backfill.deleteStateIfComplete();
     return Optional.of(backfill).filter(_ -> !backfill.isComplete());

@@ -20,6 +20,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.StateKeys;
@@ -39,7 +40,12 @@ final class BlockAssembler implements BlockBuilder {
   private final long view;
   private final int leaderIndex;
   private final long timestampMs;
+
+  /** An upgrade is the boundary block that ends rules version 1. It has no inputs. */
+  private final boolean isUpgrade;
+
   private final Overlay overlay;
+  private final Admissions admissions;
   private final NewBatch newBatch;
   private final BallotInputs ballots;
   private final List<Evidence> evidenceList = new ArrayList<>();
@@ -47,19 +53,22 @@ final class BlockAssembler implements BlockBuilder {
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
   private boolean isBuilt;
 
-  BlockAssembler(ChainState parent, long view, int leaderIndex, long timestampMs) {
+  BlockAssembler(
+      ChainState parent, long view, int leaderIndex, long timestampMs, boolean isUpgrade) {
     this.parent = parent;
     this.view = view;
     this.leaderIndex = leaderIndex;
     this.timestampMs = timestampMs;
+    this.isUpgrade = isUpgrade;
+    admissions = parent.createAdmissions();
     overlay = new Overlay(parent.context, parent.height() + 1, parent.epoch(), parent.overlay);
-    newBatch = new NewBatch(parent, overlay, timestampMs);
+    newBatch = new NewBatch(parent, overlay, timestampMs, isBoundary(), admissions);
     ballots = new BallotInputs(parent);
   }
 
   @Override
   public boolean isBoundary() {
-    return parent.hasPendingChanges();
+    return isUpgrade || parent.hasPendingChanges();
   }
 
   @Override
@@ -76,19 +85,19 @@ final class BlockAssembler implements BlockBuilder {
   @Override
   public boolean addBallots(Digest openingHash, BallotRecord record) {
     checkNotBuilt();
-    return ballots.addRecord(openingHash, record).isEmpty();
+    return !isUpgrade && ballots.addRecord(openingHash, record).isEmpty();
   }
 
   @Override
   public boolean addWithdrawal(Withdrawal withdrawal) {
     checkNotBuilt();
-    return ballots.addWithdrawal(withdrawal).isEmpty();
+    return !isUpgrade && ballots.addWithdrawal(withdrawal).isEmpty();
   }
 
   @Override
   public boolean addEvidence(Evidence evidence) {
     checkNotBuilt();
-    if (evidenceList.size() == Limits.MAX_EVIDENCE_PER_BLOCK) {
+    if (isUpgrade || evidenceList.size() == Limits.MAX_EVIDENCE_PER_BLOCK) {
       return false;
     }
     int previousCount = offenses.size();
@@ -143,6 +152,7 @@ final class BlockAssembler implements BlockBuilder {
 
   /** Admits every item of the block's body, executes them and compares the resulting header. */
   ExecutedBlock replayBlock(Block block, BlockBody body) throws InvalidBlockException {
+    require(!isUpgrade || body.equals(BlockBody.EMPTY), "an upgrade boundary must have no inputs");
     require(
         body.carryOverCount() == newBatch.carryOverCount,
         "carryOverCount does not match the state");
@@ -176,8 +186,17 @@ final class BlockAssembler implements BlockBuilder {
   private BlockExecution executeInputs() {
     checkNotBuilt();
     isBuilt = true;
+    admissions.writeRows(overlay, timestampMs);
     return new BlockExecution(
-        parent, overlay, leaderIndex, timestampMs, newBatch, ballots, offenses);
+        parent,
+        overlay,
+        leaderIndex,
+        timestampMs,
+        isBoundary(),
+        isUpgrade,
+        newBatch,
+        ballots,
+        offenses);
   }
 
   private void checkNotBuilt() {

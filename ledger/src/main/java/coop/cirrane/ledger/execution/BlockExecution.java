@@ -19,10 +19,9 @@ import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
-import coop.cirrane.ledger.state.OpenProposals;
+import coop.cirrane.ledger.state.OpenIndex;
 import coop.cirrane.ledger.state.OpenedList;
 import coop.cirrane.ledger.state.Overlay;
-import coop.cirrane.ledger.state.RecentLeaders;
 import coop.cirrane.ledger.state.StateLog;
 import coop.cirrane.ledger.state.StateRoot;
 import coop.cirrane.ledger.state.Tip;
@@ -30,6 +29,10 @@ import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
+import coop.cirrane.ledger.terms.BatchTerms;
+import coop.cirrane.ledger.terms.OpenProposals;
+import coop.cirrane.ledger.v1.RecentLeaders;
+import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +57,7 @@ final class BlockExecution {
   private final List<BatchSummary> previousBatches = new ArrayList<>();
   private final List<Batch> votedBatches = new ArrayList<>();
   private final List<Long> removedHeights = new ArrayList<>();
+  private final BatchTerms openedTerms;
   private final Optional<OpenProposals> openedProposals;
   private final Optional<Snapshot> nextSnapshot;
   private final byte[] logSegment;
@@ -65,6 +69,8 @@ final class BlockExecution {
       Overlay overlay,
       int leaderIndex,
       long timestampMs,
+      boolean isBoundary,
+      boolean isUpgrade,
       NewBatch newBatch,
       BallotInputs ballots,
       List<Entry.Offense> offenses) {
@@ -75,8 +81,12 @@ final class BlockExecution {
     this.newBatch = newBatch;
     height = parent.height() + 1;
     batches = parent.batches;
-    RecentLeaders leaders = parent.root.leaders().addBlock(leaderIndex, timestampMs);
-    long expiryTimeMs = leaders.getExpiryTimeMs(parent.epoch().snapshot());
+    RecentLeaders leaders = RecentLeaders.EMPTY;
+    long expiryTimeMs = timestampMs;
+    if (parent.epoch().isVersion1()) {
+      leaders = parent.root.leaders().addBlock(leaderIndex, timestampMs);
+      expiryTimeMs = isUpgrade ? 0 : leaders.getExpiryTimeMs(parent.epoch().snapshot());
+    }
     appender = new EntryLog.Appender(parent.root.entries(), parent.epoch().number(), timestampMs);
     evaluator = new OutcomeEvaluator(parent, overlay, appender, timestampMs, expiryTimeMs);
 
@@ -86,10 +96,12 @@ final class BlockExecution {
     newBatch.replacedBatches.forEach(this::removeBatch);
     removeDecidedBatches(ballots);
     offenses.forEach(appender::appendEntry);
+    openedTerms = BatchTerms.create(newBatch.proposals);
     openedProposals =
-        newBatch.proposals.isEmpty() ? Optional.empty() : Optional.of(newBatch.writeRows(height));
-    boolean isBoundary = parent.hasPendingChanges();
-    nextSnapshot = isBoundary ? Optional.of(closeEpoch()) : Optional.empty();
+        newBatch.proposals.isEmpty()
+            ? Optional.empty()
+            : Optional.of(newBatch.writeRows(height, openedTerms));
+    nextSnapshot = isBoundary ? Optional.of(closeEpoch(isUpgrade)) : Optional.empty();
 
     StateLog.Extension extension = parent.root.log().appendSegment(overlay, height, timestampMs);
     logSegment = extension.segment();
@@ -107,21 +119,37 @@ final class BlockExecution {
   private void completeParentRow() {
     BatchSummary batch = batches.byHeight().get(parent.height());
     if (batch != null) {
-      overlay.updateRow(StateKeys.forBatch(batch.height()), batch.encodeRow());
+      writeBatchRow(batch);
     }
   }
 
+  private void writeBatchRow(BatchSummary batch) {
+    overlay.updateRow(
+        StateKeys.forBatch(batch.height()),
+        batch.encodeRow(parent.epoch(), () -> parent.getTerms(batch)));
+  }
+
+  /** Has the block evaluate the batches with the earliest deadlines before {@code expiryTimeMs}. */
   private void registerExpiredBatches(BallotInputs ballots, long expiryTimeMs) {
+    int maxByteCount =
+        parent.epoch().isVersion1() ? Integer.MAX_VALUE : LedgerLimits.MAX_BATCH_BYTES;
     int batchCount = 0;
     int proposalCount = 0;
+    int byteCount = 0;
     for (BatchIndex.Timer deadline : batches.deadlines()) {
       if (deadline.timeMs() >= expiryTimeMs
-          || batchCount++ == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
-          || proposalCount >= Limits.MAX_BATCH_SIZE) {
+          || batchCount == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
+          || proposalCount >= Limits.MAX_BATCH_SIZE
+          || byteCount >= maxByteCount) {
         return;
       }
-      proposalCount +=
-          ballots.registerUpdate(batches.getBatch(deadline.height())).batch.open().count();
+      BatchSummary batch = batches.getBatch(deadline.height());
+      if (!parent.isVoid(batch)) {
+        ballots.registerUpdate(batch);
+        batchCount++;
+        proposalCount += batch.open().count();
+        byteCount += batch.open().byteCount();
+      }
     }
   }
 
@@ -139,8 +167,8 @@ final class BlockExecution {
       parent.context.batchCache.putTally(batch, update.getTally());
     }
     batch = evaluator.decideBatch(batch, update);
-    overlay.updateRow(StateKeys.forBatch(batch.height()), batch.encodeRow());
-    batches = batches.putBatch(batch);
+    writeBatchRow(batch);
+    batches = batches.putBatch(batch, () -> parent.getTerms(update.batch));
     if (!update.records.isEmpty()) {
       votedBatches.add(new BatchView(batch, overlay, parent.context.batchCache));
     }
@@ -161,7 +189,7 @@ final class BlockExecution {
   }
 
   private void removeBatch(BatchSummary batch) {
-    batches = batches.removeBatch(batch);
+    batches = batches.removeBatch(batch, () -> parent.getTerms(batch));
     previousBatches.add(batch);
     removedHeights.add(batch.height());
     overlay.deleteRow(StateKeys.forBatch(batch.height()));
@@ -171,11 +199,13 @@ final class BlockExecution {
     }
   }
 
-  private Snapshot closeEpoch() {
+  private Snapshot closeEpoch(boolean isUpgrade) {
     Snapshot snapshot = evaluator.pendingChanges.getSnapshot();
+    if (isUpgrade) {
+      snapshot = Version1Rules.upgradeSnapshot(parent.context.genesis, snapshot);
+    }
     appender.appendEntry(new Entry.EpochChange(snapshot.hash()));
     overlay.updateRow(StateKeys.forSnapshot(), snapshot.encode());
-    batches = batches.clearDeadlines();
     return snapshot;
   }
 
@@ -205,7 +235,8 @@ final class BlockExecution {
     Optional<BatchSummary> opened =
         openedProposals.map(open -> BatchSummary.createOpened(block, open));
     if (opened.isPresent()) {
-      batches = batches.putBatch(opened.get());
+      batches = batches.putBatch(opened.get(), () -> openedTerms);
+      parent.context.batchCache.putTerms(opened.get(), openedTerms);
       parent.context.batchCache.putProposals(opened.get(), List.copyOf(newBatch.proposals));
     }
     Epoch nextEpoch =
@@ -226,11 +257,11 @@ final class BlockExecution {
         nextSnapshot
             .map(next -> SnapshotChange.computeDifference(parent.epoch().snapshot(), next))
             .orElse(List.of()),
-        listStateChanges(block.header()),
+        listStateChanges(block.header(), state),
         previousBatches);
   }
 
-  private List<StateChange> listStateChanges(BlockHeader header) {
+  private List<StateChange> listStateChanges(BlockHeader header, ChainState state) {
     StateTable table = parent.context.table;
     List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
     if (root.idFloorMs() > parent.root.idFloorMs()) {
@@ -251,6 +282,7 @@ final class BlockExecution {
         changes.add(OpenedList.createIndexRow(table, id));
       }
     }
+    changes.addAll(OpenIndex.listChanges(parent, state, previousBatches));
     removedHeights.forEach(
         removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
     for (long old = parent.root.log().storedHeight(); old < root.log().storedHeight(); old++) {

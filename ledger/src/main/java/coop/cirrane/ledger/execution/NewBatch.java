@@ -6,19 +6,20 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.Governance;
+import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
-import coop.cirrane.ledger.state.OpenProposals;
 import coop.cirrane.ledger.state.OpenedList;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.terms.BatchTerms;
+import coop.cirrane.ledger.terms.OpenProposals;
+import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The batch that one block opens: the proposals that it carries over, then the new ones. */
@@ -31,34 +32,37 @@ final class NewBatch {
   private final ChainState parent;
   private final Overlay overlay;
   private final long timestampMs;
-  private final Map<String, Integer> addedCountsByMember = new HashMap<>();
+  private final boolean isBoundary;
+  private final Admissions admissions;
   private int byteCount;
   private int governanceCount;
 
-  NewBatch(ChainState parent, Overlay overlay, long timestampMs) {
+  NewBatch(
+      ChainState parent,
+      Overlay overlay,
+      long timestampMs,
+      boolean isBoundary,
+      Admissions admissions) {
     this.parent = parent;
     this.overlay = overlay;
     this.timestampMs = timestampMs;
-    if (!parent.hasPendingChanges()) {
+    this.isBoundary = isBoundary;
+    this.admissions = admissions;
+    if (!isBoundary) {
       carryOverProposals();
     }
     carryOverCount = proposals.size();
   }
 
   private void carryOverProposals() {
-    int loadedBatchCount = 0;
+    Version1Rules.CarryOver limit = new Version1Rules.CarryOver();
     for (BatchSummary batch : parent.batches.byHeight().values()) {
       OpenProposals open = batch.open();
-      if (!parent.isVoid(batch)
-          || replacedBatches.size() == LedgerLimits.MAX_CLOSED_BATCHES_PER_BLOCK
-          || loadedBatchCount == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
-          || proposals.size() + open.count() > Limits.MAX_BATCH_SIZE
-          || byteCount + open.byteCount() > LedgerLimits.MAX_BATCH_BYTES) {
+      if (!parent.isVoid(batch) || !limit.tryAddBatch(open.count(), open.byteCount())) {
         return;
       }
       replacedBatches.add(batch);
       if (batch.hasOpenProposals()) {
-        loadedBatchCount++;
         open.positions().stream().mapToObj(parent.getProposals(batch)::get).forEach(proposals::add);
         byteCount += open.byteCount();
       }
@@ -67,7 +71,7 @@ final class NewBatch {
 
   /** Returns whether a proposal of some size would no longer fit. */
   boolean isFull() {
-    return parent.hasPendingChanges()
+    return isBoundary
         || proposals.size() == Limits.MAX_BATCH_SIZE
         || byteCount > LedgerLimits.MAX_BATCH_BYTES - 2 * Limits.MAX_VALUE_BYTES;
   }
@@ -77,18 +81,13 @@ final class NewBatch {
     if (isFull()) {
       return Optional.of("the batch is full, or the block is a boundary block");
     }
-    String memberId = signed.proposal().memberId();
     boolean isGovernance = Governance.isGovernanceType(signed.proposal().firstType());
     if (isGovernance && governanceCount == LedgerLimits.MAX_GOVERNANCE_PROPOSALS_PER_BLOCK) {
       return Optional.of("the block holds MAX_GOVERNANCE_PROPOSALS_PER_BLOCK governance proposals");
     }
-    int memberAddedCount = addedCountsByMember.getOrDefault(memberId, 0);
-    Optional<Rejection> rejection = ProposalRules.checkProposal(parent, signed, timestampMs);
-    if (rejection.isEmpty()) {
-      rejection =
-          ProposalRules.checkCapacity(
-              parent.batches, memberId, proposals.size() - carryOverCount, memberAddedCount);
-    }
+    Optional<Rejection> rejection =
+        ProposalRules.checkProposal(parent, signed, timestampMs)
+            .or(() -> admissions.checkProposal(signed, timestampMs));
     if (rejection.isPresent()) {
       return rejection.map(Rejection::message);
     }
@@ -96,7 +95,7 @@ final class NewBatch {
       return Optional.of("the block already holds proposal " + signed.id());
     }
     proposals.add(signed);
-    addedCountsByMember.put(memberId, memberAddedCount + 1);
+    admissions.addProposal(signed, timestampMs);
     byteCount += LedgerLimits.getByteCount(signed);
     governanceCount += isGovernance ? 1 : 0;
     return Optional.empty();
@@ -107,11 +106,13 @@ final class NewBatch {
   }
 
   /** Writes the rows of a batch that is not empty, and returns its open proposals. */
-  OpenProposals writeRows(long height) {
+  OpenProposals writeRows(long height, BatchTerms terms) {
     BitSet positions = new BitSet();
     positions.set(0, proposals.size());
-    OpenProposals open = OpenProposals.create(proposals, positions, timestampMs);
-    overlay.insertRow(StateKeys.forBatch(height), BatchSummary.encodeOpeningRow(open));
+    OpenProposals open = OpenProposals.create(terms, positions);
+    overlay.insertRow(
+        StateKeys.forBatch(height),
+        BatchSummary.encodeOpeningRow(parent.epoch(), open, terms, timestampMs));
     if (carryOverCount > 0) {
       overlay.insertRow(
           StateKeys.forCarriedProposals(height),

@@ -16,13 +16,14 @@ import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
-import coop.cirrane.ledger.state.OpenProposals;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.terms.BatchTerms;
+import coop.cirrane.ledger.terms.OpenProposals;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -65,13 +66,20 @@ final class OutcomeEvaluator {
     if (!batch.hasOpenProposals()) {
       return batch;
     }
-    List<SignedProposal> proposals = parent.getProposals(batch);
+    BatchTerms terms = parent.getTerms(batch);
+    long[] requiredWeights =
+        terms.getCategories().stream().mapToLong(this::getRequiredWeight).toArray();
     BitSet remaining = (BitSet) batch.open().positions().clone();
-    Outcome[] outcomes = new Outcome[proposals.size()];
+    Outcome[] outcomes = new Outcome[terms.size()];
     for (int position = remaining.nextSetBit(0);
         position >= 0;
         position = remaining.nextSetBit(position + 1)) {
-      Outcome outcome = findOutcome(update, position, proposals.get(position).proposal());
+      Outcome outcome =
+          findOutcome(
+              update,
+              position,
+              terms.getDeadlineMs(position),
+              requiredWeights[terms.getCategoryIndex(position)]);
       if (outcome != null) {
         outcomes[position] = outcome;
         remaining.clear(position);
@@ -80,9 +88,8 @@ final class OutcomeEvaluator {
     if (remaining.cardinality() == batch.open().count()) {
       return batch;
     }
-    BatchSummary decided =
-        batch.withOpen(
-            OpenProposals.create(proposals, remaining, batch.header().timestampMs()), timestampMs);
+    BatchSummary decided = batch.withOpen(OpenProposals.create(terms, remaining), timestampMs);
+    List<SignedProposal> proposals = parent.getProposals(batch);
     Batch view = new BatchView(decided, overlay, parent.context.batchCache);
     IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
     for (int position = 0; position < outcomes.length; position++) {
@@ -99,9 +106,20 @@ final class OutcomeEvaluator {
     return decided;
   }
 
-  private @Nullable Outcome findOutcome(BatchUpdate update, int position, Proposal proposal) {
+  private long getRequiredWeight(BatchTerms.Category category) {
+    long weight = 0;
+    for (String type : category.types()) {
+      weight = Math.max(weight, requireNonNull(requiredWeightsByType.get(type)));
+    }
+    return weight;
+  }
+
+  private @Nullable Outcome findOutcome(
+      BatchUpdate update, int position, long deadlineMs, long requiredWeight) {
+    if (!parent.epoch().isVersion1() && deadlineMs < timestampMs) {
+      return Outcome.EXPIRED;
+    }
     Tally tally = update.getTally();
-    long requiredWeight = requireNonNull(requiredWeightsByType.get(proposal.type()));
     if (tally.getWeight(position, Choice.YES) >= requiredWeight) {
       return Outcome.PASSED;
     }
@@ -113,8 +131,8 @@ final class OutcomeEvaluator {
     if (update.withdrawalsByPosition.containsKey(position)) {
       return Outcome.WITHDRAWN;
     }
-    // A proposal that is carried over after its deadline still gets three leaders for its ballots.
-    return Math.max(proposal.deadlineMs(), update.batch.header().timestampMs()) < expiryTimeMs
+    // Rules version 1 expires last, and only three leaders after the deadline and the opening.
+    return Math.max(deadlineMs, update.batch.header().timestampMs()) < expiryTimeMs
         ? Outcome.EXPIRED
         : null;
   }

@@ -13,6 +13,8 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
@@ -25,7 +27,9 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.PendingChanges;
 import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.Optional;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
@@ -34,7 +38,13 @@ public final class StateMachine implements Ledger {
 
   /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
   public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
-    this(new StateContext(genesis, scheme, store));
+    this(genesis, scheme, store, RulesVersion.LATEST);
+  }
+
+  /** Acts as the release whose highest rules version is {@code latestRulesVersion}. */
+  public StateMachine(
+      Genesis genesis, SignatureScheme scheme, LedgerStore store, int latestRulesVersion) {
+    this(new StateContext(genesis, scheme, store, latestRulesVersion));
   }
 
   public StateMachine(StateContext context) {
@@ -43,7 +53,6 @@ public final class StateMachine implements Ledger {
 
   private static ChainState loadState(StateContext context) {
     ChainState state = ChainState.load(context);
-    context.finalizedHeight = state.height();
     context.openedIndex.loadIds(state.timestampMs());
     context.epochs.cacheEpoch(state.epoch());
     return state;
@@ -52,7 +61,10 @@ public final class StateMachine implements Ledger {
   /** Continues from the checkpoint that the store has installed. */
   public void reloadState() {
     StateContext context = getContext();
-    finalizedState = loadState(new StateContext(context.genesis, context.scheme, context.store));
+    finalizedState =
+        loadState(
+            new StateContext(
+                context.genesis, context.scheme, context.store, context.latestRulesVersion));
   }
 
   public StateContext getContext() {
@@ -105,7 +117,17 @@ public final class StateMachine implements Ledger {
     } catch (DecodingException e) {
       throw new InvalidBlockException("the body is malformed: " + e.getMessage());
     }
-    return new BlockAssembler(state, header.view(), header.leaderIndex(), header.timestampMs())
+    boolean isUpgrade =
+        state.needsUpgrade()
+            && header.closesEpoch()
+            && header
+                .nextSnapshotHash()
+                .equals(
+                    Version1Rules.upgradeSnapshot(
+                            state.context.genesis, new PendingChanges(state).getSnapshot())
+                        .hash());
+    return new BlockAssembler(
+            state, header.view(), header.leaderIndex(), header.timestampMs(), isUpgrade)
         .replayBlock(block, body);
   }
 
@@ -114,7 +136,7 @@ public final class StateMachine implements Ledger {
     ChainState state = checkCurrent(parent);
     Optional<String> error = checkPosition(state, leaderIndex, timestampMs);
     checkArgument(error.isEmpty(), "%s", error.orElse(""));
-    return new BlockAssembler(state, view, leaderIndex, timestampMs);
+    return new BlockAssembler(state, view, leaderIndex, timestampMs, state.needsUpgrade());
   }
 
   private static Optional<String> checkPosition(
@@ -136,6 +158,9 @@ public final class StateMachine implements Ledger {
         "the state at height %s does not descend from the finalized state at height %s",
         state.height(),
         finalizedState.height());
+    if (state.epoch().rulesVersion() > state.context.latestRulesVersion) {
+      throw new UnsupportedRulesException(state.epoch().number(), state.epoch().rulesVersion());
+    }
     return state;
   }
 

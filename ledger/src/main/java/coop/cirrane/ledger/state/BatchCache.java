@@ -15,13 +15,18 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the proposals and tallies of batches, and keeps the recent ones within a memory bound. */
+/**
+ * Loads the terms, proposals and tallies of batches, and keeps the recent ones within a memory
+ * bound.
+ */
 public final class BatchCache {
   private static final int MAX_PROPOSAL_BYTES = 8 << 20;
+  private static final int MAX_TERMS_BYTES = 8 << 20;
   private static final int MAX_TALLY_BYTES = 16 << 20;
   private static final int OBJECT_BYTES_PER_PROPOSAL = 240;
 
@@ -34,12 +39,36 @@ public final class BatchCache {
           .maximumWeight(MAX_PROPOSAL_BYTES)
           .weigher((Digest _, List<SignedProposal> list) -> estimateByteCount(list))
           .build();
+  private final Cache<Digest, BatchTerms> terms =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_TERMS_BYTES)
+          .weigher((Digest _, BatchTerms value) -> value.estimateHeapByteCount())
+          .build();
   private final Cache<Object, Tally> tallies =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_TALLY_BYTES)
           .weigher((Object _, Tally tally) -> tally.estimateByteCount())
           .build();
+
+  /** Requires that {@code batch} has open proposals. */
+  BatchTerms getTerms(BatchSummary batch, Overlay overlay) {
+    BatchTerms value = terms.getIfPresent(batch.hash());
+    if (value == null) {
+      byte[] row = overlay.getState(StateKeys.forTerms(batch.height()));
+      value =
+          row == null
+              ? BatchTerms.create(getProposals(batch, overlay))
+              : ByteReader.decode(row, BatchTerms::read);
+      putTerms(batch, value);
+    }
+    return value;
+  }
+
+  public void putTerms(BatchSummary batch, BatchTerms value) {
+    terms.put(batch.hash(), value);
+  }
 
   List<SignedProposal> getProposals(BatchSummary batch, Overlay overlay) {
     List<SignedProposal> list = proposals.getIfPresent(batch.hash());
@@ -55,8 +84,7 @@ public final class BatchCache {
     Tally tally = tallies.getIfPresent(batch.tallyKey());
     if (tally == null) {
       tally =
-          new Tally(
-              overlay.getEpoch(batch.header().epoch()).snapshot(), batch.header().batchSize());
+          new Tally(overlay.getEpoch(batch.tallyEpoch()).snapshot(), batch.header().batchSize());
       for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
         readRecords(batch, rowIndex, overlay).forEach(tally::addRecord);
       }
@@ -80,6 +108,7 @@ public final class BatchCache {
     }
     if (current == null || !current.hasOpenProposals()) {
       proposals.invalidate(previous.hash());
+      terms.invalidate(previous.hash());
     }
   }
 
@@ -105,7 +134,7 @@ public final class BatchCache {
   }
 
   private static List<SignedProposal> loadProposals(BatchSummary batch, Overlay overlay) {
-    Optional<Block> block = overlay.findBlock(batch.height());
+    Optional<Block> block = overlay.findBlock(batch.height(), batch.hash());
     checkState(
         block.isPresent() && block.get().hash().equals(batch.hash()),
         "the store lacks block %s at height %s, which opened a batch",

@@ -3,8 +3,11 @@ package coop.cirrane.ledger.state;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.codec.Digest;
-import java.util.Map;
+import coop.cirrane.ledger.quota.OpenUsage;
+import coop.cirrane.ledger.terms.BatchTerms;
+import coop.cirrane.ledger.terms.OpenProposals;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
@@ -15,7 +18,7 @@ import org.pcollections.TreePSet;
 /**
  * The batches of one state, in persistent maps that share structure with the parent state.
  *
- * @param deadlines the first deadline of each batch of this epoch that has open proposals
+ * @param deadlines the first deadline of each batch that has open proposals
  * @param decisionTimes the time of the last outcome of each fully decided batch
  */
 public record BatchIndex(
@@ -23,16 +26,14 @@ public record BatchIndex(
     PMap<Digest, Long> heightsByHash,
     PSortedSet<Timer> deadlines,
     PSortedSet<Timer> decisionTimes,
-    PMap<String, Usage> usageByMember,
-    int openProposalCount) {
+    OpenUsage usage) {
   public static final BatchIndex EMPTY =
       new BatchIndex(
           TreePMap.empty(),
           HashTreePMap.empty(),
           TreePSet.empty(),
           TreePSet.empty(),
-          HashTreePMap.empty(),
-          0);
+          OpenUsage.EMPTY);
 
   /** A time that belongs to the batch at {@code height}. */
   public record Timer(long timeMs, long height) implements Comparable<Timer> {
@@ -44,11 +45,6 @@ public record BatchIndex(
     }
   }
 
-  /** One member's open proposals, and the number of batches that hold them. */
-  record Usage(int proposalCount, int batchCount) {
-    public static final Usage NONE = new Usage(0, 0);
-  }
-
   public Optional<BatchSummary> findBatch(Digest openingHash) {
     return Optional.ofNullable(heightsByHash.get(openingHash)).map(this::getBatch);
   }
@@ -57,69 +53,55 @@ public record BatchIndex(
     return requireNonNull(byHeight.get(height));
   }
 
-  Usage getUsage(String memberId) {
-    Usage usage = usageByMember.get(memberId);
-    return usage == null ? Usage.NONE : usage;
+  boolean hasDeadlineBefore(long timeMs) {
+    return !deadlines.isEmpty() && deadlines.first().timeMs < timeMs;
   }
 
-  /** Returns whether some batch has its first deadline in [{@code fromMs}, {@code toMs}). */
-  boolean hasDeadlineBetween(long fromMs, long toMs) {
-    Timer first = deadlines.ceiling(new Timer(fromMs, 0));
-    return first != null && first.timeMs < toMs;
-  }
-
-  /** Inserts or replaces a batch. */
-  public BatchIndex putBatch(BatchSummary batch) {
+  /** Inserts or replaces a batch. Calls {@code getTerms} only if its open proposals change. */
+  public BatchIndex putBatch(BatchSummary batch, Supplier<BatchTerms> getTerms) {
     BatchSummary previous = byHeight.get(batch.height());
     BatchIndex index = this;
-    @SuppressWarnings("ReferenceEquality") // An unchanged batch shares the instance.
-    boolean hasSameProposals = previous != null && previous.open() == batch.open();
-    if (!hasSameProposals) {
-      index = (previous == null ? this : countBatch(previous, -1)).countBatch(batch, 1);
+    if (previous == null || previous.open().count() != batch.open().count()) {
+      index = (previous == null ? this : updateTimer(previous, false)).updateTimer(batch, true);
     }
-    return index.withBatches(
+    return new BatchIndex(
         byHeight.plus(batch.height(), batch),
-        previous == null ? heightsByHash.plus(batch.hash(), batch.height()) : heightsByHash);
+        previous == null ? heightsByHash.plus(batch.hash(), batch.height()) : heightsByHash,
+        index.deadlines,
+        index.decisionTimes,
+        updateUsage(
+            previous == null ? OpenProposals.NONE : previous.open(), batch.open(), getTerms));
   }
 
-  public BatchIndex removeBatch(BatchSummary batch) {
-    return countBatch(batch, -1)
-        .withBatches(byHeight.minus(batch.height()), heightsByHash.minus(batch.hash()));
-  }
-
-  /** Stops the expiry of all batches, which a boundary has voided. */
-  public BatchIndex clearDeadlines() {
+  public BatchIndex removeBatch(BatchSummary batch, Supplier<BatchTerms> getTerms) {
+    BatchIndex index = updateTimer(batch, false);
     return new BatchIndex(
-        byHeight, heightsByHash, TreePSet.empty(), decisionTimes, usageByMember, openProposalCount);
+        byHeight.minus(batch.height()),
+        heightsByHash.minus(batch.hash()),
+        index.deadlines,
+        index.decisionTimes,
+        updateUsage(batch.open(), OpenProposals.NONE, getTerms));
   }
 
-  private BatchIndex withBatches(
-      PSortedMap<Long, BatchSummary> batches, PMap<Digest, Long> heights) {
-    return new BatchIndex(
-        batches, heights, deadlines, decisionTimes, usageByMember, openProposalCount);
+  private OpenUsage updateUsage(
+      OpenProposals previous, OpenProposals next, Supplier<BatchTerms> getTerms) {
+    return previous.count() == next.count()
+        ? usage
+        : usage.updateBatch(getTerms.get(), previous.positions(), next.positions());
   }
 
-  /** Adds the batch to the timers and counts if {@code sign} is 1, and subtracts it if -1. */
-  private BatchIndex countBatch(BatchSummary batch, int sign) {
-    PMap<String, Usage> usages = usageByMember;
-    for (Map.Entry<String, Integer> member : batch.open().countsByMember().entrySet()) {
-      Usage usage = getUsage(member.getKey());
-      usages =
-          usages.plus(
-              member.getKey(),
-              new Usage(usage.proposalCount + sign * member.getValue(), usage.batchCount + sign));
-    }
+  private BatchIndex updateTimer(BatchSummary batch, boolean isAdded) {
     boolean isOpen = batch.hasOpenProposals();
-    Timer timer =
-        new Timer(isOpen ? batch.open().firstDeadlineMs() : batch.decidedAtMs(), batch.height());
+    // Only a batch that rules version 1 copied can be opened after its first deadline.
+    long deadlineMs = Math.max(batch.open().firstDeadlineMs(), batch.header().timestampMs());
+    Timer timer = new Timer(isOpen ? deadlineMs : batch.decidedAtMs(), batch.height());
     PSortedSet<Timer> timers = isOpen ? deadlines : decisionTimes;
-    timers = sign > 0 ? timers.plus(timer) : timers.minus(timer);
+    timers = isAdded ? timers.plus(timer) : timers.minus(timer);
     return new BatchIndex(
         byHeight,
         heightsByHash,
         isOpen ? timers : deadlines,
         isOpen ? decisionTimes : timers,
-        usages,
-        openProposalCount + sign * batch.open().count());
+        usage);
   }
 }

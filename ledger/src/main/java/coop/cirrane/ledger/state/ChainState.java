@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
@@ -18,13 +19,16 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.OpenProposal;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,8 +46,11 @@ public final class ChainState implements LedgerState {
   private final Digest blockHash;
   private final Epoch epoch;
 
+  /** Created on first use, and never charged. */
+  private @Nullable Admissions admissions;
+
   /** Where an open proposal is. */
-  public record Location(BatchSummary batch, int position) {}
+  public record Location(BatchSummary batch, int position, String memberId) {}
 
   public ChainState(
       StateContext context,
@@ -61,7 +68,7 @@ public final class ChainState implements LedgerState {
     blockHash = header == null ? context.genesis.ledgerId() : header.computeHash();
   }
 
-  /** Reads the finalized state: the tip row, the snapshot and one row per batch. */
+  /** Reads the finalized state: the tip row, the snapshot and the rows of each batch. */
   public static ChainState load(StateContext context) {
     Genesis genesis = context.genesis;
     Optional<Tip> tip = Tip.find(context.table);
@@ -87,15 +94,18 @@ public final class ChainState implements LedgerState {
         "the state at height %s does not belong to this genesis file, or its snapshot is corrupt",
         header.height());
     Epoch epoch = new Epoch(genesis, snapshot);
+    context.finalizedHeight = header.height();
+    Overlay overlay = new Overlay(context, header.height(), epoch, null);
     BatchIndex batches = BatchIndex.EMPTY;
     for (BatchSummary batch : readBatches(context.table, header)) {
-      batches = batches.putBatch(batch);
-      if (batch.height() <= root.boundaryHeight()) {
-        batches = batches.clearDeadlines();
+      BatchTerms terms =
+          batch.hasOpenProposals() ? context.batchCache.getTerms(batch, overlay) : BatchTerms.EMPTY;
+      if (batch.hasOpenProposals()) {
+        OpenIndex.indexIfMissing(context, batch, terms, header.height());
       }
+      batches = batches.putBatch(batch.withTerms(terms), () -> terms);
     }
-    return new ChainState(
-        context, new Overlay(context, header.height(), epoch, null), header, epoch, root, batches);
+    return new ChainState(context, overlay, header, epoch, root, batches);
   }
 
   public static List<BatchSummary> readBatches(StateReader table, BlockHeader tipHeader) {
@@ -144,19 +154,32 @@ public final class ChainState implements LedgerState {
 
   @Override
   public int getOpenProposalCount() {
-    return batches.openProposalCount();
+    return batches.usage().getCount(OpenUsage.Scope.ALL).proposalCount();
   }
 
   @Override
   public Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs) {
     long blockTimeMs = Math.max(timestampMs, timestampMs());
-    // A proposal stays open for a while after its deadline, and a retry must still get its outcome.
+    // A proposal stays open after its deadline until a block expires it, and a retry must still get
+    // its outcome.
     if (proposal.proposal().deadlineMs() < blockTimeMs && findLocation(proposal.id()).isPresent()) {
       return ProposalRules.reject(
           Rejection.Code.DUPLICATE, "proposal %s is already open", proposal.id());
     }
     return ProposalRules.checkProposal(this, proposal, blockTimeMs)
-        .or(() -> ProposalRules.checkCapacity(batches, proposal.proposal().memberId(), 0, 0));
+        .or(() -> getAdmissions().checkProposal(proposal, blockTimeMs));
+  }
+
+  private Admissions getAdmissions() {
+    if (admissions == null) {
+      admissions = createAdmissions();
+    }
+    return admissions;
+  }
+
+  /** Returns the quotas for one child block to charge. */
+  public Admissions createAdmissions() {
+    return new Admissions(epoch, batches, overlay);
   }
 
   @Override
@@ -170,7 +193,7 @@ public final class ChainState implements LedgerState {
       return ProposalRules.reject(Rejection.Code.NOT_OPEN, "proposal %s is not open", proposalId);
     }
     BatchSummary batch = location.get().batch;
-    String memberId = getProposals(batch).get(location.get().position).proposal().memberId();
+    String memberId = location.get().memberId;
     if (!epoch
         .snapshot()
         .findMember(memberId)
@@ -193,6 +216,12 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
+  public Optional<OpenPosition> findOpenPosition(Digest proposalId) {
+    return findLocation(proposalId)
+        .map(found -> new OpenPosition(found.batch.hash(), found.batch.height(), found.position));
+  }
+
+  @Override
   public Optional<OpenProposal> findOpenProposal(Digest proposalId) {
     return findLocation(proposalId)
         .map(
@@ -209,18 +238,8 @@ public final class ChainState implements LedgerState {
     return new PendingChanges(this).applyProposal(proposal, keyVersion);
   }
 
-  /** Scans 8 bytes per open proposal, which spares the hot path an index by ID. */
   public Optional<Location> findLocation(Digest proposalId) {
-    return batches.byHeight().values().stream()
-        .filter(batch -> batch.open().containsPrefixOf(proposalId))
-        .flatMap(
-            batch -> {
-              List<SignedProposal> proposals = getProposals(batch);
-              return batch.open().positions().stream()
-                  .filter(position -> proposals.get(position).id().equals(proposalId))
-                  .mapToObj(position -> new Location(batch, position));
-            })
-        .findFirst();
+    return OpenIndex.findLocation(this, proposalId);
   }
 
   @Override
@@ -283,19 +302,18 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
+  public boolean needsUpgrade() {
+    return epoch.isVersion1() && context.latestRulesVersion > RulesVersion.FIRST;
+  }
+
+  @Override
   public boolean hasQueuedWork() {
-    return hasPendingChanges() || hasVoidBatch();
+    return needsUpgrade() || hasPendingChanges() || hasVoidBatch();
   }
 
   @Override
   public boolean hasDueExpiry(long timestampMs) {
-    return batches.hasDeadlineBetween(0, timestampMs);
-  }
-
-  @Override
-  public boolean advancesExpiry(int leaderIndex, long timestampMs) {
-    return hasDueExpiry(root.leaders().getExpiryTimeMs(epoch.snapshot()))
-        || batches.hasDeadlineBetween(root.leaders().getLastTimeMs(leaderIndex), timestampMs);
+    return batches.hasDeadlineBefore(timestampMs);
   }
 
   public boolean hasPendingChanges() {
@@ -309,6 +327,13 @@ public final class ChainState implements LedgerState {
 
   private boolean hasVoidBatch() {
     return !batches.byHeight().isEmpty() && batches.byHeight().firstKey() <= root.boundaryHeight();
+  }
+
+  /** Returns no terms for a batch without open proposals. */
+  public BatchTerms getTerms(BatchSummary batch) {
+    return batch.hasOpenProposals()
+        ? context.batchCache.getTerms(batch, overlay)
+        : BatchTerms.EMPTY;
   }
 
   public List<SignedProposal> getProposals(BatchSummary batch) {

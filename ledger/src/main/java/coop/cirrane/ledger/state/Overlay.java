@@ -181,7 +181,7 @@ public final class Overlay implements StateReader {
     return context.openedIndex.containsId(id);
   }
 
-  public Optional<Block> findBlock(long blockHeight) {
+  public Optional<Block> findBlock(long blockHeight, Digest blockHash) {
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
       if (layer.height == blockHeight) {
         return Optional.ofNullable(layer.block);
@@ -190,6 +190,7 @@ public final class Overlay implements StateReader {
     return context
         .store
         .findBlock(blockHeight)
+        .filter(stored -> stored.hash().equals(blockHash))
         .or(
             () ->
                 Optional.ofNullable(context.table.getState(StateKeys.forImportedBlock(blockHeight)))

@@ -8,7 +8,6 @@ import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.Governance;
 import java.util.Locale;
@@ -46,7 +45,7 @@ public final class ProposalRules {
         : Optional.empty();
   }
 
-  /** Checks everything except the caps on open proposals. */
+  /** Checks everything except the quotas. */
   public static Optional<Rejection> checkProposal(
       ChainState state, SignedProposal signed, long timestampMs) {
     Proposal proposal = signed.proposal();
@@ -84,32 +83,6 @@ public final class ProposalRules {
       return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.firstType());
     }
     return checkValue(proposal);
-  }
-
-  /** Checks the caps, given the proposals that the block has opened so far. */
-  public static Optional<Rejection> checkCapacity(
-      BatchIndex batches, String memberId, int addedCount, int memberAddedCount) {
-    BatchIndex.Usage usage = batches.getUsage(memberId);
-    if (usage.proposalCount() + memberAddedCount >= LedgerLimits.MAX_OPEN_PROPOSALS_PER_MEMBER) {
-      return rejectAtLimit(
-          "open proposals of member " + memberId, LedgerLimits.MAX_OPEN_PROPOSALS_PER_MEMBER);
-    }
-    if (usage.batchCount() >= LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER) {
-      return rejectAtLimit(
-          "batches with open proposals of member " + memberId,
-          LedgerLimits.MAX_OPEN_BATCHES_PER_MEMBER);
-    }
-    if (batches.openProposalCount() + addedCount >= LedgerLimits.MAX_OPEN_PROPOSALS) {
-      return rejectAtLimit("open proposals", LedgerLimits.MAX_OPEN_PROPOSALS);
-    }
-    return batches.byHeight().size() >= LedgerLimits.MAX_BATCHES
-        ? rejectAtLimit("batches", LedgerLimits.MAX_BATCHES)
-        : Optional.empty();
-  }
-
-  private static Optional<Rejection> rejectAtLimit(String subject, int limit) {
-    return reject(
-        Rejection.Code.OVERLOADED, "the number of %s is at its limit of %s", subject, limit);
   }
 
   @FormatMethod

@@ -14,6 +14,10 @@ public final class StateContext {
   public final Genesis genesis;
   public final SignatureScheme scheme;
   public final LedgerStore store;
+
+  /** The highest rules version whose blocks the state machine executes. */
+  public final int latestRulesVersion;
+
   public final StateTable table;
   public final BiConsumer<ExecutedBlock, Optional<Head>> storeBlock;
   public final EpochHistory epochs;
@@ -25,20 +29,23 @@ public final class StateContext {
   public long finalizedHeight;
 
   /** Opens the active state of {@code store}. */
-  public StateContext(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
-    this(genesis, scheme, store, StateTable.openActive(store), store::append);
+  public StateContext(
+      Genesis genesis, SignatureScheme scheme, LedgerStore store, int latestRulesVersion) {
+    this(genesis, scheme, store, latestRulesVersion, StateTable.openActive(store), store::append);
   }
 
   public StateContext(
       Genesis genesis,
       SignatureScheme scheme,
       LedgerStore store,
+      int latestRulesVersion,
       StateTable table,
       BiConsumer<ExecutedBlock, Optional<Head>> storeBlock) {
     this.storeBlock = storeBlock;
     this.genesis = genesis;
     this.scheme = scheme;
     this.store = store;
+    this.latestRulesVersion = latestRulesVersion;
     this.table = table;
     openedIndex = new OpenedIndex(table);
     versionCache = new VersionCache(store.getVersionCacheKeyCount());

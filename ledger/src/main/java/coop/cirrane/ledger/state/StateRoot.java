@@ -7,6 +7,7 @@ import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.v1.RecentLeaders;
 import java.util.List;
 
 /**

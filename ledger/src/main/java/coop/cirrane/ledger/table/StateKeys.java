@@ -1,6 +1,7 @@
 package coop.cirrane.ledger.table;
 
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.OffenseKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,8 @@ public final class StateKeys {
   private static final byte OPENED_ID = 0x03;
   private static final byte IMPORTED_BLOCK = 0x04;
   private static final byte EXPECTED_HASH = 0x05;
+  private static final byte OPEN_PROPOSAL = 0x06;
+  private static final byte TERMS = 0x07;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
@@ -27,6 +30,7 @@ public final class StateKeys {
   private static final byte REJOIN = 0x17;
   private static final byte SNAPSHOT = 0x18;
   private static final byte FAR_OPENED_LIST = 0x19;
+  private static final byte BUDGETS = 0x1f;
 
   public static byte[] forCommittedStart() {
     return new byte[] {BATCH};
@@ -62,6 +66,18 @@ public final class StateKeys {
   /** Holds the hash that a row must have, while a checkpoint is staged. */
   public static byte[] forExpectedHash(byte[] key) {
     return ByteBuffer.allocate(1 + key.length).put(EXPECTED_HASH).put(key).array();
+  }
+
+  public static byte[] forOpenProposal(Digest proposalId) {
+    return new ByteWriter(1 + Digest.LENGTH).writeByte(OPEN_PROPOSAL).write(proposalId).toBytes();
+  }
+
+  public static byte[] forTerms(long height) {
+    return createKey(TERMS, height);
+  }
+
+  public static byte[] forBudgets() {
+    return new byte[] {BUDGETS};
   }
 
   public static byte[] forBatch(long height) {

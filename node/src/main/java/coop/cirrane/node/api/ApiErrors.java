@@ -19,6 +19,9 @@ final class ApiErrors {
   private ApiErrors() {}
 
   static ApiError fromRejection(Rejection rejection) {
+    if (rejection.code() == Rejection.Code.QUOTA_EXCEEDED) {
+      return new ApiError(ErrorCode.OVERLOADED, rejection.message());
+    }
     return new ApiError(ErrorCode.valueOf(rejection.code().name()), rejection.message());
   }
 

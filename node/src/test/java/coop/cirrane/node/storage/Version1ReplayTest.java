@@ -2,6 +2,8 @@ package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.entry.Entry;
@@ -18,6 +20,7 @@ import coop.cirrane.node.audit.Auditor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,14 +88,17 @@ class Version1ReplayTest {
     }
   }
 
-  private static String verifyAndHashReceipts(Genesis genesis, LedgerArchive archive, Head head) {
+  private static String verifyAndHashReceipts(Genesis genesis, LedgerArchive archive, Head head)
+      throws IOException {
+    ObjectWriter sortedWriter = Json.MAPPER.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
     ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, genesis);
     ByteWriter receipts = new ByteWriter();
     for (Entry entry : archive.readEntries(0, LedgerArchive.MAX_PAGE_SIZE)) {
       if (entry.content() instanceof Entry.Decision) {
         Receipt receipt = archive.createReceipt(entry.index(), head, 0);
         assertEquals(entry, verifier.verify(receipt).entry());
-        receipts.writeFixed(Json.toBytes(receipt));
+        receipts.writeFixed(
+            sortedWriter.writeValueAsBytes(Json.parse(Json.toBytes(receipt), Map.class)));
       }
     }
     return receipts.toDigest().toHex();

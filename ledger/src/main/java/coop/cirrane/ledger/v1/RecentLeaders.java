@@ -1,4 +1,4 @@
-package coop.cirrane.ledger.state;
+package coop.cirrane.ledger.v1;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -7,7 +7,10 @@ import coop.cirrane.core.epoch.Snapshot;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The epoch's three most recent distinct leaders, each with its last block time, newest first. */
+/**
+ * The epoch's three most recent distinct leaders, each with its last block time, newest first. They
+ * delay expiry in rules version 1, and are empty in later versions.
+ */
 public record RecentLeaders(List<Leader> leaders) implements Encodable {
   public static final RecentLeaders EMPTY = new RecentLeaders(List.of());
   private static final int LEADER_COUNT = 3;
@@ -52,14 +55,5 @@ public record RecentLeaders(List<Leader> leaders) implements Encodable {
       return leaders.get(1).timestampMs;
     }
     return leaders.size() < LEADER_COUNT ? 0 : leaders.getLast().timestampMs;
-  }
-
-  /** Returns the time before which the leader already counts toward every deadline. */
-  long getLastTimeMs(int leaderIndex) {
-    return leaders.stream()
-        .filter(leader -> leader.index == leaderIndex)
-        .mapToLong(Leader::timestampMs)
-        .findFirst()
-        .orElse(0);
   }
 }

@@ -1,0 +1,2 @@
+/** The limits that keep members, and proposal types, from exhausting one another. */
+package coop.cirrane.ledger.quota;

@@ -1,0 +1,100 @@
+package coop.cirrane.ledger.state;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.quota.ByteBudgets;
+import coop.cirrane.ledger.quota.OpenLimits;
+import coop.cirrane.ledger.quota.OpenUsage;
+import coop.cirrane.ledger.quota.OpenUsage.Scope;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.terms.BatchTerms;
+import coop.cirrane.ledger.v1.Version1Rules;
+import java.util.Optional;
+
+/** Applies the quotas to the inputs of one child of a state. */
+public final class Admissions {
+  private final Epoch epoch;
+  private final BatchIndex batches;
+  private final OpenLimits limits;
+  private final ByteBudgets budgets;
+
+  public Admissions(Epoch epoch, BatchIndex batches, Overlay parentOverlay) {
+    this.epoch = epoch;
+    this.batches = batches;
+    limits = new OpenLimits(epoch, batches.usage());
+    byte[] row = parentOverlay.getState(StateKeys.forBudgets());
+    budgets = row == null ? new ByteBudgets() : ByteReader.decode(row, ByteBudgets::read);
+  }
+
+  /** Returns the quota that the proposal exceeds in a block with time {@code timestampMs}. */
+  public Optional<Rejection> checkProposal(SignedProposal signed, long timestampMs) {
+    BatchTerms.Category category = BatchTerms.Category.of(signed.proposal());
+    Scope scope = Scope.of(category);
+    if (epoch.isVersion1()) {
+      return checkVersion1Capacity(scope.forAnyType());
+    }
+    boolean isGovernance =
+        category.types().stream()
+            .allMatch(type -> ProposalType.isGovernance(type, epoch.rulesVersion()));
+    return limits
+        .checkProposal(scope)
+        .or(
+            () ->
+                budgets.checkCharge(
+                    getQuotas(), scope.memberId(), timestampMs, getCost(signed), isGovernance));
+  }
+
+  private Optional<Rejection> checkVersion1Capacity(Scope member) {
+    OpenUsage.Count count = batches.usage().getCount(member);
+    return Version1Rules.hasCapacity(
+            limits.getProposalCount(member),
+            count.batchCount(),
+            limits.getProposalCount(Scope.ALL),
+            batches.byHeight().size())
+        ? Optional.empty()
+        : ProposalRules.reject(
+            Rejection.Code.OVERLOADED, "the open proposals are at a limit of rules version 1");
+  }
+
+  /** Requires that {@link #checkProposal} accepts the proposal. */
+  public void addProposal(SignedProposal signed, long timestampMs) {
+    limits.addProposal(Scope.of(BatchTerms.Category.of(signed.proposal())));
+    if (!epoch.isVersion1()) {
+      budgets.charge(getQuotas(), signed.proposal().memberId(), timestampMs, getCost(signed));
+    }
+  }
+
+  /** Returns why the member's budget lacks {@code byteCount}. Requires rules version 2 or later. */
+  public Optional<Rejection> checkCharge(String memberId, int byteCount, long timestampMs) {
+    return budgets.checkCharge(getQuotas(), memberId, timestampMs, byteCount, false);
+  }
+
+  /** Charges another input than a proposal, or returns false if {@link #checkCharge} refuses it. */
+  public boolean tryCharge(String memberId, int byteCount, long timestampMs) {
+    boolean isAllowed = checkCharge(memberId, byteCount, timestampMs).isEmpty();
+    if (isAllowed) {
+      budgets.charge(getQuotas(), memberId, timestampMs, byteCount);
+    }
+    return isAllowed;
+  }
+
+  public void writeRows(Overlay overlay, long timestampMs) {
+    if (budgets.isModified()) {
+      budgets.removeFullBuckets(getQuotas(), timestampMs);
+      overlay.updateRow(StateKeys.forBudgets(), budgets.encode());
+    }
+  }
+
+  private Quotas getQuotas() {
+    return epoch.snapshot().charter().orElseThrow().quotas();
+  }
+
+  private static int getCost(SignedProposal signed) {
+    return LedgerLimits.getByteCount(signed) + ByteBudgets.OVERHEAD_BYTES_PER_PROPOSAL;
+  }
+}
