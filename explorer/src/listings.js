@@ -1,3 +1,4 @@
+import { listChanges } from "./changes.js";
 import { createBadge, createCode, createLink } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -10,9 +11,16 @@ const MAX_CELL_LENGTH = 80;
 /** @type {Column<{proposal?: Proposal}>[]} */
 const PROPOSAL_COLUMNS = [
   ["Member", ({ proposal }) => proposal && createLink("search", { member_id: proposal.member_id }, proposal.member_id)],
-  ["Type", ({ proposal }) => proposal?.type],
-  ["Key", ({ proposal }) => proposal && createLink("search", { type: proposal.type, key: proposal.key }, proposal.key)],
-  ["Value", ({ proposal }) => proposal && createCode(proposal.value.slice(0, MAX_CELL_LENGTH))],
+  ["Type", ({ proposal }) => proposal && [...new Set(listChanges(proposal).map(({ type }) => type))].join(", ")],
+  [
+    "Key",
+    ({ proposal }) =>
+      proposal &&
+      ("changes" in proposal
+        ? `${proposal.changes.length} changes`
+        : createLink("search", { type: proposal.type, key: proposal.key }, proposal.key)),
+  ],
+  ["Value", ({ proposal }) => proposal && "value" in proposal && createCode(proposal.value.slice(0, MAX_CELL_LENGTH))],
 ];
 
 /** @param {ListedEntry["entry"]} entry */

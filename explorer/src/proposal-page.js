@@ -1,5 +1,6 @@
 import { fetchReceipt, fetchTally } from "./api.js";
 import { createTallyChart } from "./bars.js";
+import { createChangeTable, listChanges } from "./changes.js";
 import {
   createBadge,
   createCode,
@@ -69,17 +70,20 @@ function createSummary(proposalId, { tally, receipt, open_ballots }) {
   const proposal = (receipt ?? open_ballots)?.proposal;
   if (!proposal) throw new Error("The node's tally has neither a receipt nor open ballots");
   return [
-    createHeading(createBadge(tally.outcome ?? "open"), " ", proposal.key),
+    createHeading(
+      createBadge(tally.outcome ?? "open"),
+      " ",
+      "key" in proposal ? proposal.key : `${proposal.changes.length} changes`,
+    ),
+    createSection("Changes", createChangeTable(listChanges(proposal))),
     createSection("Tally", createTallyChart(tally)),
     createSection(
       "Proposal",
       createFields({
         ID: createCode(proposalId),
         Member: createLink("search", { member_id: proposal.member_id }, proposal.member_id),
-        Type: proposal.type,
-        Key: createLink("search", { type: proposal.type, key: proposal.key }, proposal.key),
-        Value: createCode(proposal.value),
-        "Expected version": proposal.expected_version,
+        Rationale: proposal.rationale,
+        Effective: proposal.effective_ms && formatTime(proposal.effective_ms),
         Deadline: formatTime(proposal.deadline_ms),
         Epoch: createLink("weights", { epoch: tally.epoch }, tally.epoch),
         Decided: receipt && formatTime(receipt.entry.timestamp_ms),

@@ -3,7 +3,7 @@ import { createControls, createElement, createGroup, createNote } from "./dom.js
 /** @import { Content } from "./dom.js" */
 /**
  * @template T
- * @typedef {[title: string, getContent: (row: T) => Content, className?: "numeric"]} Column
+ * @typedef {[title: string, getContent: (row: T) => Content, className?: "numeric" | "wrapped"]} Column
  */
 
 const COLLAPSED_ROW_COUNT = 15;

@@ -1,74 +1,124 @@
+import { MAX_DOCUMENT_BYTES } from "../../verifier-js/src/json.js";
 import { fetchBlob, fetchReceipt } from "./api.js";
-import { createTallyChart } from "./bars.js";
 import {
   createAlert,
-  createBadge,
-  createCode,
+  createControls,
   createElement,
   createErrorAlert,
-  createFields,
   createGroup,
   createHeading,
   createNote,
   createSection,
 } from "./dom.js";
+import { describeProof } from "./proof-facts.js";
+import { verifyInWorker } from "./verifier.js";
 
-/** @import { Request, Response } from "./verify-worker.js" */
+/** @import { Response } from "./verify-worker.js" */
+/** @typedef {{name: string, bytes: Promise<Uint8Array>}} LoadedFile */
+
+const MAX_FILE_COUNT = 200;
 
 /** The hash that the user last entered in this tab. It never comes from the node or from a link. */
 let enteredHash = "";
 
+/**
+ * Copies a file's content at once, so that a verdict is about the bytes that the user chose.
+ *
+ * @param {string} name
+ * @param {Blob | Promise<Blob>} content
+ * @returns {LoadedFile}
+ */
+function loadFile(name, content) {
+  const bytes = Promise.resolve(content).then(async (blob) => {
+    if (blob.size > MAX_DOCUMENT_BYTES) throw new Error(`${name} exceeds ${MAX_DOCUMENT_BYTES} bytes`);
+    return new Uint8Array(await blob.arrayBuffer());
+  });
+  bytes.catch(() => {}); // The verification reports the failure.
+  return { name, bytes };
+}
+
+/**
+ * @param {boolean} multiple
+ * @param {(files: File[]) => void} onChosen
+ */
+function createFileInput(multiple, onChosen) {
+  const input = createElement("input", { type: "file", multiple });
+  input.onchange = () => {
+    onChosen([...(input.files ?? [])]);
+    // A browser reports no change when the user chooses the selected path again, even if the file has changed.
+    input.value = "";
+  };
+  return input;
+}
+
 /** @type {import("./main.js").Page} */
 export async function createVerifyPage(query, signal) {
   const proposalId = query.get("id");
-  const nodeReceipt = proposalId === null ? undefined : await fetchReceipt(proposalId);
+  let proofs = proposalId ? [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, fetchReceipt(proposalId))] : [];
+  /** @type {LoadedFile | undefined} */
+  let genesis;
+  let runCount = 0;
+  const output = createElement("div", { ariaLive: "polite" });
   const hashInput = createElement("input", {
     className: "hash-input",
     value: enteredHash,
     spellcheck: false,
     placeholder: "64 hex digits",
   });
-  const genesisInput = createElement("input", { type: "file" });
-  const proofInput = createElement("input", { type: "file" });
-  const output = createGroup();
-  let currentRun = new AbortController();
+  const removeButton = createElement("button", { hidden: true });
+
+  /** @param {File[]} files */
+  function setProofs(files) {
+    proofs = files.map((file) => loadFile(file.name, file));
+    verifyInputs();
+  }
+
+  /** @param {File[]} files */
+  function setGenesis([file]) {
+    genesis = file && loadFile(file.name, file);
+    removeButton.hidden = !genesis;
+    removeButton.replaceChildren(createElement("span", {}, `Remove ${genesis?.name}`));
+    verifyInputs();
+  }
 
   async function verifyInputs() {
-    currentRun.abort();
-    currentRun = new AbortController();
-    const runSignal = AbortSignal.any([signal, currentRun.signal]);
+    const runNumber = ++runCount;
     enteredHash = hashInput.value;
     const ledgerId = enteredHash.replace(/\s/g, "").toLowerCase();
-    const proofFile = proofInput.files?.[0] ?? nodeReceipt;
-    if (!/^[0-9a-f]{64}$/.test(ledgerId))
-      return output.replaceChildren(createAlert("open", "Enter the genesis hash: 64 hex digits."));
-    if (!proofFile) return output.replaceChildren(createAlert("open", "Choose or drop a proof file."));
-    output.replaceChildren(createAlert("open", "Verifying…"));
+    const problem = findInputProblem(ledgerId, proofs.length);
+    output.replaceChildren(createAlert("open", problem ?? "Verifying…"));
+    if (problem) return;
     try {
-      const genesisFile = genesisInput.files?.[0] ?? (await fetchBlob("genesis"));
-      const response = await runWorker({ ledgerId, genesisFile, proofFile }, runSignal);
-      output.replaceChildren(...createResult(response));
+      const genesisBytes = await (genesis ?? loadFile("genesis", fetchBlob("genesis"))).bytes;
+      const results = [];
+      for (const { name, bytes } of proofs) {
+        const response = await bytes.then(
+          (proofBytes) => verifyInWorker({ ledgerId, genesisBytes, proofBytes }),
+          describeReadFailure,
+        );
+        if (runNumber !== runCount) return;
+        results.push({ name, response });
+      }
+      output.replaceChildren(createResults(results));
     } catch (error) {
-      if (!runSignal.aborted) output.replaceChildren(createErrorAlert(error));
+      if (runNumber === runCount) output.replaceChildren(createErrorAlert(error));
     }
   }
 
-  hashInput.oninput = genesisInput.onchange = proofInput.onchange = verifyInputs;
+  const genesisInput = createFileInput(false, setGenesis);
+  hashInput.oninput = verifyInputs;
+  removeButton.onclick = () => setGenesis([]);
   addEventListener("dragover", (event) => event.preventDefault(), { signal });
   addEventListener(
     "drop",
     (event) => {
-      if (event.target === genesisInput || !event.dataTransfer?.files.length) return;
+      if (!event.dataTransfer?.files.length) return;
       event.preventDefault();
-      proofInput.files = event.dataTransfer.files;
-      verifyInputs();
+      (event.target === genesisInput ? setGenesis : setProofs)([...event.dataTransfer.files]);
     },
     { signal },
   );
   verifyInputs();
-  const dropText = proposalId
-    ? `Using the receipt of proposal ${proposalId.slice(0, 12)}, unless you drop another file`
-    : "Drop a receipt, an evidence proof or an epoch chain";
   return [
     createHeading("Verify a proof"),
     createSection(
@@ -79,12 +129,20 @@ export async function createVerifyPage(query, signal) {
         "Genesis hash (ledger ID), from the ceremony or another source that you trust",
         hashInput,
       ),
-      createElement("label", { className: "drop-target" }, dropText, proofInput),
       createElement(
         "label",
-        {},
-        "Genesis file (optional; by default this node's, which must have the hash above)",
-        genesisInput,
+        { className: "drop-target" },
+        "Drop a receipt or another proof, or several",
+        createFileInput(true, setProofs),
+      ),
+      createControls(
+        createElement(
+          "label",
+          {},
+          "Genesis file (optional; by default this node's, which must have the hash above)",
+          genesisInput,
+        ),
+        removeButton,
       ),
       createNote(
         "Files stay in this browser. This page's code comes from the node: if you do not trust its operator, use a command-line verifier.",
@@ -95,69 +153,41 @@ export async function createVerifyPage(query, signal) {
 }
 
 /**
- * @param {Request} request
- * @param {AbortSignal} signal
- * @returns {Promise<Response>}
+ * @param {string} ledgerId
+ * @param {number} fileCount
  */
-function runWorker(request, signal) {
-  signal.throwIfAborted();
-  const worker = new Worker(new URL("verify-worker.js", import.meta.url), { type: "module" });
-  return new Promise((resolve, reject) => {
-    signal.addEventListener("abort", () => reject(signal.reason));
-    worker.onmessage = (event) => resolve(event.data);
-    worker.onerror = () => reject(new Error("Not verified: the verifier's code could not be loaded from the node."));
-    worker.postMessage(request);
-  }).finally(() => worker.terminate());
+function findInputProblem(ledgerId, fileCount) {
+  if (ledgerId === "") return "Enter the genesis hash: 64 hex digits.";
+  if (/[^0-9a-f]/.test(ledgerId)) return "The genesis hash may hold only the digits 0 to 9 and the letters a to f.";
+  if (ledgerId.length !== 64) return `The genesis hash has ${ledgerId.length} digits, and needs 64.`;
+  if (fileCount > MAX_FILE_COUNT) return `Choose at most ${MAX_FILE_COUNT} files at once.`;
+  return fileCount === 0 ? "Choose or drop a proof file." : undefined;
 }
 
-/** @param {Response} response */
-function createResult(response) {
-  if ("error" in response) return [createAlert("invalid", response.error)];
-  const { result } = response;
-  switch (result.kind) {
-    case "receipt":
-      return [
-        createAlert("valid", `Valid receipt. The outcome is: ${result.outcome}.`),
-        createSection("Recounted ballots", createTallyChart(result)),
-        createSection(
-          "Proved facts",
-          createFields({
-            Outcome: createBadge(result.outcome),
-            Reason: result.reason,
-            "Proposal ID": createCode(result.proposal_id),
-            Member: result.member_id,
-            Type: result.type,
-            Key: result.key,
-            Value: createCode(result.value),
-            "Ledger index": result.ledger_index,
-            Epoch: result.epoch,
-          }),
-        ),
-      ];
-    case "evidence":
-      return [
-        createAlert("valid", "Valid evidence."),
-        createSection(
-          "Proved facts",
-          createFields({
-            Offense: result.offense_kind,
-            Offenders: result.offenders.join(", "),
-            Epoch: result.epoch,
-            "Evidence hash": createCode(result.evidence_hash),
-          }),
-        ),
-      ];
-    case "epoch_chain":
-      return [
-        createAlert("valid", "Valid epoch chain."),
-        createSection(
-          "Proved facts",
-          createFields({
-            Epoch: result.epoch,
-            "Ledger size": result.ledger_size,
-            "Ledger root": createCode(result.ledger_root),
-          }),
-        ),
-      ];
-  }
+/**
+ * @param {Error} error
+ * @returns {Response}
+ */
+function describeReadFailure(error) {
+  return { status: "unverified", summary: "Not verified: the proof could not be read.", detail: error.message };
+}
+
+/** @param {{name: string, response: Response}[]} results */
+function createResults(results) {
+  const failures = results.filter(({ response }) => response.status !== "valid");
+  const overview =
+    failures.length > 0
+      ? createAlert("invalid", `${failures.length} of ${results.length} files are invalid or not verified.`)
+      : createAlert("valid", `All ${results.length} files are valid.`);
+  const sections = [...new Set([...failures, ...results])].map(({ name, response }) => {
+    if (response.status !== "valid")
+      return createSection(
+        name,
+        createAlert("invalid", response.summary),
+        response.detail && createNote(`Failed check: ${response.detail}`),
+      );
+    const [summary, ...facts] = describeProof(response.result);
+    return createSection(name, createAlert("valid", summary), ...facts);
+  });
+  return createGroup(results.length > 1 && overview, ...sections);
 }

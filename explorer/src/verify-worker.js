@@ -1,39 +1,34 @@
-import {
-  FormatError,
-  MAX_DOCUMENT_BYTES,
-  parseGenesis,
-  VerificationError,
-  verifyProof,
-} from "../../verifier-js/src/index.js";
+import { parseGenesis, VerificationError, verifyProof } from "../../verifier-js/src/index.js";
 
 /**
- * @typedef {{ledgerId: string, genesisFile: Blob, proofFile: Blob}} Request
- * @typedef {{result: ReturnType<typeof verifyProof>} | {error: string}} Response
+ * @typedef {{ledgerId: string, genesisBytes: Uint8Array, proofBytes: Uint8Array}} Request
+ * @typedef {{status: "invalid" | "unverified", summary: string, detail?: string}} Refusal
+ * @typedef {{status: "valid", result: ReturnType<typeof verifyProof>} | Refusal} Response
  */
-
-/** @param {Blob} file */
-async function readBytes(file) {
-  if (file.size > MAX_DOCUMENT_BYTES) throw new FormatError(`the file exceeds ${MAX_DOCUMENT_BYTES} bytes`);
-  return new Uint8Array(await file.arrayBuffer());
-}
 
 /**
  * @param {Request} request
- * @returns {Promise<Response>}
+ * @returns {Response}
  */
-async function handleRequest({ ledgerId, genesisFile, proofFile }) {
-  let fileName = "genesis";
+function handleRequest({ ledgerId, genesisBytes, proofBytes }) {
+  let summary = "Not verified: the genesis file cannot be read.";
   try {
-    const genesis = parseGenesis(await readBytes(genesisFile));
+    const genesis = parseGenesis(genesisBytes);
     // The message omits the genesis's own hash: copying it into the form would defeat the comparison.
     if (genesis.ledgerId !== ledgerId)
-      return { error: "Not verified: the genesis does not have the hash that you entered." };
-    fileName = "proof";
-    return { result: verifyProof(genesis, await readBytes(proofFile)) };
+      return { status: "unverified", summary: "Not verified: the genesis does not have the hash that you entered." };
+    summary = "Not verified: this file is not a complete proof that this page can read.";
+    return { status: "valid", result: verifyProof(genesis, proofBytes) };
   } catch (error) {
-    const prefix = error instanceof VerificationError ? "Invalid" : `Not verified: cannot read the ${fileName}`;
-    return { error: `${prefix}: ${/** @type {Error} */ (error).message}` };
+    const detail = /** @type {Error} */ (error).message;
+    if (!(error instanceof VerificationError)) return { status: "unverified", summary, detail };
+    // The first check of any proof compares its first head with the genesis.
+    const isOfOtherLedger = /^(head|transitions\[0\]\.closing_head)\.snapshot_hash /.test(detail);
+    summary = isOfOtherLedger
+      ? "Invalid: this file is from another ledger, or was altered."
+      : "Invalid: this file was altered, or this ledger's nodes did not sign it.";
+    return { status: "invalid", summary, detail };
   }
 }
 
-self.onmessage = async (event) => self.postMessage(await handleRequest(event.data));
+self.onmessage = ({ data, ports }) => ports[0].postMessage(handleRequest(data));

@@ -1,7 +1,8 @@
 // The tests share one devnet and one tab, and run in order. CIRRANE_SCREENSHOTS names a directory for a picture of each.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
@@ -55,13 +56,13 @@ async function downloadFile(buttonName) {
   return readFileSync(await download.path(), "utf8");
 }
 
-/** @param {string} content */
-async function dropFile(content) {
-  await page.locator(".drop-target").evaluate((target, text) => {
+/** @param {string[]} contents */
+async function dropFile(...contents) {
+  await page.locator(".drop-target").evaluate((target, texts) => {
     const dataTransfer = new DataTransfer();
-    dataTransfer.items.add(new File([text], "proof.json"));
+    texts.forEach((text, index) => dataTransfer.items.add(new File([text], `proof-${index}.json`)));
     target.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
-  }, content);
+  }, contents);
 }
 
 async function openVerifyPageWithVectorGenesis() {
@@ -137,9 +138,10 @@ test("verifies a dropped receipt only against the entered genesis hash", async (
   await waitForText("Valid receipt");
   const receipt = JSON.parse(receiptText);
   await dropFile(JSON.stringify({ ...receipt, proposal: { ...receipt.proposal, value: "6" } }));
-  await waitForText("Invalid: the ID of proposal");
+  await waitForText("Invalid: this file was altered");
+  await waitForText("Failed check: the ID of proposal");
   await dropFile("not JSON");
-  await waitForText("cannot read the proof");
+  await waitForText("not a complete proof");
   await dropFile(receiptText);
   await waitForText("yes 80 (80.00%)");
 });
@@ -161,10 +163,35 @@ test("agrees with every test vector in the browser", async () => {
     await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath(file));
     assert.match(
       (await page.locator(".alert:not(.open)").textContent()) ?? "",
-      valid ? /^Valid/ : /^(Invalid|.*cannot read the proof)/,
+      valid ? /^Valid/ : /^(Invalid|Not verified: this file is not a complete proof)/,
       file,
     );
   }
+});
+
+test("judges a file again when it is chosen again, and every dropped file", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "explorer-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const path = join(directory, "receipt.json");
+  const [validText, alteredText] = ["valid/receipt-unanimous.json", "invalid/receipt-other-value.json"].map((name) =>
+    readFileSync(getVectorPath(name), "utf8"),
+  );
+  await openVerifyPageWithVectorGenesis();
+  // The node is not needed while both files are local.
+  await page.route("**", () => {});
+  context.after(() => page.unroute("**"));
+  for (const [text, verdict] of [
+    [validText, "Valid receipt"],
+    [alteredText, "Invalid: this file was altered"],
+  ]) {
+    writeFileSync(path, text);
+    await page.getByLabel("Drop a receipt").setInputFiles(path);
+    await waitForText(verdict);
+    assert.equal(await page.getByLabel("Drop a receipt").inputValue(), "");
+  }
+  await dropFile(validText, alteredText, alteredText);
+  await waitForText("2 of 3 files are invalid");
+  assert.equal(await page.locator(".alert.valid").count(), 1);
 });
 
 test("lists evidence, and downloads a proof that verifies", async () => {

@@ -1,24 +1,32 @@
 #!/usr/bin/env node
 import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
-import {
+import { escapeText } from "../src/text.js";
+
+const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [--json]
+Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
+  --genesis FILE      The genesis file.
+  --head FILE         Require that the ledger of this head holds what FILE proves.
+  --consistency FILE  The proof that links the head of FILE to a later --head.
+  --json              Print the result as one JSON value.
+Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad or missing input; 3 the verifier could not run.`;
+const EXIT_INVALID = 1;
+const EXIT_BAD_INPUT = 2;
+const EXIT_UNAVAILABLE = 3;
+
+// Node.js exits with 1 if a static import fails, and 1 means an invalid proof.
+const {
   FormatError,
   MAX_DOCUMENT_BYTES,
+  parseConsistencyProof,
   parseGenesis,
   parseHead,
   VerificationError,
   verifyProof,
-} from "../src/index.js";
-import { escapeText } from "../src/text.js";
-
-const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE] [--json]
-Verifies a receipt, an evidence proof or an epoch chain offline.
-  --genesis FILE  The genesis file.
-  --head FILE     Require that FILE is proved against this head.
-  --json          Print the result as one JSON value.
-Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad usage, a bad genesis or head, or FILE is not a JSON object.`;
-const EXIT_INVALID = 1;
-const EXIT_BAD_INPUT = 2;
+} = await import("../src/index.js").catch((error) => {
+  console.error(`verify.js: cannot load its libraries; run "npm ci --omit=dev" in verifier-js: ${error.message}`);
+  return process.exit(EXIT_UNAVAILABLE);
+});
 
 /**
  * @template T
@@ -50,6 +58,7 @@ function runCommand() {
     options: {
       genesis: { type: "string" },
       head: { type: "string" },
+      consistency: { type: "string" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
@@ -60,7 +69,9 @@ function runCommand() {
   }
   const genesis = parseFile(values.genesis, parseGenesis);
   const head = values.head === undefined ? undefined : parseFile(values.head, parseHead);
-  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head));
+  if (values.consistency !== undefined && !head) throw new FormatError("--consistency requires --head");
+  const link = values.consistency === undefined ? undefined : parseFile(values.consistency, parseConsistencyProof);
+  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head, link));
   printResult({ valid: true, ledger_id: genesis.ledgerId, ...result }, Boolean(values.json));
 }
 

@@ -193,6 +193,17 @@ export function defineOptional(codec, absentValue) {
 }
 
 /**
+ * A field that may be absent from a document that has no binary encoding.
+ *
+ * @template T
+ * @param {Codec<T>} codec
+ * @returns {Codec<T | undefined>}
+ */
+export function defineAbsent(codec) {
+  return { parse: (value, path) => (value === undefined ? undefined : codec.parse(value, path)), encode: () => "" };
+}
+
+/**
  * @template T
  * @param {Codec<T>} element
  * @param {number} maxLength

@@ -190,16 +190,10 @@ export function verifyTransitions(genesis, transitions, lastEpochNumber, otherEp
 /**
  * @param {Genesis} genesis
  * @param {{head: Head, transitions: Transition[]}} chain
- * @param {Head} [requiredHead] must be valid, and have the ledger of the chain's head
  * @param {number} [otherEpochNumber] an epoch that the returned function must also get
  */
-export function verifyEpochChain(genesis, { head, transitions }, requiredHead, otherEpochNumber) {
-  const getEpoch = verifyTransitions(genesis, transitions, head.epoch, [requiredHead?.epoch, otherEpochNumber]);
+export function verifyEpochChain(genesis, { head, transitions }, otherEpochNumber) {
+  const getEpoch = verifyTransitions(genesis, transitions, head.epoch, [otherEpochNumber]);
   getEpoch(head.epoch).verifyHead("head", head);
-  if (requiredHead) {
-    checkEqual("head.ledger_size", head.ledger_size, requiredHead.ledger_size);
-    checkEqual("head.ledger_root", head.ledger_root, requiredHead.ledger_root);
-    getEpoch(requiredHead.epoch).verifyHead("required_head", requiredHead);
-  }
   return getEpoch;
 }

@@ -4,6 +4,9 @@ export class FormatError extends Error {}
 /** The input is well formed, and a verification step failed. */
 export class VerificationError extends Error {}
 
+/** The input may be genuine, but another file is needed to tell. It is not a verdict. */
+export class MissingProofError extends Error {}
+
 /** The proof needs a later rules version than this verifier implements. It is not a verdict. */
 export class UnsupportedRulesError extends Error {
   /**

@@ -2,6 +2,7 @@
 import { fromHex, toHex } from "./bytes.js";
 import {
   CHOICES,
+  defineAbsent,
   defineCount,
   defineDiscriminator,
   defineEnum,
@@ -208,7 +209,6 @@ const BALLOT = defineUnion({ sheet: defineAttested({ choices: CHOICES }), leaf: 
 );
 
 const ENTRY_FIELDS = { index: I64, previous_hash: HASH, epoch: I64, timestamp_ms: I64 };
-// A receipt proves only decisions, so the other two kinds of entry have no layout here.
 const DECISION_FIELDS = {
   proposal_id: HASH,
   outcome: defineEnum(["passed", "rejected", "expired", "withdrawn", "superseded"]),
@@ -233,6 +233,25 @@ export const DECISION_ENTRY = defineUnion(
   },
   (object) => ("further_key_versions" in object ? "multiple" : "single"),
 );
+
+export const ENTRY = defineUnion({
+  decision: DECISION_ENTRY,
+  offense: defineRecord({
+    ...ENTRY_FIELDS,
+    kind: defineEnum(["offense"], 1),
+    node_id: IDENTIFIER,
+    offense_epoch: I64,
+    offense_kind: defineEnum([
+      "double_propose",
+      "double_notarize",
+      "double_finalize",
+      "finalize_and_nullify",
+      "conflicting_ballots",
+    ]),
+    evidence_hash: HASH,
+  }),
+  epoch_change: defineRecord({ ...ENTRY_FIELDS, kind: defineEnum(["epoch_change"], 2), next_snapshot_hash: HASH }),
+});
 
 const CHANGE = defineUnion({
   set_weight: defineRecord({ kind: defineEnum(["set_weight"], 0), node_id: IDENTIFIER, weight: I32 }),
@@ -278,6 +297,24 @@ export const RECEIPT = defineRecord({
 });
 export const EVIDENCE_PROOF = defineRecord({ evidence: EVIDENCE, transitions: TRANSITIONS });
 export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS });
+export const CONSISTENCY_PROOF = defineRecord({
+  version: VERSION,
+  old_head: HEAD,
+  new_head: HEAD,
+  path: PATH,
+  transitions: TRANSITIONS,
+});
+export const ENTRY_PAGE = defineRecord({
+  entries: defineList(
+    defineRecord({
+      entry: ENTRY,
+      proposal: defineAbsent(SIGNED_PROPOSAL),
+      evidence: defineAbsent(EVIDENCE),
+      inclusion_path: defineAbsent(PATH),
+    }),
+  ),
+  proof: EPOCH_CHAIN,
+});
 
 /**
  * @typedef {ValueOf<typeof MEMBER>} Member

@@ -1,44 +1,77 @@
 import { parseObject } from "./codec.js";
-import { verifyEpochChain } from "./epoch.js";
-import { checkFormat, FormatError, VerificationError } from "./errors.js";
+import { verifyEntries } from "./entries.js";
+import { checkEqual, checkFormat, FormatError, VerificationError } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
-import { EPOCH_CHAIN, EVIDENCE_PROOF, HEAD, RECEIPT } from "./formats.js";
+import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT } from "./formats.js";
+import { checkRequiredHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
 import { parseStrictJson } from "./json.js";
 import { verifyReceipt } from "./receipt.js";
 
-export { FormatError, UnsupportedRulesError, VerificationError } from "./errors.js";
+export { FormatError, MissingProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
 export { MAX_DOCUMENT_BYTES } from "./json.js";
 
-/** @import { Head } from "./formats.js" */
+/** @import { Genesis } from "./genesis.js" */
+/** @import { ConsistencyProof, EpochChain } from "./head.js" */
 
 /** @param {Uint8Array} bytes the content of a head file */
 export function parseHead(bytes) {
-  return HEAD.parse(parseStrictJson(bytes), "head");
+  return parseChain(parseObject(parseStrictJson(bytes), "head"));
+}
+
+/** @param {Uint8Array} bytes the content of a consistency proof file */
+export function parseConsistencyProof(bytes) {
+  return CONSISTENCY_PROOF.parse(parseStrictJson(bytes), "proof");
 }
 
 /**
- * Verifies a receipt, an evidence proof or an epoch chain, and returns what it proves.
+ * Verifies a receipt, a head, a page of entries, a consistency proof or evidence, and returns what it proves.
  *
- * @param {import("./genesis.js").Genesis} genesis
+ * @param {Genesis} genesis
  * @param {Uint8Array} bytes the content of the proof file
- * @param {Head} [requiredHead] the proof's head must have the same ledger size and root
- * @throws {FormatError | VerificationError}
+ * @param {EpochChain} [requiredHead] its ledger must hold what the file proves
+ * @param {ConsistencyProof} [link] links the file's head to a later `requiredHead`
+ * @throws {VerificationError} if the proof is invalid; any other error is no verdict
  */
-export function verifyProof(genesis, bytes, requiredHead) {
+export function verifyProof(genesis, bytes, requiredHead, link) {
   const document = parseObject(parseStrictJson(bytes), "the document");
   checkFormat(!("evidence" in document && requiredHead), "evidence has no head to compare with the required head");
+  checkFormat(!Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
     if ("evidence" in document) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
-    if ("proposal" in document || "entry" in document)
-      return verifyReceipt(genesis, RECEIPT.parse(document, "receipt"), requiredHead);
-    checkFormat("head" in document, "the document is not a receipt, an evidence proof or an epoch chain");
-    const chain = EPOCH_CHAIN.parse(document, "chain");
-    verifyEpochChain(genesis, chain, requiredHead);
-    const { ledger_size, ledger_root, epoch } = chain.head;
-    return { kind: /** @type {const} */ ("epoch_chain"), ledger_size, ledger_root, epoch };
+    const { chain, result } = verifyAgainstOwnHead(genesis, document);
+    if (requiredHead) checkRequiredHead(genesis, chain, requiredHead, link);
+    return result;
   } catch (cause) {
     // A JSON object with a bad field is an altered proof like any other.
     throw cause instanceof FormatError ? new VerificationError(cause.message, { cause }) : cause;
   }
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {Record<string, unknown>} document
+ */
+function verifyAgainstOwnHead(genesis, document) {
+  if ("proposal" in document || "entry" in document) {
+    const receipt = RECEIPT.parse(document, "receipt");
+    return { chain: receipt, result: verifyReceipt(genesis, receipt) };
+  }
+  if ("old_head" in document) {
+    const proof = CONSISTENCY_PROOF.parse(document, "proof");
+    const result = { kind: /** @type {const} */ ("consistency"), ...verifyConsistency(genesis, proof) };
+    return { chain: { head: proof.new_head, transitions: proof.transitions }, result };
+  }
+  if ("entries" in document) {
+    const page = ENTRY_PAGE.parse({ entries: document.entries, proof: document.proof }, "page");
+    return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...verifyEntries(genesis, page) } };
+  }
+  // A response of /v1/head repeats these fields of its head.
+  const { ledger_size, ledger_root, epoch, ...fields } = document;
+  const chain = "head" in document ? EPOCH_CHAIN.parse(fields, "chain") : parseChain(document);
+  const result = verifyHead(genesis, chain);
+  checkEqual("ledger_size", /** @type {number} */ (ledger_size ?? result.ledger_size), result.ledger_size);
+  checkEqual("ledger_root", /** @type {string} */ (ledger_root ?? result.ledger_root), result.ledger_root);
+  checkEqual("epoch", /** @type {number} */ (epoch ?? result.epoch), result.epoch);
+  return { chain, result: { kind: /** @type {const} */ ("epoch_chain"), ...result } };
 }

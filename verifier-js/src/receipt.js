@@ -9,7 +9,7 @@ import { computeProposalId, describeDecision, verifyChanges } from "./proposal.j
 import { sumWeights } from "./snapshot.js";
 
 /** @import { Epoch } from "./epoch.js" */
-/** @import { Head, Node, Receipt } from "./formats.js" */
+/** @import { Node, Receipt } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 const BLANK = "-";
@@ -17,11 +17,10 @@ const BLANK = "-";
 /**
  * @param {Genesis} genesis
  * @param {Receipt} receipt
- * @param {Head} [requiredHead]
  */
-export function verifyReceipt(genesis, receipt, requiredHead) {
+export function verifyReceipt(genesis, receipt) {
   const { proposal, entry, opening_header, head } = receipt;
-  const getEpoch = verifyEpochChain(genesis, receipt, requiredHead, entry.epoch);
+  const getEpoch = verifyEpochChain(genesis, receipt, entry.epoch);
   const epoch = getEpoch(entry.epoch);
 
   const ledgerRoot = computeRoot(

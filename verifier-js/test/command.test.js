@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -21,14 +21,29 @@ test("exits with 0 for an authentic receipt of a rejected proposal", () => {
   assert.deepEqual([status, result.valid, result.outcome, result.total_weight], [0, true, "rejected", 101]);
 });
 
-test("exits with 0 for the receipt's head and with 1 for another head", (context) => {
+test("exits with 0 for the receipt's head, with 2 for an unlinked head and with 1 for an altered one", (context) => {
   const directory = mkdtempSync(join(tmpdir(), "verifier-"));
   context.after(() => rmSync(directory, { recursive: true }));
   const headPath = join(directory, "head.json");
   writeFileSync(headPath, JSON.stringify(readJsonVector("valid/receipt-later-head.json").head));
   assert.equal(runVerify("valid/receipt-later-head.json", "--head", headPath).status, 0);
+  assert.equal(runVerify(headPath).status, 2, "the file lacks the transitions to its epoch");
+  const { head, transitions } = readJsonVector("valid/receipt-later-head.json");
+  writeFileSync(headPath, JSON.stringify({ ...head, transitions }));
+  assert.equal(runVerify(headPath).status, 0);
+  assert.equal(runVerify("valid/receipt-unanimous.json", "--head", headPath).status, 2);
+  writeFileSync(headPath, JSON.stringify({ ...head, ledger_size: head.ledger_size + 1, transitions }));
   const { status, result } = runVerify("valid/receipt-unanimous.json", "--head", headPath);
   assert.deepEqual([status, result.valid], [1, false]);
+});
+
+test("exits with 3 without its libraries", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "verifier-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  for (const name of ["bin", "src", "package.json"]) {
+    cpSync(join(COMMAND_PATH, "../..", name), join(directory, name), { recursive: true });
+  }
+  assert.equal(spawnSync(process.execPath, [join(directory, "bin/verify.js"), "--help"]).status, 3);
 });
 
 test("exits with 2 for bad usage and malformed input", () => {

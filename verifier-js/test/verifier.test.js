@@ -70,6 +70,20 @@ for (const file of [
   });
 }
 
+test("verifies a page of entries, and refuses it with an altered entry or proposal", () => {
+  const { entry, proposal, inclusion_path, head, transitions } = readJsonVector("valid/receipt-epoch-2.json");
+  const page = { entries: [{ entry, proposal, inclusion_path }], next_index: null, proof: { head, transitions } };
+  assert.equal(verifyProof(genesis, encodeJson(page)).kind, "entries");
+  for (const item of [
+    { entry, proposal },
+    { entry, inclusion_path },
+    { entry: { ...entry, outcome: "rejected" }, proposal, inclusion_path },
+    { entry, proposal: { ...proposal, key: "other" }, inclusion_path },
+  ]) {
+    assert.throws(() => verifyProof(genesis, encodeJson({ ...page, entries: [item] })), VerificationError);
+  }
+});
+
 test("refuses JSON that is not strict", () => {
   const text = JSON.stringify(readJsonVector("valid/receipt-unanimous.json"));
   /** @type {[string, RegExp][]} */

@@ -1,0 +1,54 @@
+import { createTallyChart } from "./bars.js";
+import { createBadge, createCode, createFields } from "./dom.js";
+import { createChangeTable } from "./changes.js";
+
+/** @typedef {ReturnType<typeof import("../../verifier-js/src/index.js").verifyProof>} Result */
+
+/**
+ * Returns one sentence on what a valid proof shows, and its facts.
+ *
+ * @param {Result} result
+ * @returns {[summary: string, ...facts: HTMLElement[]]}
+ */
+export function describeProof(result) {
+  if (result.kind === "receipt") {
+    const fields = {
+      Outcome: createBadge(result.outcome),
+      Decided: result.time,
+      Reason: result.reason,
+      "Proposal ID": createCode(result.proposal_id),
+      Member: result.member_id,
+      Rationale: result.rationale,
+      Effective: result.effective,
+      Threshold: `${result.threshold_percent}%`,
+      "Ledger index": result.ledger_index,
+      Epoch: result.epoch,
+    };
+    return [
+      `Valid receipt. The outcome is: ${result.outcome}.`,
+      createChangeTable(
+        result.changes ?? [{ type: result.type ?? "", key: result.key ?? "", value: result.value ?? "" }],
+      ),
+      createTallyChart(result),
+      createFields(fields),
+    ];
+  }
+  if (result.kind === "evidence") {
+    const fields = {
+      Offense: result.offense_kind,
+      Offenders: result.offenders.join(", "),
+      Epoch: result.epoch,
+      "Evidence hash": createCode(result.evidence_hash),
+    };
+    return ["Valid evidence.", createFields(fields)];
+  }
+  const fields = {
+    Epoch: result.epoch,
+    "Ledger size": result.ledger_size,
+    "Ledger root": createCode(result.ledger_root),
+    "Extends ledger size": result.kind === "consistency" && result.old_ledger_size,
+    Entries: result.kind === "entries" && result.entry_count,
+  };
+  const name = { epoch_chain: "head", consistency: "consistency proof", entries: "page of entries" }[result.kind];
+  return [`Valid ${name}.`, createFields(fields)];
+}

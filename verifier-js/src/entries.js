@@ -1,0 +1,32 @@
+import { checkProof } from "./errors.js";
+import { ENTRY, EVIDENCE, hashTagged } from "./formats.js";
+import { verifyHead } from "./head.js";
+import { computeRoot, hashLeaf } from "./merkle.js";
+import { computeProposalId } from "./proposal.js";
+
+/**
+ * Verifies a response of /v1/entries. An entry without a path is proved by the next one's previous_hash.
+ *
+ * @param {import("./genesis.js").Genesis} genesis
+ * @param {import("./codec.js").ValueOf<typeof import("./formats.js").ENTRY_PAGE>} page
+ */
+export function verifyEntries(genesis, { entries, proof }) {
+  const head = verifyHead(genesis, proof);
+  entries.forEach(({ entry, proposal, evidence, inclusion_path }, position) => {
+    const proposalId = proposal && computeProposalId(proposal);
+    const evidenceHash = evidence && hashTagged("evidence", EVIDENCE.encode(evidence));
+    checkProof(
+      proposalId === (entry.kind === "decision" ? entry.proposal_id : undefined) &&
+        evidenceHash === (entry.kind === "offense" ? entry.evidence_hash : undefined),
+      `entry ${entry.index} does not name its proposal or evidence`,
+    );
+    const leaf = ENTRY.encode(entry);
+    checkProof(
+      inclusion_path
+        ? computeRoot("inclusion_path", leaf, entry.index, head.ledger_size, inclusion_path) === head.ledger_root
+        : entries.at(position + 1)?.entry.previous_hash === hashLeaf(leaf),
+      `entry ${entry.index} is not in the ledger of the head`,
+    );
+  });
+  return { ...head, entry_count: entries.length };
+}

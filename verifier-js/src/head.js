@@ -1,0 +1,63 @@
+import { verifyEpochChain } from "./epoch.js";
+import { checkEqual, MissingProofError } from "./errors.js";
+import { EPOCH_CHAIN } from "./formats.js";
+import { checkConsistency } from "./merkle.js";
+
+/** @import { ValueOf } from "./codec.js" */
+/** @import { Genesis } from "./genesis.js" */
+/**
+ * @typedef {ValueOf<typeof EPOCH_CHAIN>} EpochChain
+ * @typedef {ValueOf<typeof import("./formats.js").CONSISTENCY_PROOF>} ConsistencyProof
+ */
+
+/** @param {Record<string, unknown>} document a head file, or a document with the field head */
+export function parseChain({ transitions = [], ...fields }) {
+  return EPOCH_CHAIN.parse({ head: fields.head ?? fields, transitions }, "chain");
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {EpochChain} chain
+ */
+export function verifyHead(genesis, chain) {
+  const { ledger_size, ledger_root, epoch } = chain.head;
+  if (epoch > 0 && chain.transitions.length === 0) {
+    throw new MissingProofError(
+      `the head is of epoch ${epoch}, and no file holds the transitions to it; \`head --output\` saves them`,
+    );
+  }
+  verifyEpochChain(genesis, chain);
+  return { ledger_size, ledger_root, epoch };
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {ConsistencyProof} proof
+ */
+export function verifyConsistency(genesis, { old_head, new_head, path, transitions }) {
+  verifyHead(genesis, { head: old_head, transitions: transitions.slice(0, old_head.epoch) });
+  const newer = verifyHead(genesis, { head: new_head, transitions });
+  checkConsistency(old_head, new_head, path);
+  return { ...newer, old_ledger_size: old_head.ledger_size, old_ledger_root: old_head.ledger_root };
+}
+
+/**
+ * Checks that the ledger of `required` is that of `proved`, or extends it through `link`.
+ *
+ * @param {Genesis} genesis
+ * @param {EpochChain} proved already verified
+ * @param {EpochChain} required
+ * @param {ConsistencyProof} [link]
+ */
+export function checkRequiredHead(genesis, proved, { head, transitions }, link) {
+  const known = [proved.transitions, link?.transitions ?? []].find((list) => list.length >= head.epoch) ?? [];
+  verifyHead(genesis, { head, transitions: transitions.length > 0 ? transitions : known.slice(0, head.epoch) });
+  const { ledger_size, ledger_root } = proved.head;
+  if (head.ledger_size === ledger_size) return checkEqual("head.ledger_root", ledger_root, head.ledger_root);
+  if (link?.old_head.ledger_size !== ledger_size || link.new_head.ledger_size !== head.ledger_size) {
+    throw new MissingProofError(
+      `the proof and the head are each valid, but nothing links their ledger sizes ${ledger_size} and ${head.ledger_size}; pass --consistency with a proof from \`cirrane consistency\``,
+    );
+  }
+  checkConsistency(proved.head, head, link.path);
+}
