@@ -204,6 +204,51 @@
         </plugins>
       </build>
     </profile>
+    <!-- PIT replaces the tests: see bin/mutation-test. The profile mutate-MODULE selects the classes. -->
+    <profile>
+      <id>mutation</id>
+      <properties>
+        <mutation.skip>true</mutation.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <version>1.30.2</version>
+            <dependencies>
+              <dependency>
+                <groupId>org.pitest</groupId>
+                <artifactId>pitest-junit5-plugin</artifactId>
+                <version>1.2.3</version>
+              </dependency>
+            </dependencies>
+            <configuration>
+              <skip>${mutation.skip}</skip>
+              <!-- The deletion of one condition or guard is the fault that matters most. -->
+              <mutators>STRONGER,REMOVE_CONDITIONALS</mutators>
+              <outputFormats>CSV,HTML</outputFormats>
+              <jvmArgs>-Dcirrane.root=${maven.multiModuleProjectDirectory}</jvmArgs>
+              <!-- A timeout counts as a kill, so a busy machine must not cause one. -->
+              <timeoutConstant>20000</timeoutConstant>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>mutationCoverage</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>linux-arm</id>
       <activation>

@@ -41,4 +41,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <id>mutate-consensus</id>
+      <properties>
+        <mutation.skip>false</mutation.skip>
+        <targetClasses>coop.cirrane.consensus.safety.*,coop.cirrane.consensus.signing.*</targetClasses>
+        <targetTests>coop.cirrane.consensus.safety.*Test,coop.cirrane.consensus.signing.*Test</targetTests>
+      </properties>
+    </profile>
+  </profiles>
 </project>

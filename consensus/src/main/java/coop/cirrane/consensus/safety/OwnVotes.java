@@ -33,7 +33,7 @@ public final class OwnVotes {
   public void add(Statement statement) {
     switch (statement.kind()) {
       case NOTARIZE -> {
-        Digest earlier = notarizedHashesByView.put(statement.view(), statement.blockHash());
+        Digest earlier = notarizedHashesByView.putIfAbsent(statement.view(), statement.blockHash());
         checkState(
             earlier == null || earlier.equals(statement.blockHash()),
             "%s follows a notarize vote for %s",

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 
 /** One node's safety state over a real ledger, with factories for blocks and certificates. */
 public final class SafetyFixture {
-  public final TestNetwork network = TestNetwork.createModelled(1, 1, 1, 1);
+  public final TestNetwork network = TestNetwork.createModelled(10, 10, 10, 10);
   public final TestChain chain = new TestChain(network);
   public final Epoch epoch = chain.getState().epoch();
   public final Schedule schedule = new Schedule(epoch);
@@ -49,6 +50,14 @@ public final class SafetyFixture {
     BlockBuilder builder = chain.ledger().startBlock(parent, view, getLeader(view), ++timeMs);
     addInputs.accept(builder);
     return builder.build();
+  }
+
+  /** Commits a weight change, and returns the boundary block that must follow it. */
+  public ExecutedBlock buildBoundaryBlock() {
+    chain.approveProposals(
+        chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "11"));
+    certificates.onCommitted(chain.getState().view());
+    return buildBlock(chain.getState().view() + 1);
   }
 
   /** Returns a block that no node can execute, with {@code byteCount} zero bytes as its body. */

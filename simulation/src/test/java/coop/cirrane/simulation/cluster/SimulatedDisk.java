@@ -43,6 +43,10 @@ public final class SimulatedDisk implements SigningJournal {
     return writeCount;
   }
 
+  public boolean hasBlock(Digest blockHash) {
+    return blocks.containsKey(blockHash);
+  }
+
   public int getStoredBlockCount() {
     return blocks.size();
   }
