@@ -48,7 +48,7 @@
       <properties>
         <mutation.skip>false</mutation.skip>
         <targetClasses>coop.cirrane.consensus.safety.*,coop.cirrane.consensus.signing.*</targetClasses>
-        <targetTests>coop.cirrane.consensus.safety.*Test,coop.cirrane.consensus.signing.*Test</targetTests>
+        <targetTests>coop.cirrane.consensus.safety.*Test,coop.cirrane.consensus.signing.*Test,coop.cirrane.consensus.protocol.MessageCodecTest</targetTests>
       </properties>
     </profile>
   </profiles>

@@ -174,12 +174,12 @@ public final class BlockTree {
             .findHighestNotarization()
             .map(certificate -> find(certificate.blockHash()))
             .orElse(null);
-    while (notarized != null && notarized.executed == null) {
-      notarized = find(notarized.header().parentHash());
+    for (; notarized != null; notarized = find(notarized.header().parentHash())) {
+      if (notarized.executed != null) {
+        return notarized.executed.state();
+      }
     }
-    return notarized != null && notarized.executed != null
-        ? notarized.executed.state()
-        : ledger.getFinalizedState();
+    return ledger.getFinalizedState();
   }
 
   /** Drops the committed blocks, and those that do not descend from the last of them. */

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.safety;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -107,7 +109,9 @@ public final class SafetyFixture {
   public PendingBlock addBlock(Block block) {
     PendingBlock pending = PendingBlock.createReceived(signBlock(block));
     tree.add(pending);
-    while (tree.executeNext().isPresent()) {}
+    for (int count = 0; tree.executeNext().isPresent(); count++) {
+      assertTrue(count < tree.getBlocksFrom(0).size(), "a block is executed twice");
+    }
     return pending;
   }
 

@@ -21,7 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,10 +167,8 @@ public final class BlockLog implements AutoCloseable {
   }
 
   private static int computeChecksum(long salt, byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(Longs.toByteArray(salt));
-    checksum.update(payload);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(
+        ByteBuffer.wrap(Longs.toByteArray(salt)), ByteBuffer.wrap(payload));
   }
 
   @Override

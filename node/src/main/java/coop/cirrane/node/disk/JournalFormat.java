@@ -5,12 +5,12 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /**
  * The bytes of a signing journal: a version line, one line per sync, then zero padding. A line is
@@ -33,7 +33,10 @@ final class JournalFormat {
   static byte[] encodeLine(List<JournalRecord> records) {
     byte[] payload = new ByteWriter().writeList(records).toBytes();
     byte[] checked =
-        new ByteWriter().writeInt(computeChecksum(payload)).writeFixed(payload).toBytes();
+        new ByteWriter()
+            .writeInt(Checksums.computeCrc32c(ByteBuffer.wrap(payload)))
+            .writeFixed(payload)
+            .toBytes();
     return (HexFormat.of().formatHex(checked) + "\n").getBytes(StandardCharsets.US_ASCII);
   }
 
@@ -74,16 +77,10 @@ final class JournalFormat {
     ByteReader reader = new ByteReader(checked);
     int checksum = reader.readInt();
     byte[] payload = reader.readFixed(checked.length - Integer.BYTES);
-    if (checksum != computeChecksum(payload)) {
+    if (checksum != Checksums.computeCrc32c(ByteBuffer.wrap(payload))) {
       throw new DecodingException("line " + lineNumber + " does not match its checksum");
     }
     return ByteReader.decode(
         payload, input -> input.readList(Integer.MAX_VALUE, JournalRecord::read));
-  }
-
-  private static int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
   }
 }

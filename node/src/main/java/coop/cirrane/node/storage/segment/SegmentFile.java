@@ -2,6 +2,7 @@ package coop.cirrane.node.storage.segment;
 
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.node.disk.Checksums;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,7 @@ public final class SegmentFile implements Closeable {
             .write(payload)
             .toBytes();
     ByteBuffer buffer = ByteBuffer.wrap(frame).putInt(4, frame.length - FRAME_HEADER_BYTES);
-    buffer.putInt(0, computeChecksum(frame));
+    buffer.putInt(0, Checksums.computeCrc32c(buffer.slice(4, frame.length - 4)));
     return frame;
   }
 
@@ -118,10 +118,9 @@ public final class SegmentFile implements Closeable {
     }
     byte[] payload = new byte[length];
     file.readFully(payload);
-    CRC32C checksum = new CRC32C();
-    checksum.update(header.array(), 4, FRAME_HEADER_BYTES - 4);
-    checksum.update(payload);
-    return (int) checksum.getValue() == header.getInt(0) ? payload : null;
+    int checksum =
+        Checksums.computeCrc32c(header.slice(4, FRAME_HEADER_BYTES - 4), ByteBuffer.wrap(payload));
+    return checksum == header.getInt(0) ? payload : null;
   }
 
   /**
@@ -209,12 +208,6 @@ public final class SegmentFile implements Closeable {
     file.seek(offset);
     file.readFully(bytes);
     return ByteBuffer.wrap(bytes);
-  }
-
-  private static int computeChecksum(byte[] frame) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(frame, 4, frame.length - 4);
-    return (int) checksum.getValue();
   }
 
   @Override
