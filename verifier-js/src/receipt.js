@@ -54,6 +54,10 @@ export function verifyReceipt(genesis, receipt) {
   verifyBallots(epoch, receipt);
   const thresholdPercent = verifyChanges(epoch, receipt);
   const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
+  checkProof(
+    epoch.rulesVersion === 1 || entry.outcome === "expired" || entry.timestamp_ms <= proposal.deadline_ms,
+    `entry.timestamp_ms ${entry.timestamp_ms} is after deadline_ms ${proposal.deadline_ms}, so the outcome must be expired`,
+  );
   const isJustified = {
     passed: entry.yes_weight >= requiredWeight,
     superseded: entry.yes_weight >= requiredWeight,

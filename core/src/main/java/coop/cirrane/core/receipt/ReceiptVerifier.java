@@ -229,6 +229,13 @@ public final class ReceiptVerifier {
     Entry.Decision decision = item.decision();
     checkChanges(proposal, decision, epoch);
     long requiredWeight = epoch.getRequiredWeight(proposal);
+    check(
+        epoch.isVersion1()
+            || decision.outcome() == Outcome.EXPIRED
+            || item.entry().timestampMs() <= proposal.deadlineMs(),
+        "timestamp_ms %s is after deadline_ms %s, so the outcome must be expired",
+        item.entry().timestampMs(),
+        proposal.deadlineMs());
     switch (decision.outcome()) {
       case PASSED, SUPERSEDED ->
           check(

@@ -84,6 +84,7 @@ final class TestVectorGenerator {
         "a decision of epoch 0 against a head of epoch 2",
         archive.createReceipt(0, latestHead, 0));
     addThresholdCases();
+    addDeadlineCases();
     addFinalizationCases();
     addBallotCases();
     addLeafCases();
@@ -220,6 +221,22 @@ final class TestVectorGenerator {
         tree ->
             tree.<ObjectNode>set("entry", toTree(inflated))
                 .set("head", toTree(forger.signHead(inflated))));
+  }
+
+  private void addDeadlineCases() {
+    String type = ProposalType.DISPATCH_RULE;
+    for (Outcome outcome : Outcome.values()) {
+      addCase(
+          "receipt",
+          Json.toName(outcome) + "-after-deadline",
+          outcome == Outcome.EXPIRED,
+          "1 ms after the deadline, only expired is valid, whatever the ballots",
+          forger.createReceipt(
+              type,
+              outcome,
+              outcome == Outcome.REJECTED ? "nnnnnnn" : "yyyyyyy",
+              _ -> network.createProposal(type, "key", "1", ReceiptForger.DEADLINE_MS - 1)));
+    }
   }
 
   private void addExtendedProposalCases() {
