@@ -1,5 +1,6 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
@@ -35,6 +36,9 @@ public interface LedgerState {
 
   /** Returns the number of proposals without an outcome. */
   int getOpenProposalCount();
+
+  /** Returns what the quotas allow in a block with time {@code timestampMs}. */
+  QuotaStatus getQuotaStatus(long timestampMs);
 
   /** Reads no block. */
   Optional<OpenPosition> findOpenPosition(Digest proposalId);
@@ -77,6 +81,9 @@ public interface LedgerState {
    * that upgrades it, and votes for no block whose own state still needs the upgrade.
    */
   boolean needsUpgrade();
+
+  /** Returns whether this software implements the rules version of {@link #epoch}. */
+  boolean isSupported();
 
   /** Returns whether carry-over proposals or an epoch boundary wait for a block. */
   boolean hasQueuedWork();

@@ -13,6 +13,7 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
@@ -33,6 +34,7 @@ import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.ListenerList;
 import coop.cirrane.node.runtime.NodeHost;
 import coop.cirrane.node.runtime.NodeMetrics;
+import coop.cirrane.node.runtime.QuotaMetrics;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.runtime.StartupChecks;
@@ -206,6 +208,7 @@ public final class CirraneNode implements AutoCloseable {
         meterRegistry,
         directory.getRoot(),
         transport::getSentByteCount,
+        transport::getPeerReleases,
         maintenance::fetchReceipt);
   }
 
@@ -238,12 +241,14 @@ public final class CirraneNode implements AutoCloseable {
   private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
     isReplicaStarted = true;
     LOG.info(
-        "node {} of ledger {} starts at height {}",
+        "node {} of ledger {} starts at height {} with software version {}",
         config.nodeId(),
         genesis.ledgerId(),
-        getLedger().getFinalizedState().height());
+        getLedger().getFinalizedState().height(),
+        Release.CURRENT.softwareVersion());
     replica.start(journalRecords, storedBlocks);
     metrics.startSampling(replicaThread, replica, getLedger());
+    new QuotaMetrics(meterRegistry, config.nodeId()).startSampling(replicaThread, getLedger());
   }
 
   private void onConsensusFrame(String peerId, byte[] payload) {

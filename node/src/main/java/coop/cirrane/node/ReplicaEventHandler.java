@@ -28,10 +28,16 @@ record ReplicaEventHandler(
   public void onEpochStarted(Epoch epoch) {
     transport.setSnapshot(epoch.snapshot());
     LOG.info(
-        "epoch {} has {} nodes and total weight {}",
+        "epoch {} has {} nodes and total weight {}, under rules version {}",
         epoch.number(),
         epoch.snapshot().nodeCount(),
-        epoch.snapshot().totalWeight());
+        epoch.snapshot().totalWeight(),
+        epoch.rulesVersion());
+    if (epoch.isVersion1()) {
+      LOG.info(
+          "nodes with weight {} must run this release to upgrade the ledger; until then this node commits nothing new",
+          epoch.getCommitQuorum());
+    }
     if (identity.findIndex(epoch.snapshot()) < 0) {
       LOG.warn(
           "epoch {} does not hold node {} with these signing keys, so it does not vote",

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param thresholds the commit quorum, and then each proposal type
  * @param missingNodes the nodes that did not answer, heaviest first
+ * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
  */
 public record ClusterStatus(
     String explanation,
@@ -20,7 +21,9 @@ public record ClusterStatus(
     long reachableWeight,
     long totalWeight,
     List<Threshold> thresholds,
-    List<MissingNode> missingNodes) {
+    List<MissingNode> missingNodes,
+    List<String> exhaustedQuotas,
+    VersionStatus versions) {
 
   /** {@code missingWeight} is 0 if the reachable nodes hold the required weight. */
   public record Threshold(String name, long requiredWeight, long missingWeight) {}

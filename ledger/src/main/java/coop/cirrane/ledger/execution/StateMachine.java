@@ -158,7 +158,7 @@ public final class StateMachine implements Ledger {
         "the state at height %s does not descend from the finalized state at height %s",
         state.height(),
         finalizedState.height());
-    if (state.epoch().rulesVersion() > state.context.latestRulesVersion) {
+    if (!state.isSupported()) {
       throw new UnsupportedRulesException(state.epoch().number(), state.epoch().rulesVersion());
     }
     return state;

@@ -87,11 +87,11 @@ public final class ByteBudgets implements Encodable {
     return Optional.of(
         new Rejection(
             Rejection.Code.QUOTA_EXCEEDED,
-            ("the submission needs %s bytes, but member %s has %s left of its limit of %s"
+            ("member %s cannot spend %s bytes: it has %s left of its limit of %s"
                     + " (budget_bytes), which refills by %s a day; a charter_change can raise both")
                 .formatted(
-                    byteCount,
                     memberId,
+                    byteCount,
                     remainingBytes,
                     quotas.budgetBytes(),
                     quotas.refillBytesPerDay())));

@@ -1,5 +1,9 @@
 package coop.cirrane.ledger.state;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
@@ -14,10 +18,15 @@ import coop.cirrane.ledger.quota.OpenUsage.Scope;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.v1.Version1Rules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Applies the quotas to the inputs of one child of a state. */
 public final class Admissions {
+  /** Covers a proposal with the largest key, value and signature path. */
+  private static final int LARGE_PROPOSAL_COST = Limits.MAX_VALUE_BYTES + 2_048;
+
   private final Epoch epoch;
   private final BatchIndex batches;
   private final OpenLimits limits;
@@ -88,6 +97,39 @@ public final class Admissions {
       budgets.removeFullBuckets(getQuotas(), timestampMs);
       overlay.updateRow(StateKeys.forBudgets(), budgets.encode());
     }
+  }
+
+  QuotaStatus createStatus(long timestampMs) {
+    if (epoch.isVersion1()) {
+      return new QuotaStatus(0, 0, 0, List.of());
+    }
+    return new QuotaStatus(
+        getQuotas().budgetBytes(),
+        getQuotas().refillBytesPerDay(),
+        OpenLimits.PROPOSALS.getReservedShare(epoch),
+        epoch.snapshot().members().stream()
+            .map(member -> describeMember(member.memberId(), timestampMs))
+            .toList());
+  }
+
+  private QuotaStatus.Member describeMember(String memberId, long timestampMs) {
+    List<QuotaStatus.Open> open = new ArrayList<>();
+    List<String> refusals = new ArrayList<>();
+    for (String type :
+        Iterables.concat(
+            Lists.transform(epoch.types(), ProposalType::name), List.of(OpenUsage.MIXED_TYPE))) {
+      Scope scope = new Scope(memberId, type);
+      OpenUsage.Count count = batches.usage().getCount(scope);
+      if (count.proposalCount() > 0) {
+        open.add(new QuotaStatus.Open(type, count.proposalCount(), count.batchCount()));
+        limits.checkProposal(scope).map(Rejection::message).ifPresent(refusals::add);
+      }
+    }
+    checkCharge(memberId, LARGE_PROPOSAL_COST, timestampMs)
+        .map(Rejection::message)
+        .ifPresent(refusals::add);
+    return new QuotaStatus.Member(
+        memberId, budgets.getRemainingBytes(getQuotas(), memberId, timestampMs), open, refusals);
   }
 
   private Quotas getQuotas() {

@@ -3,6 +3,7 @@ package coop.cirrane.ledger.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Collections2;
+import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -170,6 +171,11 @@ public final class ChainState implements LedgerState {
         .or(() -> getAdmissions().checkProposal(proposal, blockTimeMs));
   }
 
+  @Override
+  public QuotaStatus getQuotaStatus(long timestampMs) {
+    return getAdmissions().createStatus(Math.max(timestampMs, timestampMs()));
+  }
+
   private Admissions getAdmissions() {
     if (admissions == null) {
       admissions = createAdmissions();
@@ -304,6 +310,11 @@ public final class ChainState implements LedgerState {
   @Override
   public boolean needsUpgrade() {
     return epoch.isVersion1() && context.latestRulesVersion > RulesVersion.FIRST;
+  }
+
+  @Override
+  public boolean isSupported() {
+    return epoch.rulesVersion() <= context.latestRulesVersion;
   }
 
   @Override

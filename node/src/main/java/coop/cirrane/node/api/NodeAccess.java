@@ -3,17 +3,24 @@ package coop.cirrane.node.api;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/** The parts of a running node that the API uses. */
+/**
+ * The parts of a running node that the API uses.
+ *
+ * @param peerReleases for the replica thread only
+ */
 public record NodeAccess(
     String nodeId,
     Genesis genesis,
@@ -24,4 +31,5 @@ public record NodeAccess(
     PrometheusMeterRegistry meterRegistry,
     Path dataDirectory,
     LongSupplier peerBytesSent,
+    Supplier<Map<String, Release>> peerReleases,
     BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers) {}

@@ -5,6 +5,7 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ClusterStatus;
+import coop.cirrane.core.api.VersionStatus;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
@@ -24,15 +25,18 @@ final class StatusRoute {
   private final NodeAccess node;
   private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
+  private final CharterStatusRoutes charter;
 
   StatusRoute(NodeAccess node, ReplicaGateway gateway, NodeMonitor monitor) {
     this.node = node;
     this.gateway = gateway;
     this.monitor = monitor;
+    charter = new CharterStatusRoutes(node, gateway);
   }
 
   void register(Router router) {
     router.addPublicRoute("GET", "/v1/status", _ -> ApiResponse.createJson(collectStatus()));
+    charter.register(router);
   }
 
   private ClusterStatus collectStatus() {
@@ -62,8 +66,11 @@ final class StatusRoute {
                     new ClusterStatus.MissingNode(
                         info.nodeId(), info.memberId(), info.region(), info.weight()))
             .toList();
+    VersionStatus versions = charter.collectVersions();
+    List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     return new ClusterStatus(
-        explainStatus(status.phase(), thresholds, missingNodes),
+        explainStatus(status.phase(), thresholds, missingNodes)
+            + CharterStatusRoutes.explainLimits(versions, exhaustedQuotas),
         node.nodeId(),
         Json.toName(status.phase()),
         epoch.number(),
@@ -74,7 +81,9 @@ final class StatusRoute {
         reachableWeight,
         snapshot.totalWeight(),
         thresholds,
-        missingNodes);
+        missingNodes,
+        exhaustedQuotas,
+        versions);
   }
 
   private static ClusterStatus.Threshold createThreshold(

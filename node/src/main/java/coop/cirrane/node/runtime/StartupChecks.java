@@ -10,9 +10,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The checks of a data directory before a node opens it. */
 public final class StartupChecks {
+  /**
+   * Follows the ledger ID in its file. The release of rules version 1 wrote the ID alone, and
+   * refuses a file with more, so it never opens what a later release has written.
+   */
+  private static final String FORMAT_LINE = "data format 2, which needs rules version 2 or later";
+
   private StartupChecks() {}
 
   public static void checkNoFork(DataDirectory directory) {
@@ -24,23 +31,35 @@ public final class StartupChecks {
 
   /**
    * Verifies the keys in {@code genesis} at the first start, which costs one pairing check per
-   * node, and binds the directory to that ledger.
+   * node, and binds the directory to that ledger and to this data format.
    */
   public static void checkGenesis(DataDirectory directory, Genesis genesis, SignatureScheme scheme)
       throws IOException {
     Path file = directory.getLedgerIdFile();
     String ledgerId = genesis.ledgerId().toHex();
-    if (!Files.exists(file)) {
+    List<String> expectedLines = List.of(ledgerId, FORMAT_LINE);
+    if (Files.exists(file)) {
+      List<String> lines =
+          Files.readString(file, StandardCharsets.ISO_8859_1).strip().lines().toList();
+      if (lines.equals(expectedLines)) {
+        return;
+      }
+      String storedId = lines.isEmpty() ? "" : lines.getFirst();
+      checkArgument(
+          storedId.equals(ledgerId),
+          "%s names ledger %s, but the genesis file has ledger ID %s; the data directory belongs to another ledger, or that file is corrupt",
+          file,
+          storedId,
+          ledgerId);
+      checkArgument(
+          lines.size() == 1,
+          "%s names \"%s\", which this release cannot open; install the release that wrote it, unless that file is corrupt",
+          file,
+          lines.getLast());
+    } else {
       genesis.snapshot().verifyKeys(scheme);
-      DurableFiles.replace(file, (ledgerId + "\n").getBytes(StandardCharsets.US_ASCII));
-      return;
     }
-    String storedId = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-    checkArgument(
-        storedId.equals(ledgerId),
-        "%s names ledger %s, but the genesis file has ledger ID %s; the data directory belongs to another ledger, or that file is corrupt",
-        file,
-        storedId,
-        ledgerId);
+    DurableFiles.replace(
+        file, (String.join("\n", expectedLines) + "\n").getBytes(StandardCharsets.US_ASCII));
   }
 }

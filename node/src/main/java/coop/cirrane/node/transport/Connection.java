@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Release;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.ReplicaThread;
 import io.netty.buffer.ByteBuf;
@@ -54,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final long creationTimeNs = System.nanoTime();
   private long remoteIncarnation;
+  private @Nullable Release remoteRelease;
   private boolean isAccepted;
   private boolean isWriting;
   private boolean isClosed;
@@ -82,6 +84,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   long getRemoteIncarnation() {
     return remoteIncarnation;
+  }
+
+  /** Requires that the hello has arrived. */
+  Release getRemoteRelease() {
+    return requireNonNull(remoteRelease);
   }
 
   /** Starts to deliver frames. Those that arrived since the hello were dropped. */
@@ -131,7 +138,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeHello(boolean isBootstrap) {
-    Hello hello = new Hello(transport.getLedgerId(), transport.getIncarnation(), isBootstrap);
+    Hello hello =
+        new Hello(
+            transport.getLedgerId(), transport.getIncarnation(), isBootstrap, Release.CURRENT);
     writeFrame(new Frame(Frame.CONTROL_CHANNEL, hello));
   }
 
@@ -196,6 +205,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     peer = sender;
     remoteIncarnation = hello.incarnation();
+    remoteRelease = hello.release();
     transport.onEstablished(this, sender);
   }
 

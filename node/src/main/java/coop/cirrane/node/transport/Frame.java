@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
  * payload. One instance is shared by the queues of all its recipients.
  */
 final class Frame {
-  static final int VERSION = 1;
+  /** Version 1 is the peer protocol of rules version 1, which no later release speaks. */
+  static final int VERSION = 2;
+
   static final int HEADER_BYTES = 6;
   static final int MAX_PAYLOAD_BYTES = Message.MAX_BYTE_COUNT;
 

@@ -57,7 +57,12 @@ final class FrameDecoder {
   private void parseHeader(int maxPayloadLength) {
     int version = Byte.toUnsignedInt(header.get(4));
     if (version != Frame.VERSION) {
-      throw new DecodingException("frame version must be " + Frame.VERSION + ", got " + version);
+      throw new DecodingException(
+          "frame version must be "
+              + Frame.VERSION
+              + ", got "
+              + version
+              + (version == 1 ? "; the peer is not upgraded to rules version 2" : ""));
     }
     payloadLength = header.getInt(0);
     if (payloadLength < 0 || payloadLength > maxPayloadLength) {

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.FileDescriptors;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -298,6 +300,17 @@ public final class PeerTransport implements AutoCloseable {
 
   long getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns what each connected peer has announced, by peer ID. */
+  public Map<String, Release> getPeerReleases() {
+    Map<String, Release> releases = new HashMap<>();
+    for (Peer peer : peers.getAll()) {
+      if (peer.connection != null) {
+        releases.put(peer.id, peer.connection.getRemoteRelease());
+      }
+    }
+    return releases;
   }
 
   /** Returns the frame bytes written so far, without TLS overhead. Thread-safe. */

@@ -105,6 +105,8 @@ class OpenApiTest {
             "/v1/blocks?from_height=1",
             "/v1/genesis",
             "/v1/status",
+            "/v1/version",
+            "/v1/quotas",
             "/v1/diagnostics",
             "/v1/health",
             "/v1/ready",

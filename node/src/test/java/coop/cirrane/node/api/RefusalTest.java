@@ -68,6 +68,7 @@ class RefusalTest {
             real.meterRegistry(),
             real.dataDirectory(),
             real.peerBytesSent(),
+            real.peerReleases(),
             real.fetchReceiptFromPeers());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.codec.RandomValues;
+import coop.cirrane.core.epoch.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -80,7 +81,8 @@ class FrameDecoderTest {
 
   @Test
   void decodesOrRefusesAMutatedStreamOfHellos() {
-    byte[] frame = new Frame(Frame.CONTROL_CHANNEL, new Hello(Digest.ZERO, 1, true)).bytes;
+    byte[] frame =
+        new Frame(Frame.CONTROL_CHANNEL, new Hello(Digest.ZERO, 1, true, Release.CURRENT)).bytes;
     Fuzzer.fuzzBinary(
         Bytes.concat(frame, frame),
         new Random(1),

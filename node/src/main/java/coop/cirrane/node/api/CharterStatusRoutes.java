@@ -1,0 +1,50 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.core.api.QuotaStatus;
+import coop.cirrane.core.api.VersionStatus;
+import coop.cirrane.core.epoch.Release;
+import coop.cirrane.core.epoch.RulesVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reports the versions in use and the members' use of their quotas. */
+record CharterStatusRoutes(NodeAccess node, ReplicaGateway gateway) {
+  private static final int MAX_LISTED_REFUSAL_COUNT = 10;
+
+  void register(Router router) {
+    router.addPublicRoute("GET", "/v1/version", _ -> ApiResponse.createJson(collectVersions()));
+    router.addPublicRoute("GET", "/v1/quotas", _ -> ApiResponse.createJson(collectQuotas()));
+  }
+
+  VersionStatus collectVersions() {
+    return gateway.readState(
+        state -> {
+          Map<String, Release> releases = new HashMap<>(node.peerReleases().get());
+          releases.put(node.nodeId(), Release.CURRENT);
+          return VersionStatus.create(state.epoch(), Release.CURRENT, releases);
+        });
+  }
+
+  private QuotaStatus collectQuotas() {
+    return gateway.readState(state -> state.getQuotaStatus(System.currentTimeMillis()));
+  }
+
+  List<String> listExhaustedQuotas() {
+    return collectQuotas().members().stream()
+        .flatMap(member -> member.refusals().stream())
+        .limit(MAX_LISTED_REFUSAL_COUNT)
+        .toList();
+  }
+
+  /** Returns the sentences to append to a status explanation, each after a space. */
+  static String explainLimits(VersionStatus versions, List<String> exhaustedQuotas) {
+    if (versions.rulesVersion() == RulesVersion.FIRST) {
+      return " This node's epoch has rules version 1. It is upgraded once nodes with weight %s run this release; %s do."
+          .formatted(versions.commitQuorum(), versions.readiness().getFirst().readyWeight());
+    }
+    return exhaustedQuotas.isEmpty()
+        ? ""
+        : " A quota refuses proposals: " + exhaustedQuotas.getFirst() + ".";
+  }
+}
