@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>coop.cirrane</groupId>
+      <artifactId>cirrane-simulation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coop.cirrane</groupId>
       <artifactId>cirrane-crypto</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

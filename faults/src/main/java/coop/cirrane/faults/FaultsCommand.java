@@ -1,9 +1,13 @@
 package coop.cirrane.faults;
 
+import static java.util.Objects.requireNonNullElse;
+
 import coop.cirrane.cli.DurationConverter;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.faults.byzantine.ByzantineCommand;
 import coop.cirrane.faults.checker.HistoryChecker;
+import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.faults.recorder.Recorder;
@@ -26,6 +30,7 @@ import picocli.CommandLine.Parameters;
 /** The entry point of {@code bin/faults}. */
 @Command(
     name = "faults",
+    subcommands = ByzantineCommand.class,
     description = "Tests real nodes under faults, and checks what clients saw.",
     footer = "%nExit codes: 0 no violation, 1 a violation or an error, 2 bad usage.")
 public final class FaultsCommand {
@@ -148,6 +153,12 @@ public final class FaultsCommand {
               description = "Double sign with these nodes' keys. Their own processes must not run.")
           @Nullable List<String> offenderIds,
       @Option(
+              names = "--byzantine",
+              split = ",",
+              paramLabel = "NODE_ID",
+              description = "The nodes that run as faults byzantine. They get no requests.")
+          @Nullable List<String> byzantineNodeIds,
+      @Option(
               names = "--offense-interval",
               defaultValue = "10s",
               paramLabel = "DURATION",
@@ -162,13 +173,22 @@ public final class FaultsCommand {
           Duration timeout)
       throws IOException, InterruptedException {
     Devnet devnet = Devnet.open(directory);
-    List<String> faultyIds = offenderIds == null ? List.of() : offenderIds;
+    List<String> doubleSignerIds = requireNonNullElse(offenderIds, List.of());
+    List<String> byzantineIds = requireNonNullElse(byzantineNodeIds, List.of());
     List<DevnetNode> nodes =
-        devnet.readNodes().stream().filter(node -> !faultyIds.contains(node.nodeId())).toList();
+        devnet.readNodes().stream()
+            .filter(
+                node ->
+                    !doubleSignerIds.contains(node.nodeId())
+                        && !byzantineIds.contains(node.nodeId()))
+            .toList();
     try (Recorder recorder = new Recorder(devnet, nodes, historyFile, readRate, load.seed)) {
       AtomicLong receiptCount = new AtomicLong();
       recorder.getSubmitter().addListener((_, _) -> receiptCount.incrementAndGet());
-      for (String nodeId : faultyIds) {
+      for (String nodeId : byzantineIds) {
+        recorder.getHistory().append(new Event.Byzantine(0, nodeId, "external"));
+      }
+      for (String nodeId : doubleSignerIds) {
         recorder.startOffenses(recorder.connectDoubleSigner(nodeId), offenseInterval);
       }
       if (weightChangeInterval != null) {

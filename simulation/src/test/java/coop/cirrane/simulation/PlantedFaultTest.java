@@ -94,6 +94,16 @@ class PlantedFaultTest {
             }));
   }
 
+  @Test
+  void fetchingBlocksWithoutABudgetIsCaught() {
+    assertCaught(
+        Optional.of(BehaviorKind.LARGE_ANCESTORS),
+        "MEMORY",
+        "consensus.sync.BlockBudget",
+        "hasSpace",
+        replaceBody(code -> code.iconst_1().ireturn()));
+  }
+
   private static void assertCaught(
       String expectedKinds, String className, String methodName, CodeTransform transform) {
     assertCaught(Optional.empty(), expectedKinds, className, methodName, transform);

@@ -10,7 +10,6 @@ import coop.cirrane.faults.history.History;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the ledger proves each offense once, and accuses no other node. */
@@ -24,7 +23,7 @@ final class EvidenceCheck {
     history
         .listEvents(Event.DoubleSign.class)
         .forEach(sign -> committed.add(new Charge(sign.nodeId(), sign.epoch(), sign.kind())));
-    Set<String> faultyIds = committed.stream().map(Charge::nodeId).collect(Collectors.toSet());
+    Set<String> faultyIds = history.computeFaultyIds();
     Set<Charge> recorded = new HashSet<>();
     for (Event.FinalEntry item : ledger.items) {
       if (item.entry().content() instanceof Entry.Offense offense) {

@@ -59,9 +59,11 @@ final class ExpiryCheck {
                 .addAll(selectNodeIds(decided, ledger, true));
           }
         });
+    Set<String> faultyIds = history.computeFaultyIds();
     expiries.forEach(
         (decided, lifetime) -> {
           Set<String> missingIds = selectNodeIds(decided, ledger, false);
+          missingIds.removeAll(faultyIds);
           for (long second = lifetime.firstSecond - 2;
               second <= lifetime.lastSecond && !missingIds.isEmpty();
               second++) {

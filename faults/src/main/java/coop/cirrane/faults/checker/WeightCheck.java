@@ -32,10 +32,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   void checkAll(Map<Digest, Head> heads) {
     checkEpochs();
     ledger.items.forEach(this::checkThreshold);
-    Set<String> faultyIds =
-        history.listEvents(Event.DoubleSign.class).stream()
-            .map(Event.DoubleSign::nodeId)
-            .collect(Collectors.toSet());
+    Set<String> faultyIds = history.computeFaultyIds();
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     List<Event.Outage> outages = history.listEvents(Event.Outage.class);
     Map<NodeInfo, VotePattern.Voter> voters = new HashMap<>();

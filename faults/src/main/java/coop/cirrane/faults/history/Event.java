@@ -37,6 +37,9 @@ public sealed interface Event {
   /** Both halves of an offense were sent. */
   record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {}
 
+  /** From this time on, the node runs a Byzantine process. */
+  record Byzantine(long timeNs, String nodeId, String attack) implements Event {}
+
   /** An injected fault or its repair, for a person who reads the history. */
   record Note(long timeNs, String text) implements Event {}
 

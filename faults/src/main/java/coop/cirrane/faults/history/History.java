@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,5 +67,13 @@ public record History(List<Event> events) {
         action.accept(reply, type.cast(reply.answer()));
       }
     }
+  }
+
+  /** Returns the nodes that double signed or ran a Byzantine process. */
+  public Set<String> computeFaultyIds() {
+    Set<String> faultyIds = new HashSet<>();
+    listEvents(Event.DoubleSign.class).forEach(event -> faultyIds.add(event.nodeId()));
+    listEvents(Event.Byzantine.class).forEach(event -> faultyIds.add(event.nodeId()));
+    return faultyIds;
   }
 }

@@ -19,24 +19,30 @@ public enum Scenario {
   FULL_DISK(Shape.UNEVEN, DiskScenarios::fillDisks),
   JOIN(Shape.UNEVEN, EpochScenarios::joinNewNode),
   KEY_ROTATION(Shape.UNEVEN, EpochScenarios::rotateKeys),
-  RANDOM(Shape.WITH_OFFENDER, MixedScenarios::runRandomFaults);
+  RANDOM(Shape.WITH_OFFENDER, MixedScenarios::runRandomFaults),
+  BYZANTINE_LEADERS(Shape.WITH_BYZANTINE_NODES, ByzantineScenarios::attackAsLeaders),
+  BYZANTINE_RELAYS(Shape.RELAYED, ByzantineScenarios::attackAsRelays);
 
-  /** The weights, heaviest first. If {@code hasOffender}, the last node has no process. */
+  /** The weights, heaviest first. The last {@code faultyCount} nodes have no honest process. */
   @SuppressWarnings("ImmutableEnumChecker")
   enum Shape {
-    SMALL(true, 1000, 1000, 1000, 1000, 100),
-    UNEVEN(false, 2200, 1800, 1600, 1400, 1200, 1000, 800),
-    WITH_OFFENDER(true, 2200, 1800, 1500, 1400, 1200, 1000, 700, 200),
+    SMALL(1, 1000, 1000, 1000, 1000, 100),
+    UNEVEN(0, 2200, 1800, 1600, 1400, 1200, 1000, 800),
+    WITH_OFFENDER(1, 2200, 1800, 1500, 1400, 1200, 1000, 700, 200),
+    /** The honest nodes hold 81%, so they reach every threshold alone. */
+    WITH_BYZANTINE_NODES(2, 2000, 1800, 1600, 1400, 1300, 950, 950),
+    /** The same, and blocks and ballots go through relays. */
+    RELAYED(3, 1000, 950, 950, 900, 900, 900, 900, 800, 800, 650, 650, 600),
     /** The heaviest node holds 9% and the heaviest three 22%, as in the cooperative. */
     COOPERATIVE(
-        false, 9000, 7000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000,
-        6000, 6000);
+        0, 9000, 7000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000,
+        6000);
 
-    final boolean hasOffender;
+    final int faultyCount;
     final int[] weights;
 
-    Shape(boolean hasOffender, int... weights) {
-      this.hasOffender = hasOffender;
+    Shape(int faultyCount, int... weights) {
+      this.faultyCount = faultyCount;
       this.weights = weights;
     }
   }

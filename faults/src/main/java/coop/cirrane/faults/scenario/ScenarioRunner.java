@@ -2,10 +2,12 @@ package coop.cirrane.faults.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.faults.checker.HistoryChecker;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.recorder.Recorder;
+import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.PortReservation;
 import java.io.IOException;
@@ -77,14 +79,26 @@ public record ScenarioRunner(
     return Files.write(directory.resolve("weights.csv"), lines);
   }
 
+  private static void enableRelays(LocalNetwork network) throws IOException {
+    for (DevnetNode node : network.getNodes()) {
+      Path file = network.getConfigDirectory(node.nodeId()).resolve(NodeConfig.FILE_NAME);
+      ObjectNode config = Json.readFile(file, ObjectNode.class);
+      config.withObjectProperty("replica").put("direct_send_limit", 0);
+      Json.writeFile(file, config);
+    }
+  }
+
   private @Nullable String recordHistory(Scenario scenario, LocalNetwork network, Path historyFile)
       throws IOException, InterruptedException {
     List<DevnetNode> nodes =
         network.getNodes().stream()
             .sorted(Comparator.comparingInt(node -> -node.weight()))
-            .limit(network.getNodes().size() - (scenario.shape.hasOffender ? 1 : 0))
+            .limit(network.getNodes().size() - scenario.shape.faultyCount)
             .toList();
     List<String> nodeIds = nodes.stream().map(DevnetNode::nodeId).toList();
+    if (scenario.shape == Scenario.Shape.RELAYED) {
+      enableRelays(network);
+    }
     network.runDevnet("start", nodeIds);
     try (Recorder recorder =
             new Recorder(network.devnet, nodes, historyFile, proposalsPerSecond / 2, seed);

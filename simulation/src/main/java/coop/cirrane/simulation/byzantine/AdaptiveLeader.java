@@ -51,8 +51,10 @@ public final class AdaptiveLeader implements Behavior {
       return new Strategy(
           adversary.drawBoolean(),
           adversary.drawBoolean(),
-          LastBlock.values()[adversary.drawInt(LastBlock.values().length)],
-          adversary.drawBoolean() ? 0 : adversary.drawInt(8_000) - 6_000);
+          adversary.drawBoolean()
+              ? LastBlock.SUCCESSOR
+              : LastBlock.values()[adversary.drawInt(LastBlock.values().length)],
+          adversary.drawInt(4) != 0 ? 0 : adversary.drawInt(8_000) - 6_000);
     }
   }
 

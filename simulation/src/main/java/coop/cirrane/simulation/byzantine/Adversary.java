@@ -95,7 +95,8 @@ public record Adversary(NodeProcess process) {
 
   public void sendToLeader(Message message) {
     if (isLeader()) {
-      process.deliver(process.getNodeId(), message);
+      // The replica may be in the middle of a step.
+      process.schedule(0, () -> process.deliver(process.getNodeId(), message));
     } else {
       process.transmit(List.of(getStatus().leaderId()), message);
     }

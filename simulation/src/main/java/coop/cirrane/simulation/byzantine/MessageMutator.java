@@ -29,7 +29,7 @@ public final class MessageMutator implements Behavior {
    * Changes a few bytes of the encoding of {@code value}; returns empty if the result is
    * undecodable.
    */
-  static <T> Optional<T> mutate(
+  public static <T> Optional<T> mutate(
       Adversary adversary, Encodable value, Function<ByteReader, T> read) {
     byte[] bytes = value.encode();
     int offset =

@@ -12,6 +12,8 @@ import java.util.Optional;
 public interface Behavior {
   Behavior HONEST = new Behavior() {};
 
+  long REFUSAL_DELAY_MS = 2;
+
   SigningResult REFUSAL =
       new SigningResult(
           Optional.empty(), Optional.empty(), Optional.of("the behavior withholds it"));

@@ -1,6 +1,8 @@
 package coop.cirrane.simulation.cluster;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -11,6 +13,7 @@ import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
@@ -41,8 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProcess implements NodeProcess, Host, ReplicaListener {
   private record PendingSignature(SigningRequest request, Consumer<SigningResult> onResult) {}
 
-  private static final long REFUSAL_DELAY_US = 2_000;
-
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final SimulatedDisk disk;
@@ -55,7 +56,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final Replica replica;
   private final List<PendingSignature> pendingSignatures = new ArrayList<>();
   private final Set<Digest> droppedProposalIds = new HashSet<>();
+  private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
   private boolean isSignerBusy;
+
+  /** The first copy of a block for each node is no peer's doing. */
+  private long firstCopyByteCount;
 
   /** The faulty peer whose message the running task handles. */
   private @Nullable SimulatedNode chargedPeer;
@@ -171,7 +176,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   /** Runs a task, and reports its work as caused by {@code peer}. */
   private void runForPeer(SimulatedNode peer, Runnable task) {
     long checkCount = processor.getSignatureCheckCount();
-    long sentByteCount = node.getSentByteCount();
+    long sentByteCount = node.getSentByteCount() - firstCopyByteCount;
     chargedPeer = peer;
     task.run();
     chargedPeer = null;
@@ -181,12 +186,19 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             node,
             peer,
             processor.getSignatureCheckCount() - checkCount,
-            node.getSentByteCount() - sentByteCount);
+            node.getSentByteCount() - firstCopyByteCount - sentByteCount);
   }
 
   @Override
   public void transmit(List<String> peerIds, Message message) {
     cluster.getInvariants().onSent(node, message);
+    if (chargedPeer != null && message instanceof Message.BlockProposal proposal) {
+      Block block = proposal.block().block();
+      for (String peerId : peerIds) {
+        firstCopyByteCount +=
+            blockRecipients.put(block.hash(), peerId) ? block.getBodyByteCount() : 0;
+      }
+    }
     cluster.getNetwork().send(node, peerIds, message, processor, costs);
   }
 
@@ -242,7 +254,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
     if (!node.getBehavior().allowsSigning(this, request)) {
-      processor.schedule(REFUSAL_DELAY_US, () -> onResult.accept(Behavior.REFUSAL));
+      schedule(Behavior.REFUSAL_DELAY_MS, () -> onResult.accept(Behavior.REFUSAL));
       return;
     }
     pendingSignatures.add(new PendingSignature(request, onResult));

@@ -7,8 +7,10 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.Processor;
+import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedDisk;
+import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -75,6 +77,8 @@ public record RetainedMemory(long byteCount, long objectCount) {
     return object instanceof Enum<?>
         || object instanceof NodeProcess
         || object instanceof SimulatedCluster
+        || object instanceof SimulatedNode
+        || object instanceof SimulatedClient
         || object instanceof SimulatedDisk
         || object instanceof LedgerStore
         || object instanceof SignatureScheme

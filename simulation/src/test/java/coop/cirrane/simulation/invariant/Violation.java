@@ -40,9 +40,7 @@ public final class Violation extends AssertionError {
   private static final Set<Kind> KNOWN_FAULTS =
       EnumSet.of(
           Kind.UNSAFE_RESUME,
-          Kind.MEMORY,
           Kind.RECEIPT_COST,
-          Kind.LATE_PASS,
           Kind.PROPOSAL_DELAY,
           Kind.EXPIRY_DELAY,
           Kind.EVIDENCE_DELAY,

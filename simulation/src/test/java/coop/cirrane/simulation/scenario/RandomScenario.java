@@ -37,6 +37,16 @@ public final class RandomScenario {
   /** The real storage takes as long as a whole run. */
   private static final int RECEIPT_CHECK_PERIOD = 16;
 
+  /** Only a timely run can notice most of what these do, so it prefers them. */
+  private static final List<BehaviorKind> DELAYING_KINDS =
+      List.of(
+          BehaviorKind.ADAPTIVE_LEADER,
+          BehaviorKind.ADAPTIVE_LEADER,
+          BehaviorKind.ENDS_WINDOWS,
+          BehaviorKind.FILLS_QUOTAS,
+          BehaviorKind.FRAGMENTS_BALLOTS,
+          BehaviorKind.LIES_ABOUT_STATE);
+
   private final SplittableRandom random;
   private final List<Integer> weights;
   private final List<Integer> faultyIndexes;
@@ -101,12 +111,15 @@ public final class RandomScenario {
 
   /** Returns one behavior, or up to three that stack. */
   private List<BehaviorKind> drawPlan(List<BehaviorKind> kinds, boolean combinesKinds) {
-    List<BehaviorKind> plan =
-        random
-            .ints(combinesKinds ? Math.max(1, random.nextInt(4)) : 1, 0, kinds.size())
-            .distinct()
-            .mapToObj(kinds::get)
-            .toList();
+    List<BehaviorKind> plan = new ArrayList<>();
+    for (int count = combinesKinds ? Math.max(1, random.nextInt(4)) : 1; count > 0; count--) {
+      List<BehaviorKind> candidates =
+          combinesKinds && isTimely && random.nextBoolean() ? DELAYING_KINDS : kinds;
+      BehaviorKind kind = candidates.get(random.nextInt(candidates.size()));
+      if (!plan.contains(kind)) {
+        plan.add(kind);
+      }
+    }
     return plan.stream().anyMatch(BehaviorKind::isExclusive) ? plan.subList(0, 1) : plan;
   }
 

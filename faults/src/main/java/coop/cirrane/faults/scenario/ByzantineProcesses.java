@@ -1,0 +1,77 @@
+package coop.cirrane.faults.scenario;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.core.json.Json;
+import coop.cirrane.faults.byzantine.Attack;
+import coop.cirrane.faults.byzantine.ByzantineCommand;
+import coop.cirrane.faults.history.Event;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/** The Byzantine processes of a scenario, all with one attack. */
+final class ByzantineProcesses implements AutoCloseable {
+  /** The options of this JVM that its native libraries need. */
+  private static final Pattern INHERITED_OPTION =
+      Pattern.compile(
+          "--enable-native-access.*|--sun-misc.*|-Djava.library.path=.*|-Dcom.amazon.*");
+
+  private final Map<String, Process> processes = new ConcurrentHashMap<>();
+  private final Thread killOnExit = new Thread(this::killProcesses);
+
+  ByzantineProcesses(Run run, List<String> faultyIds, Attack attack) throws IOException {
+    Runtime.getRuntime().addShutdownHook(killOnExit);
+    for (String nodeId : faultyIds) {
+      run.history.append(new Event.Byzantine(run.history.getTimeNs(), nodeId, Json.toName(attack)));
+      List<String> command = new ArrayList<>();
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+          .filter(INHERITED_OPTION.asMatchPredicate())
+          .forEach(command::add);
+      Collections.addAll(
+          command,
+          "-Xmx1g",
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "-Djdk.net.hosts.file=" + run.network.getConfigDirectory(nodeId).resolve("hosts"),
+          "-cp",
+          System.getProperty("java.class.path"),
+          ByzantineCommand.class.getName(),
+          "--dir=" + run.network.devnet.getGenesisFile().getParent(),
+          "--attack=" + attack,
+          nodeId);
+      command.addAll(faultyIds);
+      processes.put(
+          nodeId,
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(
+                  ProcessBuilder.Redirect.appendTo(run.network.getLogFile(nodeId).toFile()))
+              .start());
+    }
+  }
+
+  /** Throws if a process has exited, because its attack then tested nothing. */
+  void checkRunning() {
+    processes.forEach(
+        (nodeId, process) ->
+            checkState(process.isAlive(), "the Byzantine process of %s has exited", nodeId));
+  }
+
+  private void killProcesses() {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Override
+  public void close() {
+    killProcesses();
+    Runtime.getRuntime().removeShutdownHook(killOnExit);
+  }
+}
