@@ -102,7 +102,7 @@ final class Committer {
     replica.ledger().commit(executed, head);
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
-    shared.verificationOrder.onCommitted(block);
+
     shared.recovery.onCommitted(executed, head);
     replica.listener().onCommitted(executed, head);
     if (block.header().closesEpoch()) {

@@ -10,16 +10,19 @@ import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.evidence.SheetClaims;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.InputMonitor;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.ordering.BlockReceiver;
-import coop.cirrane.consensus.ordering.EvidenceEscalation;
+import coop.cirrane.consensus.ordering.Escalator;
+import coop.cirrane.consensus.ordering.Heartbeats;
 import coop.cirrane.consensus.ordering.ProgressMonitor;
 import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
+import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
@@ -62,9 +65,9 @@ final class EpochInstance {
   private static final int RECOVERY_CLAIM_COUNT = 1;
 
   /** What an epoch passes to the next one. */
-  record CarriedState(long timeoutMs, Map<Digest, Choice> choices, long nullifiedWindowCount) {
-    static CarriedState createInitial(ReplicaConfig config) {
-      return new CarriedState(config.viewTimeoutMs(), new HashMap<>(), 0);
+  record CarriedState(Map<Digest, Choice> choices, long nullifiedWindowCount) {
+    static CarriedState createInitial() {
+      return new CarriedState(new HashMap<>(), 0);
     }
   }
 
@@ -91,7 +94,10 @@ final class EpochInstance {
   private final Proposer proposer;
   private final BlockReceiver receiver;
   private final ProgressMonitor monitor;
-  private final EvidenceEscalation escalation;
+  private final Availability availability;
+  private final Heartbeats heartbeats;
+  private final InputMonitor inputMonitor;
+  private final Escalator escalator;
 
   private LeaderTargets targets = new LeaderTargets(-1, -1);
   private boolean isAdvanceScheduled;
@@ -119,8 +125,9 @@ final class EpochInstance {
                     .addEvidence(evidence)
                     .ifPresent(rejection -> context.log(rejection.message())));
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
-    pacemaker = new Pacemaker(context, certificates, carried.timeoutMs());
-    voter = new Voter(context, certificates, tree);
+    pacemaker = new Pacemaker(context, certificates, shared.viewTimeout);
+    availability = new Availability(context, certificates, shared.clockProbe);
+    voter = new Voter(context, certificates, tree, pacemaker);
     collector =
         new VoteCollector(
             context,
@@ -132,7 +139,7 @@ final class EpochInstance {
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     leaderRoute = new LeaderRoute(context, this::getTargets);
     disseminator = new Disseminator(context, pacemaker);
-    relay = new Relay(context, certificates, tree, leaderRoute);
+    relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, tree);
     sheetClaims = new SheetClaims(context, detector, shared.retentionClock);
@@ -146,9 +153,12 @@ final class EpochInstance {
     receiver =
         new BlockReceiver(
             context, certificates, tree, pacemaker, fetcher, relay, leaderRoute, detector);
+    inputMonitor = new InputMonitor(context, certificates, tree, pacemaker, mempool);
     submissions =
-        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, leaderRoute);
-    escalation = new EvidenceEscalation(context, pacemaker, voter, outbox);
+        new SubmissionRouter(
+            context, certificates, tree, pacemaker, mempool, outbox, leaderRoute, inputMonitor);
+    escalator = new Escalator(context, certificates, pacemaker, outbox, ballotCaster);
+    heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
             context,
@@ -156,11 +166,12 @@ final class EpochInstance {
             tree,
             pacemaker,
             voter,
-            proposer,
+            heartbeats,
             fetcher,
             disseminator,
             ballotCaster,
-            outbox);
+            outbox,
+            inputMonitor);
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
@@ -196,8 +207,7 @@ final class EpochInstance {
   }
 
   CarriedState exportCarriedState() {
-    return new CarriedState(
-        pacemaker.getTimeoutMs(), ballotCaster.exportChoices(), nullifiedWindowCount);
+    return new CarriedState(ballotCaster.exportChoices(), nullifiedWindowCount);
   }
 
   void enableSigning(long firstView) {
@@ -241,11 +251,12 @@ final class EpochInstance {
         sheetPool.onBundle(bundle);
         proposeSoon();
       }
-      case Message.Submission submission -> {
-        submissions.onSubmission(senderIndex, submission.items());
-        submission.items().evidence().stream()
-            .findFirst()
-            .ifPresent(evidence -> escalation.onEvidence(senderIndex, evidence));
+      case Message.Submission submission ->
+          submissions.onSubmission(senderIndex, submission.items());
+      case Message.Escalation escalation -> submissions.onEscalation(senderIndex, escalation);
+      case Message.Decline decline -> {
+        pacemaker.onDecline(senderIndex, decline.window());
+        monitor.nullifyIfDue();
       }
       case Message.Status status -> onStatus(senderIndex, status);
       case Message.CertificateRequest request ->
@@ -268,7 +279,7 @@ final class EpochInstance {
     boolean hasParent = tree.isChildOfCommitted(header) || tree.find(header.parentHash()) != null;
     if (hasParent && header.view() >= certificates.getCurrentView()) {
       disseminator.disseminate(pending.signed, certificates.getJustification(header));
-      monitor.onBlockSent();
+      heartbeats.onBlockSent();
       tree.add(pending);
       onExecuted(pending);
     }
@@ -297,14 +308,9 @@ final class EpochInstance {
       return;
     }
     collector.onVote(senderIndex, vote);
-    if (statement.kind() == VoteKind.NULLIFY
-        && statement.window() == certificates.getCurrentWindow()) {
-      pacemaker.requestWindowEnd(statement.window());
-      if (senderIndex == context.schedule.getLeader(statement.window())) {
-        pacemaker.onLeaderYielded();
-        voter.nullify();
-      }
-      proposeSoon();
+    if (statement.kind() == VoteKind.NULLIFY) {
+      pacemaker.onNullifyVote(senderIndex, statement.window());
+      monitor.nullifyIfDue();
     }
   }
 
@@ -379,8 +385,10 @@ final class EpochInstance {
   }
 
   void proposeIfDue() {
+    inputMonitor.update();
+    monitor.nullifyIfDue();
     sheetPool.verifyEarlySheets();
-    mempool.verifyNextChunk();
+    mempool.proposals.verifyNextChunk();
     proposer.propose();
   }
 
@@ -389,7 +397,7 @@ final class EpochInstance {
     long previousWindow = targets.currentWindow();
     if (pacemaker.updateView()) {
       collector.prune();
-      if (!context.leadsWithin(certificates.getCurrentWindow(), Pacemaker.UPCOMING_WINDOW_COUNT)) {
+      if (!context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)) {
         mempool.clear();
       }
     }
@@ -435,15 +443,19 @@ final class EpochInstance {
     executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
     ballotCaster.onCommitted(block.hash());
     proposer.onCommitted(block);
-    monitor.onCommitted(block);
-    escalation.onCommitted(block);
 
     submissions.onCommitted(block, head);
   }
 
   void tick() {
     monitor.tick();
-    escalation.tick(certificates.getCurrentWindow());
+    heartbeats.sendIfDue();
+    outbox.tick();
+    escalator.escalateOverdueInputs();
+    shared.clockProbe.tick(
+        context,
+        voter.hasRefusedBlockTime()
+            || context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT));
     context.requestAdvance();
   }
 
@@ -457,6 +469,7 @@ final class EpochInstance {
   }
 
   void restartTimers() {
+    inputMonitor.restartTimer();
     pacemaker.restartTimers();
   }
 
@@ -509,7 +522,7 @@ final class EpochInstance {
   }
 
   List<String> getUpcomingLeaderIds() {
-    return IntStream.rangeClosed(0, Pacemaker.UPCOMING_WINDOW_COUNT)
+    return IntStream.rangeClosed(0, Tuning.UPCOMING_WINDOW_COUNT)
         .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset))
         .mapToObj(context::getNodeId)
         .toList();
@@ -524,7 +537,10 @@ final class EpochInstance {
         certificates.getCommittedView(),
         context.replica.getFinalizedState().height(),
         outbox.getProposalCount(),
-        nullifiedWindowCount);
+        nullifiedWindowCount,
+        pacemaker.getTimeoutMs(),
+        shared.clockProbe.getOffsetMs(),
+        availability.findDeclineReason());
   }
 
   private boolean isVoting() {

@@ -56,6 +56,7 @@ final class MessageRouter {
               segment -> committer.commitSegment(instance, segment));
       case Message.BlockRequest request ->
           shared.blockServer.serveBlock(peerId, request.blockHash(), instance.tree);
+      case Message.ClockQuery query -> shared.clockProbe.onQuery(peerId, query);
       case Message.BarrierQuery query ->
           instance.answerBarrier(query).ifPresent(reply -> sendReply(context, peerId, reply));
       case Message.RecoveryQuery query ->
@@ -79,6 +80,8 @@ final class MessageRouter {
 
   private void routeCurrentMessage(EpochInstance instance, int senderIndex, Message message) {
     switch (message) {
+      case Message.ClockReply reply ->
+          shared.clockProbe.onReply(instance.context, senderIndex, reply);
       case Message.BarrierReply reply -> {
         if (shared.barriers.isAwaited(senderIndex, reply)) {
           instance.addCertificates(senderIndex, reply.certificates());

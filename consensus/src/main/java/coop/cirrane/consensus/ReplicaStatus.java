@@ -1,9 +1,15 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.pacing.ClockProbe;
+import java.util.Optional;
+
 /**
  * A replica's local view of itself, for diagnostics. It is not guarded by a read barrier.
  *
  * @param pendingProposalCount the accepted proposals that no final block has opened
+ * @param viewTimeoutMs the current timeout, which failures of successive leaders raise
+ * @param clockOffsetMs how far this node's clock is ahead of its peers' clocks; negative if behind
+ * @param declineReason why this node leaves its windows to other leaders, if it does
  */
 public record ReplicaStatus(
     Phase phase,
@@ -13,7 +19,15 @@ public record ReplicaStatus(
     long finalizedView,
     long finalizedHeight,
     int pendingProposalCount,
-    long nullifiedWindowCount) {
+    long nullifiedWindowCount,
+    long viewTimeoutMs,
+    long clockOffsetMs,
+    Optional<String> declineReason) {
+  /** Describes a clock that keeps this node from voting. */
+  public Optional<String> findClockFault() {
+    return ClockProbe.describeFault(clockOffsetMs);
+  }
+
   /** What the replica may do. */
   public enum Phase {
     /** The snapshot does not hold this node's keys. It only follows the chain. */

@@ -2,8 +2,10 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.host.VerificationOrder;
+import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.pacing.ClockProbe;
+import coop.cirrane.consensus.pacing.ViewTimeout;
 import coop.cirrane.consensus.read.ReadBarriers;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -21,7 +23,9 @@ final class SharedComponents {
   final Recovery recovery;
   final ReadBarriers barriers;
   final BlockServer blockServer;
-  final VerificationOrder verificationOrder;
+  final StepDelays delays;
+  final ClockProbe clockProbe;
+  final ViewTimeout viewTimeout;
   final ForkDetector forkDetector;
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();
@@ -34,7 +38,10 @@ final class SharedComponents {
     recovery = new Recovery(replica, journalRecords);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
-    verificationOrder = new VerificationOrder(replica);
+    delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());
+
+    viewTimeout = new ViewTimeout(replica.config().viewTimeoutMs());
+    clockProbe = new ClockProbe(replica, viewTimeout);
     forkDetector = new ForkDetector(replica, this::reportFork);
     chainSync = new ChainSync(replica, forkDetector);
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -44,7 +45,7 @@ final class StepLoop {
     committer = new Committer(shared);
     router = new MessageRouter(shared, committer);
     pruner = new Pruner(replica);
-    instance = createInstance(EpochInstance.CarriedState.createInitial(replica.config()));
+    instance = createInstance(EpochInstance.CarriedState.createInitial());
   }
 
   void start() {
@@ -135,7 +136,7 @@ final class StepLoop {
         new EpochContext(
             replica,
             replica.getFinalizedState().epoch(),
-            shared.verificationOrder,
+            shared.delays,
             message -> router.routeMessage(instance, replica.identity().nodeId(), message));
     return new EpochInstance(context, shared, () -> instance.getUpcomingLeaderIds(), carried);
   }
@@ -175,7 +176,9 @@ final class StepLoop {
     long nowMs = replica.getNowMs();
     if (nowMs - tickMs > Tuning.MAX_TICK_DELAY_MS) {
       instance.restartTimers();
+      shared.clockProbe.cancelRound();
     }
+    shared.delays.addDelay(StepDelays.Resource.CPU, nowMs - tickMs - Tuning.TICK_INTERVAL_MS);
     tickMs = nowMs;
     shared.chainSync.tick(
         instance.context, instance.certificates, instance.getPhase() != ReplicaStatus.Phase.READY);

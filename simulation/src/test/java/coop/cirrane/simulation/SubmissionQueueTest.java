@@ -52,7 +52,15 @@ class SubmissionQueueTest extends ClusterTest {
   @Test
   void aMemberGetsHalfOfTheFreeBytes() {
     startWithoutQuorum();
-    String value = "1".repeat((16 << 10) - 512); // The queue holds 1,024 of these.
+    String sample = "1".repeat(1_000);
+    int headerByteCount =
+        client
+                .createProposal(ProposalType.DISPATCH_RULE, "key", sample, LIFETIME)
+                .proposal()
+                .byteCount()
+            - sample.length();
+    // The queue holds 1,024 of these.
+    String value = "1".repeat((16 << 10) - 512 - headerByteCount);
     assertEquals(512, countAccepted(0, 513, value));
     assertEquals(256, countAccepted(1, 257, value));
   }

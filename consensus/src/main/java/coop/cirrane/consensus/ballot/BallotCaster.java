@@ -12,18 +12,23 @@ import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +61,7 @@ public final class BallotCaster {
     Message.@Nullable SheetVote vote;
     long sentWindow = -1;
     long sentMs;
+    long signedMs;
 
     /** Whether the opening block is final. The policy may have seen forged content in any other. */
     boolean isOpeningFinal;
@@ -136,6 +142,32 @@ public final class BallotCaster {
                 finalized.findBatch(openingHash).filter(Batch::hasOpenProposals).isPresent());
   }
 
+  /** Returns sheets for open batches that were signed before the time and that the tip lacks. */
+  public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
+    LedgerState tip = tree.getTipState();
+    return unrecordedSheets.entrySet().stream()
+        .limit(MAX_LATE_SHEETS_IN_FLIGHT)
+        .filter(
+            entry ->
+                entry.getValue().signedMs < signedBeforeMs
+                    && tip.findBatch(entry.getKey()).filter(Batch::hasOpenProposals).isPresent()
+                    && isRecordable(entry.getKey(), entry.getValue(), tip))
+        .limit(maxCount)
+        .map(entry -> requireNonNull(entry.getValue().vote))
+        .map(
+            vote ->
+                BlockBody.ofBallots(
+                    List.of(
+                        new BatchBallots(
+                            vote.sheet().openingHash(),
+                            List.of(
+                                new BallotRecord(
+                                    vote.sheet().choices(),
+                                    new Attestation.Single(
+                                        context.selfIndex, vote.ed25519Signature())))))))
+        .toList();
+  }
+
   /** Signs for the due batches, except those of a later window: the rejoin rule depends on that. */
   public void castBallots() {
     if (dueBatches.isEmpty()) {
@@ -198,6 +230,7 @@ public final class BallotCaster {
                     result.bls().orElseThrow(),
                     result.ed25519().orElseThrow());
             own.sentWindow = -1;
+            own.signedMs = context.getNowMs();
             unrecordedSheets.put(openingHash, own);
             if (own.isOpeningFinal && unrecordedSheets.size() > MAX_LATE_SHEETS_IN_FLIGHT) {
               hasResendBacklog = true;

@@ -50,9 +50,8 @@ final class RecordBuilder {
                 .ifPresent(
                     record ->
                         aggregates.add(new BatchBallots(group.openingHash(), List.of(record)))));
-    boolean isCheckDeferred = context.verificationOrder.isCheckDeferred();
-    boolean takesAllAggregates =
-        isCheckDeferred || BatchBallots.verifyAll(scheme, context.epoch, aggregates);
+
+    boolean takesAllAggregates = BatchBallots.verifyAll(scheme, context.epoch, aggregates);
     boolean hasAdded = false;
     for (Group group : groups) {
       Optional<BallotRecord> aggregate =
@@ -67,7 +66,7 @@ final class RecordBuilder {
         continue;
       }
       for (PooledSheet pooled : group.sheets()) {
-        if (isCheckDeferred || pooled.verifySingle(context)) {
+        if (pooled.verifySingle(context)) {
           hasAdded |=
               builder.addBallots(
                   group.openingHash(), new BallotRecord(pooled.sheet.choices(), pooled.single));

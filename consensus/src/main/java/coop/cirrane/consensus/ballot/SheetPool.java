@@ -158,7 +158,7 @@ public final class SheetPool {
   }
 
   private void verifyIfUnshared(PooledSheet held) {
-    if (!held.isSingleVerified && !context.verificationOrder.isCheckDeferred()) {
+    if (!held.isSingleVerified) {
       Set<ChoiceVector> seenChoices =
           requireNonNull(batches.get(held.sheet.openingHash())).seenChoices;
       if (seenChoices.size() < context.getNodeCount() && seenChoices.add(held.sheet.choices())) {

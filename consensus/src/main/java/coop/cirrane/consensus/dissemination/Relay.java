@@ -1,7 +1,8 @@
 package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -22,6 +23,7 @@ public final class Relay {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final LeaderRoute leaderRoute;
+  private final Availability availability;
   private final NavigableMap<Long, Message.RelayAssignment> assignmentsByWindow = new TreeMap<>();
   private final NavigableMap<Long, BitSet> recipientsByView = new TreeMap<>();
 
@@ -29,7 +31,9 @@ public final class Relay {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      LeaderRoute leaderRoute) {
+      LeaderRoute leaderRoute,
+      Availability availability) {
+    this.availability = availability;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -40,7 +44,7 @@ public final class Relay {
     long window = Views.getWindow(assignment.firstView());
     long windowOffset = window - certificates.getCurrentWindow();
     if (windowOffset < 0
-        || windowOffset > Pacemaker.UPCOMING_WINDOW_COUNT
+        || windowOffset > Tuning.UPCOMING_WINDOW_COUNT
         || senderIndex != context.schedule.getLeader(window)
         || assignment.relays().nodeCount() != context.getNodeCount()
         || assignment.targets().nodeCount() != context.getNodeCount()
@@ -48,8 +52,11 @@ public final class Relay {
       return;
     }
     assignmentsByWindow.put(window, assignment);
-    context.send(
-        senderIndex, new Message.RelayAck(context.getEpochNumber(), assignment.firstView() - 1));
+    // A slow node lets the leader replace it, and forwards until then.
+    if (availability.findDeclineReason().isEmpty()) {
+      context.send(
+          senderIndex, new Message.RelayAck(context.getEpochNumber(), assignment.firstView() - 1));
+    }
     // A block can overtake the assignment.
     tree.getBlocksFrom(assignment.firstView()).forEach(pending -> forwardBlock(pending.signed));
   }

@@ -23,7 +23,7 @@ public final class EpochContext {
   public final ReplicaContext replica;
   public final Epoch epoch;
   public final Schedule schedule;
-  public final VerificationOrder verificationOrder;
+  public final StepDelays delays;
 
   /** This node's index, or -1 if it has no vote in this epoch. */
   public final int selfIndex;
@@ -34,11 +34,8 @@ public final class EpochContext {
   private boolean isAdvanceRequested;
 
   public EpochContext(
-      ReplicaContext replica,
-      Epoch epoch,
-      VerificationOrder verificationOrder,
-      Consumer<Message> deliverToSelf) {
-    this.verificationOrder = verificationOrder;
+      ReplicaContext replica, Epoch epoch, StepDelays delays, Consumer<Message> deliverToSelf) {
+    this.delays = delays;
     this.replica = replica;
     this.epoch = epoch;
     this.deliverToSelf = deliverToSelf;
@@ -179,11 +176,13 @@ public final class EpochContext {
   }
 
   public void sign(SigningRequest request, Consumer<SigningResult> onSigned, Runnable onRefused) {
+    Runnable endStep = delays.startStep(StepDelays.Resource.SIGNER);
     replica
         .host()
         .sign(
             request,
             result -> {
+              endStep.run();
               if (isOpen && result.refusal().isEmpty()) {
                 onSigned.accept(result);
               } else if (isOpen) {

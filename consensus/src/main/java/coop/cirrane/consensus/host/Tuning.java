@@ -18,7 +18,96 @@ public final class Tuning {
   /** The period of work that scans a component's state: pruning and overdue resends. */
   public static final long MAINTENANCE_INTERVAL_MS = 500;
 
+  // The pacemaker. journal/bad-leaders.md has the measurements.
+
+  /** The leaders of this many windows after the current one send heartbeats and accept inputs. */
+  public static final int UPCOMING_WINDOW_COUNT = 2;
+
+  /** The longest silence of the current leader. Upcoming leaders send one per view timeout. */
+  public static final long HEARTBEAT_INTERVAL_MS = 200;
+
+  /** The highest timeout, and so the longest message delay under which commits are certain. */
+  public static final long MAX_TIMEOUT_MS = 5_000;
+
+  /** This many notarized views without a failure restore the timeout: a quarter of a window. */
+  public static final int GOOD_VIEW_COUNT = 8;
+
+  /** The margin of the timeout over a mean view. It also gives a window's time limit. */
+  public static final int MEAN_VIEWS_PER_TIMEOUT = 3;
+
+  /** After this many windows without a block, the next leader leads even if it is slow. */
+  public static final int MAX_SKIPPED_WINDOW_COUNT = 3;
+
+  /** A rejoin ends no younger window, so that rejoin records cannot shorten honest windows. */
+  public static final long MIN_WINDOW_MS = 1_000;
+
+  /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
+  public static final long MIN_BLOCK_INTERVAL_MS = 25;
+
+  /** Each block costs a collector a message from every node. */
+  public static final int NODES_PER_INTERVAL_MS = 10;
+
+  // Escalation.
+
+  /** The inputs that a monitor tries in one step. Most that it holds are in the chain by then. */
+  public static final int MAX_INPUT_DRAW_COUNT = 16;
+
+  /** Each batch that a block votes on costs every node a tally, so a backlog goes the usual way. */
+  public static final int MAX_ESCALATED_BALLOT_COUNT = 8;
+
+  /** Limits a node's escalations to 16 Mbit/s. */
+  public static final int ESCALATED_BYTES_PER_MS = 2_000;
+
+  /** The escalated value bytes of one block: about the size of a block at 10,000 proposals/s. */
+  public static final int LARGE_BLOCK_BYTES = 256 << 10;
+
+  /** The rejoin records of one node that count as work in quick succession. */
+  public static final int REJOIN_BURST_COUNT = 16;
+
+  /** After that burst, a node can make an idle cluster write one block in this time. */
+  public static final long REJOIN_REFILL_MS = 60_000;
+
+  // Admission. journal/fair-admission.md has the measurements.
+
+  /** A backlog in larger blocks takes so long to relay that nodes time out and fetch them. */
+  public static final int MAX_BLOCK_PROPOSAL_COUNT = 1_280;
+
+  /**
+   * One member's share of a block, unless the others have more than twice as many. At 600 nodes it
+   * is three times the busiest member's peak rate, and adds half to the peak load.
+   */
+  public static final int MEMBER_PROPOSALS_PER_BLOCK = 128;
+
+  /** A proposal counts once more toward that share for each such part of its value. */
+  public static final int VALUE_BYTES_PER_SHARE = 1_024;
+
+  /**
+   * A node keeps a member's further proposals back, because each new leader gets those in flight.
+   */
+  public static final int MEMBER_PROPOSALS_IN_FLIGHT = 1_024;
+
+  // Clocks and slow nodes. journal/slow-nodes.md has the measurements.
+
+  /** The most that a block's time may be ahead of a voter's clock. */
+  public static final long MAX_CLOCK_SKEW_MS = 2_000;
+
+  /** The mean time between two comparisons of this node's clock with those of the monitors. */
+  public static final long CLOCK_PROBE_INTERVAL_MS = 10_000;
+
+  /** How long a comparison waits for answers. A leader or a suspect node repeats it at once. */
+  public static final long CLOCK_PROBE_ROUND_MS = 1_000;
+
+  /** The steps of one kind whose mean delay shows a slow signer, disk or processor. */
+  public static final int AVERAGED_STEP_COUNT = 8;
+
+  /** A node that was slow declines for this long, since it may be slow only while it leads. */
+  public static final long SLOW_STATE_MS = 10_000;
+
   static {
+    checkState(
+        MEMBER_PROPOSALS_IN_FLIGHT >= 6 * MEMBER_PROPOSALS_PER_BLOCK,
+        "the limit in flight must cover the blocks between a submission and its commit");
+    checkState(HEARTBEAT_INTERVAL_MS > 2 * TICK_INTERVAL_MS, "ticks send the heartbeats");
     checkState(MAX_TICK_DELAY_MS > 2 * TICK_INTERVAL_MS, "one late tick must not count as a pause");
     checkState(MAINTENANCE_INTERVAL_MS > TICK_INTERVAL_MS, "ticks start the maintenance");
   }

@@ -3,45 +3,41 @@ package coop.cirrane.consensus.mempool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.pacing.LeaderTargets;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.PendingProposals.Pending;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The submissions that this node has accepted and no final block holds. It sends them to each new
- * leader, across epochs.
+ * leader, across epochs. The cost of a step follows the items that it names or sends.
  */
 public final class Outbox {
-  private static final long MAX_PROPOSAL_BYTES = 16 << 20;
   private static final int MAX_OTHER_ITEM_COUNT = 4_096;
-
-  /** A member whose oldest proposal has waited this long may add only a few more. */
-  private static final long MAX_QUEUE_DELAY_MS = 1_500;
-
-  private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 8;
 
   /** A rejoining node sends a new record every second, and the ledger refuses a repeated one. */
   private static final long REJOIN_LIFETIME_MS = 3_000;
@@ -50,40 +46,23 @@ public final class Outbox {
   private static final long RESEND_INTERVAL_MS = 2_000;
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
-  private static final class PendingProposal {
-    final SignedProposal proposal;
-    final long acceptedMs;
-    long sentWindow = -1;
-    long sentMs;
-
-    PendingProposal(SignedProposal proposal, long acceptedMs) {
-      this.proposal = proposal;
-      this.acceptedMs = acceptedMs;
-    }
-  }
-
-  private static final class MemberQueue {
-    final Set<PendingProposal> proposals = new LinkedHashSet<>();
-    long byteCount;
-  }
+  private record Accepted<T>(T item, long acceptedMs) {}
 
   private final ReplicaContext replica;
+  private final PendingProposals proposals;
 
-  private final Map<Digest, PendingProposal> proposals = new LinkedHashMap<>();
-  private final Map<String, MemberQueue> queuesByMember = new HashMap<>();
-  private final List<PendingProposal> unsentProposals = new ArrayList<>();
-  private final Set<Withdrawal> withdrawals = new LinkedHashSet<>();
-  private final Map<OffenseKey, Evidence> evidence = new LinkedHashMap<>();
-  private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
-  private final Map<Integer, Long> rejoinExpiriesMs = new HashMap<>();
-  private long proposalByteCount;
+  /** The proposals that have gone only to a relay, in the order of their transmission. */
+  private final Deque<Pending> relayedProposals = new ArrayDeque<>();
+
+  private final Map<Digest, Accepted<Withdrawal>> withdrawalsByProposal = new LinkedHashMap<>();
+  private final Map<OffenseKey, Accepted<Evidence>> evidence = new LinkedHashMap<>();
+  private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable SubmissionRouter router;
-
-  /** No pending proposal has an earlier deadline. */
-  private long minDeadlineMs = Long.MAX_VALUE;
+  private boolean isSendScheduled;
 
   public Outbox(ReplicaContext replica) {
     this.replica = replica;
+    proposals = new PendingProposals(replica);
   }
 
   public int getProposalCount() {
@@ -91,30 +70,26 @@ public final class Outbox {
   }
 
   public boolean hasWork() {
-    return !proposals.isEmpty()
-        || !withdrawals.isEmpty()
+    return proposals.size() > 0
+        || !withdrawalsByProposal.isEmpty()
         || !evidence.isEmpty()
-        || !rejoinsByNode.isEmpty();
+        || rejoin != null;
   }
 
-  public Optional<Rejection> addProposal(SignedProposal proposal) {
-    if (proposals.containsKey(proposal.id())) {
+  public Optional<Rejection> addProposal(SignedProposal signed) {
+    if (proposals.find(signed.id()) != null) {
       return Optional.empty();
     }
     Optional<Rejection> rejection =
-        checkProposal(proposal).or(() -> checkCapacity(proposal.proposal().memberId()));
+        checkProposal(signed)
+            .or(
+                () ->
+                    proposals
+                        .checkCapacity(signed.proposal().memberId())
+                        .map(message -> new Rejection(Rejection.Code.OVERLOADED, message)));
     if (rejection.isEmpty()) {
-      PendingProposal pending = new PendingProposal(proposal, replica.getNowMs());
-      proposals.put(proposal.id(), pending);
-      minDeadlineMs = Math.min(minDeadlineMs, proposal.proposal().deadlineMs());
-      MemberQueue queue =
-          queuesByMember.computeIfAbsent(proposal.proposal().memberId(), _ -> new MemberQueue());
-      queue.proposals.add(pending);
-      addBytes(queue, Mempool.estimateByteCount(proposal));
-      if (unsentProposals.isEmpty()) {
-        replica.host().schedule(LINGER_MS, this::sendNewProposals);
-      }
-      unsentProposals.add(pending);
+      proposals.add(signed);
+      scheduleSend();
     }
     return rejection.filter(found -> found.code() != Rejection.Code.DUPLICATE);
   }
@@ -124,111 +99,157 @@ public final class Outbox {
    */
   public Optional<Rejection> addWithdrawal(Withdrawal withdrawal) {
     Optional<Rejection> rejection =
-        checkWithdrawal(withdrawal).or(() -> checkOtherCapacity(withdrawals));
-    if (rejection.isEmpty() && withdrawals.add(withdrawal)) {
-      sendOtherItems(List.of(withdrawal), List.of(), List.of());
+        checkWithdrawal(withdrawal).or(() -> checkOtherCapacity(withdrawalsByProposal.size()));
+    if (rejection.isEmpty()
+        && withdrawalsByProposal.putIfAbsent(withdrawal.proposalId(), accept(withdrawal)) == null) {
+      sendOtherInputs(List.of(withdrawal), List.of(), List.of());
     }
     return rejection;
-  }
-
-  private boolean isNewEvidence(Evidence item) {
-    return replica.getFinalizedState().isNewEvidence(item)
-        && !evidence.containsKey(OffenseKey.fromEvidence(item));
-  }
-
-  public Optional<Evidence> findOldestEvidence() {
-    return evidence.values().stream().findFirst();
   }
 
   public Optional<Rejection> addEvidence(Evidence item) {
-    if (!isNewEvidence(item)) {
+    OffenseKey key = OffenseKey.fromEvidence(item);
+    if (!replica.getFinalizedState().isNewEvidence(item) || evidence.containsKey(key)) {
       return Optional.empty();
     }
-    Optional<Rejection> rejection = checkOtherCapacity(evidence.keySet());
+    Optional<Rejection> rejection = checkOtherCapacity(evidence.size());
     if (rejection.isEmpty()) {
-      evidence.put(OffenseKey.fromEvidence(item), item);
-      sendOtherItems(List.of(), List.of(item), List.of());
+      evidence.put(key, accept(item));
+      sendOtherInputs(List.of(), List.of(item), List.of());
     }
     return rejection;
   }
 
-  /** Requires a verified record of the current epoch. */
-  void addRejoin(Rejoin rejoin) {
-    if (!rejoin.equals(rejoinsByNode.put(rejoin.nodeIndex(), rejoin))) {
-      rejoinExpiriesMs.put(rejoin.nodeIndex(), replica.getNowMs() + REJOIN_LIFETIME_MS);
-      sendOtherItems(List.of(), List.of(), List.of(rejoin));
-    }
+  /** Requires this node's own record for the current epoch. */
+  void addRejoin(Rejoin record) {
+    rejoin = accept(record);
+    sendOtherInputs(List.of(), List.of(), List.of(record));
+  }
+
+  private <T> Accepted<T> accept(T item) {
+    return new Accepted<>(item, replica.getNowMs());
   }
 
   public void onCommitted(ExecutedBlock block) {
     BlockBody body = block.block().getBody();
-    if (!proposals.isEmpty()) {
-      body.proposals().forEach(proposal -> remove(proposal.id()));
+    if (proposals.size() > 0) {
+      body.proposals().forEach(proposals::onOpened);
+      proposals.listDeadlinesBefore(block.state().timestampMs()).forEach(this::dropIfRefused);
+      scheduleSend();
     }
-    dropLateProposals(block.state());
-    body.rejoins().forEach(rejoin -> rejoinsByNode.remove(rejoin.nodeIndex(), rejoin));
-    withdrawals.removeIf(withdrawal -> checkWithdrawal(withdrawal).isPresent());
-    evidence.values().removeIf(item -> !block.state().isNewEvidence(item));
-  }
-
-  private void dropLateProposals(LedgerState state) {
-    if (minDeadlineMs >= state.timestampMs()) {
-      return;
+    if (rejoin != null && body.rejoins().contains(rejoin.item())) {
+      rejoin = null;
     }
-    minDeadlineMs = Long.MAX_VALUE;
-    for (PendingProposal pending : List.copyOf(proposals.values())) {
-      long deadlineMs = pending.proposal.proposal().deadlineMs();
-      if (deadlineMs < state.timestampMs()) {
-        dropIfRefused(pending.proposal);
-      } else {
-        minDeadlineMs = Math.min(minDeadlineMs, deadlineMs);
+    if (!withdrawalsByProposal.isEmpty()) {
+      for (Entry entry : block.entries()) {
+        if (entry.content() instanceof Entry.Decision decision) {
+          withdrawalsByProposal.remove(decision.proposalId());
+        }
       }
+    }
+    if (!body.evidence().isEmpty()) {
+      evidence.values().removeIf(accepted -> !block.state().isNewEvidence(accepted.item()));
     }
   }
 
   public void onEpochStarted(EpochContext context, SubmissionRouter epochRouter) {
     router = epochRouter;
-    rejoinsByNode.clear();
+    rejoin = null;
     if (context.selfIndex < 0) {
       Rejection rejection =
           new Rejection(
               Rejection.Code.UNAVAILABLE,
               "this node has left the snapshot and cannot forward submissions");
-      List.copyOf(proposals.keySet()).forEach(proposalId -> drop(proposalId, rejection));
-      unsentProposals.clear();
-      withdrawals.clear();
+      proposals.listDeadlinesBefore(Long.MAX_VALUE).forEach(pending -> drop(pending, rejection));
+      withdrawalsByProposal.clear();
       evidence.clear();
     }
-    proposals.values().forEach(pending -> pending.sentWindow = -1);
+    proposals.listSentUntil(Long.MAX_VALUE).forEach(pending -> pending.sentWindow = -1);
   }
 
   /** Sends everything that the new targets lack. */
   public void onTargetsChanged() {
-    resendProposals();
-    sendOtherItems(withdrawals, evidence.values(), rejoinsByNode.values());
+    long currentWindow = getRouter().getTargets().currentWindow();
+    resendProposals(
+        proposals.listSentUntil(Long.MAX_VALUE).stream()
+            .filter(pending -> pending.sentWindow < currentWindow)
+            .toList());
+    resendOtherInputs();
+  }
+
+  /** Sends directly what a relay may have withheld. */
+  public void tick() {
+    long sentBeforeMs = replica.getNowMs() - replica.config().viewTimeoutMs() * 3L / 4;
+    List<Pending> overdue = new ArrayList<>();
+    while (!relayedProposals.isEmpty() && relayedProposals.peek().firstSentMs <= sentBeforeMs) {
+      Pending pending = relayedProposals.remove();
+      if (proposals.find(pending.proposal.id()) != null) {
+        pending.sentWindow = -1;
+        overdue.add(pending);
+      }
+    }
+    if (!overdue.isEmpty()) {
+      resendProposals(overdue);
+    }
   }
 
   /** Drops what no block can hold any more, and resends what is overdue. */
   public void runMaintenance() {
-    for (PendingProposal pending : List.copyOf(proposals.values())) {
-      if (replica.getNowMs() - pending.sentMs >= RESEND_INTERVAL_MS) {
-        pending.sentWindow = -1;
-        dropIfRefused(pending.proposal);
+    List<Pending> overdue = new ArrayList<>();
+    for (Pending pending : proposals.listSentUntil(replica.getNowMs() - RESEND_INTERVAL_MS)) {
+      pending.sentWindow = -1;
+      dropIfRefused(pending);
+      if (proposals.find(pending.proposal.id()) != null) {
+        overdue.add(pending);
       }
     }
-    withdrawals.removeIf(withdrawal -> checkWithdrawal(withdrawal).isPresent());
-    rejoinExpiriesMs.values().removeIf(expiryMs -> replica.getNowMs() >= expiryMs);
-    rejoinsByNode.keySet().retainAll(rejoinExpiriesMs.keySet());
-    onTargetsChanged();
+    resendProposals(overdue);
+    scheduleSend();
+    if (rejoin != null && replica.getNowMs() - rejoin.acceptedMs() >= REJOIN_LIFETIME_MS) {
+      rejoin = null;
+    }
+    resendOtherInputs();
   }
 
-  private void dropIfRefused(SignedProposal proposal) {
-    checkProposal(proposal).ifPresent(rejection -> drop(proposal.id(), rejection));
+  /** Returns inputs that left before {@code sentBeforeMs} and that the tip lacks, one per body. */
+  public List<BlockBody> listOverdueInputs(long sentBeforeMs) {
+    if (!hasWork()) {
+      return List.of();
+    }
+    LedgerState tip = getRouter().getTipState();
+    int maxCount = Tuning.MEMBER_PROPOSALS_PER_BLOCK;
+    return Streams.concat(
+            streamOverdue(evidence.values(), sentBeforeMs, Limits.MAX_EVIDENCE_PER_BLOCK)
+                .filter(tip::isNewEvidence)
+                .map(item -> BlockBody.ofOtherInputs(List.of(), List.of(item), List.of())),
+            streamOverdue(withdrawalsByProposal.values(), sentBeforeMs, maxCount)
+                .filter(item -> tip.checkWithdrawal(item).isEmpty())
+                .map(item -> BlockBody.ofOtherInputs(List.of(item), List.of(), List.of())),
+            proposals
+                .streamOverdue(sentBeforeMs, maxCount)
+                .limit(Tuning.MAX_BLOCK_PROPOSAL_COUNT)
+                .filter(signed -> !tip.containsProposal(signed))
+                .map(signed -> BlockBody.ofProposals(List.of(signed))))
+        .toList();
   }
 
-  private void drop(Digest proposalId, Rejection rejection) {
-    remove(proposalId);
+  private static <T> Stream<T> streamOverdue(
+      Collection<Accepted<T>> items, long sentBeforeMs, int maxCount) {
+    return items.stream()
+        .takeWhile(accepted -> accepted.acceptedMs() < sentBeforeMs)
+        .limit(maxCount)
+        .map(Accepted::item);
+  }
+
+  private void dropIfRefused(Pending pending) {
+    checkProposal(pending.proposal).ifPresent(rejection -> drop(pending, rejection));
+  }
+
+  private void drop(Pending pending, Rejection rejection) {
+    Digest proposalId = pending.proposal.id();
+    proposals.remove(proposalId);
     if (rejection.code() != Rejection.Code.DUPLICATE) {
+      withdrawalsByProposal.remove(proposalId);
       replica.listener().onProposalDropped(proposalId, rejection);
     }
   }
@@ -237,126 +258,92 @@ public final class Outbox {
    * Only a final block makes a deadline pass. Until then a leader with another clock can open the
    * proposal, so it is forwarded; a leader that finds it late writes that block.
    */
-  private Optional<Rejection> checkProposal(SignedProposal proposal) {
+  private Optional<Rejection> checkProposal(SignedProposal signed) {
     LedgerState state = replica.getFinalizedState();
     return state.checkProposal(
-        proposal, Math.min(replica.getBlockTimeMs(state), proposal.proposal().deadlineMs()));
+        signed, Math.min(replica.getBlockTimeMs(state), signed.proposal().deadlineMs()));
   }
 
   private Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
-    PendingProposal pending = proposals.get(withdrawal.proposalId());
+    Pending pending = proposals.find(withdrawal.proposalId());
     return pending != null && pending.proposal.proposal().memberKey().equals(withdrawal.memberKey())
         ? Optional.empty()
         : replica.getFinalizedState().checkWithdrawal(withdrawal);
   }
 
-  /** A member may take half of the free space, which always leaves some for the others. */
-  private Optional<Rejection> checkCapacity(String memberId) {
-    MemberQueue queue = queuesByMember.get(memberId);
-    if ((queue == null ? 0 : queue.byteCount) >= MAX_PROPOSAL_BYTES - proposalByteCount) {
-      return refuseAsOverloaded(
-          "this node's queue holds "
-              + proposals.size()
-              + " proposals and has no space for member "
-              + memberId);
-    }
-    // A member with less than half of the mean backlog is not the cause of a delay.
-    if (queue != null
-        && queue.proposals.size()
-            >= Math.max(
-                DELAYED_MEMBER_PROPOSAL_COUNT, proposals.size() / queuesByMember.size() / 2)) {
-      long delayMs = replica.getNowMs() - queue.proposals.iterator().next().acceptedMs;
-      if (delayMs > MAX_QUEUE_DELAY_MS) {
-        return refuseAsOverloaded(
-            queue.proposals.size()
-                + " proposals of member "
-                + memberId
-                + " wait for a block, the oldest for "
-                + delayMs
-                + " ms");
-      }
-    }
-    return Optional.empty();
-  }
-
-  private static Optional<Rejection> checkOtherCapacity(Set<?> items) {
-    return items.size() < MAX_OTHER_ITEM_COUNT
+  private static Optional<Rejection> checkOtherCapacity(int itemCount) {
+    return itemCount < MAX_OTHER_ITEM_COUNT
         ? Optional.empty()
-        : refuseAsOverloaded(items.size() + " submissions of this kind wait for a block");
+        : Optional.of(
+            new Rejection(
+                Rejection.Code.OVERLOADED,
+                itemCount + " submissions of this kind wait for a block"));
   }
 
-  private static Optional<Rejection> refuseAsOverloaded(String message) {
-    return Optional.of(new Rejection(Rejection.Code.OVERLOADED, message));
-  }
-
-  private void remove(Digest proposalId) {
-    PendingProposal pending = proposals.remove(proposalId);
-    if (pending != null) {
-      String memberId = pending.proposal.proposal().memberId();
-      MemberQueue queue = requireNonNull(queuesByMember.get(memberId));
-      queue.proposals.remove(pending);
-      addBytes(queue, -Mempool.estimateByteCount(pending.proposal));
-      if (queue.proposals.isEmpty()) {
-        queuesByMember.remove(memberId);
-      }
+  private void scheduleSend() {
+    if (!isSendScheduled && proposals.hasWaiting()) {
+      isSendScheduled = true;
+      replica.host().schedule(LINGER_MS, this::sendNewProposals);
     }
-  }
-
-  private void addBytes(MemberQueue queue, long byteCount) {
-    queue.byteCount += byteCount;
-    proposalByteCount += byteCount;
   }
 
   private void sendNewProposals() {
-    sendProposals(unsentProposals, (_, items) -> getRouter().submitNewProposals(items));
-    unsentProposals.clear();
-  }
-
-  private void resendProposals() {
-
-    LedgerState tip = getRouter().getTipState();
-    long currentWindow = getRouter().getTargets().currentWindow();
-    sendProposals(
-        proposals.values().stream()
-            .filter(
-                pending ->
-                    pending.sentWindow < currentWindow && !tip.containsProposal(pending.proposal))
-            .toList(),
-        getRouter()::submitToLeaders);
-  }
-
-  /** {@code submit} gets the last window that has been sent the proposals, and the proposals. */
-  private void sendProposals(List<PendingProposal> due, BiConsumer<Long, BlockBody> submit) {
-    LeaderTargets targets = getRouter().getTargets();
-    Map<Long, List<SignedProposal>> proposalsBySentWindow = new TreeMap<>();
-    for (PendingProposal pending : due) {
-      proposalsBySentWindow
-          .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
-          .add(pending.proposal);
-      pending.sentWindow = targets.lastWindow();
-      pending.sentMs = replica.getNowMs();
+    isSendScheduled = false;
+    long lastWindow = getRouter().getTargets().lastWindow();
+    for (List<Pending> chunk :
+        Lists.partition(proposals.releaseWaiting(), MAX_PROPOSALS_PER_MESSAGE)) {
+      chunk.forEach(pending -> proposals.onSent(pending, lastWindow));
+      if (getRouter().submitThroughRelay(toBody(chunk))) {
+        relayedProposals.addAll(chunk);
+      } else {
+        getRouter().submitToLeaders(-1, toBody(chunk));
+      }
     }
-    proposalsBySentWindow.forEach(
-        (sentWindow, group) -> {
-          for (List<SignedProposal> chunk : Lists.partition(group, MAX_PROPOSALS_PER_MESSAGE)) {
-            submit.accept(sentWindow, BlockBody.ofProposals(chunk));
-          }
-        });
   }
 
-  private void sendOtherItems(
-      Collection<Withdrawal> dueWithdrawals,
-      Collection<Evidence> dueEvidence,
-      Collection<Rejoin> dueRejoins) {
-    BlockBody items =
-        new BlockBody(
-            0,
-            List.of(),
-            List.of(),
-            dueWithdrawals.stream().limit(Limits.MAX_WITHDRAWALS_PER_BLOCK).toList(),
-            dueEvidence.stream().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
-            dueRejoins.stream().limit(Limits.MAX_REJOINS_PER_BLOCK).toList());
-    if (!items.equals(BlockBody.EMPTY)) {
+  private void resendProposals(List<Pending> due) {
+    LedgerState tip = getRouter().getTipState();
+    long lastWindow = getRouter().getTargets().lastWindow();
+    Map<Long, List<Pending>> dueBySentWindow = new TreeMap<>();
+    for (Pending pending : due) {
+      if (!tip.containsProposal(pending.proposal)) {
+        dueBySentWindow.computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>()).add(pending);
+        proposals.onSent(pending, lastWindow);
+      }
+    }
+    dueBySentWindow.forEach(
+        (sentWindow, group) ->
+            Lists.partition(group, MAX_PROPOSALS_PER_MESSAGE)
+                .forEach(chunk -> getRouter().submitToLeaders(sentWindow, toBody(chunk))));
+  }
+
+  private static BlockBody toBody(List<Pending> chunk) {
+    return BlockBody.ofProposals(Lists.transform(chunk, pending -> pending.proposal));
+  }
+
+  /** Sends one block's worth of the oldest items, and drops those that the ledger refuses. */
+  private void resendOtherInputs() {
+    List<Withdrawal> withdrawals = new ArrayList<>();
+    for (Withdrawal withdrawal :
+        streamOverdue(
+                withdrawalsByProposal.values(), Long.MAX_VALUE, Limits.MAX_WITHDRAWALS_PER_BLOCK)
+            .toList()) {
+      if (checkWithdrawal(withdrawal).isEmpty()) {
+        withdrawals.add(withdrawal);
+      } else {
+        withdrawalsByProposal.remove(withdrawal.proposalId());
+      }
+    }
+    sendOtherInputs(
+        withdrawals,
+        streamOverdue(evidence.values(), Long.MAX_VALUE, Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
+        rejoin == null ? List.of() : List.of(rejoin.item()));
+  }
+
+  private void sendOtherInputs(
+      List<Withdrawal> withdrawals, List<Evidence> dueEvidence, List<Rejoin> rejoins) {
+    BlockBody items = BlockBody.ofOtherInputs(withdrawals, dueEvidence, rejoins);
+    if (items.countInputs() > 0) {
       getRouter().submitToLeaders(-1, items);
     }
   }

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
@@ -13,10 +14,9 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Moves submissions between this node, relays and leaders. */
 public final class SubmissionRouter {
@@ -28,7 +28,7 @@ public final class SubmissionRouter {
   private final Mempool mempool;
   private final Outbox outbox;
   private final LeaderRoute leaderRoute;
-  private final Map<Integer, Rejoin> committedRejoins = new HashMap<>();
+  private final InputMonitor inputMonitor;
   private boolean hasUncoveredRejoin;
 
   public SubmissionRouter(
@@ -38,7 +38,9 @@ public final class SubmissionRouter {
       Pacemaker pacemaker,
       Mempool mempool,
       Outbox outbox,
-      LeaderRoute leaderRoute) {
+      LeaderRoute leaderRoute,
+      InputMonitor inputMonitor) {
+    this.inputMonitor = inputMonitor;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -50,29 +52,13 @@ public final class SubmissionRouter {
 
   public void onSubmission(int senderIndex, BlockBody items) {
     LeaderTargets targets = LeaderTargets.create(certificates, tree);
-    boolean isLeader =
-        context.leadsWithin(certificates.getCurrentWindow(), Pacemaker.UPCOMING_WINDOW_COUNT);
-    for (Rejoin rejoin : items.rejoins()) {
-      if (rejoin.equals(committedRejoins.get(rejoin.nodeIndex()))
-          || !(isLeader || rejoin.nodeIndex() == senderIndex)) {
-        continue;
-      }
-      if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
-        context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
-        return;
-      }
-      if (isLeader) {
-        mempool.addRejoin(rejoin);
-      } else {
-        outbox.addRejoin(rejoin);
-      }
-    }
     if (!context.leadsWithin(
         certificates.getCurrentWindow(), targets.lastWindow() - targets.currentWindow())) {
       leaderRoute.onProposals(senderIndex, items.proposals());
     }
-    if (isLeader) {
-      mempool.addProposals(senderIndex, items.proposals());
+    if (isUpcomingLeader()) {
+      addRejoins(senderIndex, items.rejoins());
+      mempool.proposals.addProposals(senderIndex, items.proposals());
       if (!items.withdrawals().isEmpty() || !items.evidence().isEmpty()) {
         LedgerState tip = tree.getTipState();
         mempool.addWithdrawals(senderIndex, items.withdrawals(), tip);
@@ -81,11 +67,42 @@ public final class SubmissionRouter {
     }
   }
 
+  private boolean isUpcomingLeader() {
+    return context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT);
+  }
+
+  private void addRejoins(int senderIndex, List<Rejoin> rejoins) {
+    for (Rejoin rejoin : rejoins) {
+      if (!mempool.rejoinLimiter.isCommitted(rejoin)) {
+        if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
+          context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
+          return;
+        }
+        mempool.addRejoin(rejoin);
+      }
+    }
+  }
+
+  public void onEscalation(int senderIndex, Message.Escalation escalation) {
+    BlockBody input = escalation.input();
+    if (!InputTrial.isSingleInput(input)) {
+      return;
+    }
+    if (!escalation.isForLeader()) {
+      if (context.schedule.isMonitor(context.selfIndex)) {
+        inputMonitor.addCandidate(senderIndex, input);
+      }
+    } else if (isUpcomingLeader()
+        && context.schedule.isMonitor(senderIndex)
+        && input.rejoins().stream().allMatch(mempool.rejoinLimiter::isWork)) {
+      mempool.addEscalatedInput(senderIndex, input);
+    }
+  }
+
   /** A rejoined node signs again only in the next window, so the end of this one counts as work. */
   public void onCommitted(Block block, Optional<Head> head) {
     for (Rejoin rejoin : block.getBody().rejoins()) {
-      committedRejoins.put(rejoin.nodeIndex(), rejoin);
-      hasUncoveredRejoin = true;
+      hasUncoveredRejoin |= mempool.rejoinLimiter.onCommitted(rejoin);
     }
     if (hasUncoveredRejoin && head.isPresent()) {
       hasUncoveredRejoin = false;
@@ -107,24 +124,23 @@ public final class SubmissionRouter {
         new Message.Submission(context.getEpochNumber(), items));
   }
 
-  /** Sends proposals that no leader has been sent yet. */
-  void submitNewProposals(BlockBody items) {
-    leaderRoute
-        .findProposalRelay(items.proposals().size())
-        .ifPresentOrElse(
-            relayIndex ->
-                context.send(relayIndex, new Message.Submission(context.getEpochNumber(), items)),
-            () -> submitToLeaders(-1, items));
+  /** Sends new proposals through this node's relay if that helps, and returns whether it did. */
+  boolean submitThroughRelay(BlockBody items) {
+    OptionalInt relay = leaderRoute.findProposalRelay(items.proposals().size());
+    context.send(relay.stream(), new Message.Submission(context.getEpochNumber(), items));
+    return relay.isPresent();
   }
 
-  public void submitRejoin(Rejoin rejoin, boolean isForAllNodes) {
+  /** A recovering node may not know the leader, so it escalates a repeated record at once. */
+  public void submitRejoin(Rejoin rejoin, boolean isRepeated) {
     outbox.addRejoin(rejoin);
-    if (isForAllNodes) {
+    if (isRepeated) {
       context.send(
-          context.streamPeers(),
-          new Message.Submission(
+          context.schedule.streamMonitors(),
+          new Message.Escalation(
               context.getEpochNumber(),
-              new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin))));
+              false,
+              BlockBody.ofOtherInputs(List.of(), List.of(), List.of(rejoin))));
     }
   }
 }

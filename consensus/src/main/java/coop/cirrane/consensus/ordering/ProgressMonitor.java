@@ -4,43 +4,33 @@ import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.InputMonitor;
 import coop.cirrane.consensus.mempool.Outbox;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.sync.BlockFetcher;
-import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
-import java.util.OptionalLong;
 
-/** Does what a timer triggers: timeouts, heartbeats, resends and requests for what is missing. */
+/** Does what a timer triggers: timeouts, resends and requests for what is missing. */
 public final class ProgressMonitor {
-  /**
-   * Followers count an expiry as work only after every honest leader's clock has passed the
-   * deadline.
-   */
-  private static final long EXPIRY_GRACE_MS = 5_000;
 
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
   private final Voter voter;
-  private final Proposer proposer;
+  private final Heartbeats heartbeats;
   private final BlockFetcher fetcher;
   private final Disseminator disseminator;
   private final BallotCaster ballotCaster;
   private final Outbox outbox;
-  private long announcedMs = ReplicaContext.NEVER_MS;
+  private final InputMonitor inputMonitor;
   private long stallHandledMs = ReplicaContext.NEVER_MS;
-
-  /** Block time minus this node's monotonic time, while the last block is empty. */
-  private OptionalLong blockTimeOffsetMs = OptionalLong.empty();
 
   public ProgressMonitor(
       EpochContext context,
@@ -48,53 +38,39 @@ public final class ProgressMonitor {
       BlockTree tree,
       Pacemaker pacemaker,
       Voter voter,
-      Proposer proposer,
+      Heartbeats heartbeats,
       BlockFetcher fetcher,
       Disseminator disseminator,
       BallotCaster ballotCaster,
-      Outbox outbox) {
+      Outbox outbox,
+      InputMonitor inputMonitor) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.pacemaker = pacemaker;
     this.voter = voter;
-    this.proposer = proposer;
+    this.heartbeats = heartbeats;
+    this.inputMonitor = inputMonitor;
     this.fetcher = fetcher;
     this.disseminator = disseminator;
     this.ballotCaster = ballotCaster;
     this.outbox = outbox;
   }
 
-  /** A block serves as a heartbeat. */
-  public void onBlockSent() {
-    announcedMs = context.getNowMs();
-  }
-
-  /**
-   * A node whose clock is past a deadline replaces leaders until one adds an empty block. That
-   * block shows the other nodes' time, so the node then waits until the deadline has passed for
-   * them.
-   */
-  public void onCommitted(Block block) {
-    blockTimeOffsetMs =
-        block.getBody().equals(BlockBody.EMPTY)
-            ? OptionalLong.of(block.header().timestampMs() - context.getNowMs())
-            : OptionalLong.empty();
-  }
-
-  private long estimateBlockTimeMs() {
-    long wallTimeMs = context.replica.host().getWallTimeMs();
-    return blockTimeOffsetMs.isPresent()
-        ? Math.min(wallTimeMs, context.getNowMs() + blockTimeOffsetMs.getAsLong())
-        : wallTimeMs;
+  /** Nullifies the current view if the leader is absent or late, or omits an input. */
+  public void nullifyIfDue() {
+    if (pacemaker.isNullifyDue()) {
+      voter.nullify();
+    } else if (inputMonitor.isInputOmitted()) {
+      pacemaker.onInputOmitted();
+      voter.nullifyAndBroadcast();
+    }
   }
 
   public void tick() {
     long nowMs = context.getNowMs();
     long timeoutMs = pacemaker.getTimeoutMs();
-    if (pacemaker.checkTimeout(hasWork())) {
-      voter.nullify();
-    }
+    pacemaker.runTimers(getWait(), inputMonitor.hasInput());
     voter.resendVotes(timeoutMs);
 
     fetcher.requestMissingBlocks();
@@ -112,7 +88,7 @@ public final class ProgressMonitor {
                             pending.signed,
                             certificates.getJustification(pending.header())))
                 .toList());
-        announcedMs = ReplicaContext.NEVER_MS;
+        heartbeats.onStalled();
       } else if (certificates.getNotarizedView() > certificates.getFinalizedView()
           || voter.hasNullifiedCurrentWindow()) {
         context.send(
@@ -121,36 +97,6 @@ public final class ProgressMonitor {
                 context.getEpochNumber(), certificates.getHighestCertificates()));
       }
     }
-    if (voter.isEnabled()
-        && isHeartbeatExpected()
-        && !certificates.isLagging()
-        && nowMs - announcedMs
-            >= (isLeader || pacemaker.isViewLate()
-                ? Pacemaker.HEARTBEAT_INTERVAL_MS
-                : context.replica.config().viewTimeoutMs())) {
-      announcedMs = nowMs;
-      context.send(context.streamPeers(), createStatus());
-    }
-  }
-
-  private Message.Status createStatus() {
-    return new Message.Status(
-        context.getEpochNumber(),
-        context.replica.getFinalizedState().height(),
-        certificates.getHighestCertificates(),
-        proposer.findOutstandingProposal());
-  }
-
-  /**
-   * A heartbeat costs a message to every node, so later leaders send none while the window runs
-   * well.
-   */
-  private boolean isHeartbeatExpected() {
-    if (pacemaker.isViewLate() || voter.hasNullifiedCurrentWindow()) {
-      return context.leadsWithin(certificates.getCurrentWindow(), Pacemaker.UPCOMING_WINDOW_COUNT);
-    }
-    LeaderTargets targets = LeaderTargets.create(certificates, tree);
-    return context.isLeader(targets.currentWindow()) || context.isLeader(targets.lastWindow());
   }
 
   private void requestMissingCertificates() {
@@ -177,15 +123,22 @@ public final class ProgressMonitor {
     }
   }
 
-  private boolean hasWork() {
+  /** An expiry counts only when every honest leader's clock has passed the deadline. */
+  private Pacemaker.Wait getWait() {
     LedgerState finalized = context.replica.getFinalizedState();
-    return certificates.getNotarizedView() > certificates.getFinalizedView()
-        || tree.hasBlockAt(certificates.getCurrentView())
+    boolean isCaughtUp = certificates.getFinalizedView() == certificates.getCommittedView();
+    long expiryTimeMs = context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS;
+    if (tree.hasBlockAt(certificates.getCurrentView())
         || fetcher.isProposalMissing()
-        || (certificates.getFinalizedView() == certificates.getCommittedView()
-            && (outbox.hasWork()
-                || ballotCaster.hasWork()
-                || finalized.hasQueuedWork()
-                || finalized.hasDueExpiry(estimateBlockTimeMs() - EXPIRY_GRACE_MS)));
+        || (isCaughtUp && (finalized.hasQueuedWork() || finalized.hasDueExpiry(expiryTimeMs)))) {
+      return Pacemaker.Wait.BLOCK;
+    }
+    if (certificates.getNotarizedView() > certificates.getFinalizedView()
+        || voter.hasNullifiedCurrentWindow()) {
+      return Pacemaker.Wait.CERTIFICATE;
+    }
+    return isCaughtUp && (outbox.hasWork() || ballotCaster.hasWork())
+        ? Pacemaker.Wait.OWN_INPUT
+        : Pacemaker.Wait.NOTHING;
   }
 }

@@ -39,8 +39,6 @@ public final class Proposer {
   /** The single records that cost as much as an aggregate. */
   private static final int RECORDS_PER_AGGREGATE = 20;
 
-  private static final long MIN_BLOCK_INTERVAL_MS = 25;
-  private static final int NODES_PER_INTERVAL_MS = 10;
   private static final long POLL_INTERVAL_MS = 5;
   private static final double RECORD_COUNT_DECAY = 0.95;
 
@@ -128,48 +126,20 @@ public final class Proposer {
       return;
     }
     long window = certificates.getCurrentWindow();
-    if (context.isLeader(window) && !canLeadCurrentWindow()) {
-      voter.nullify();
+    if (!context.isLeader(window)) {
       return;
     }
-    PendingBlock handoffBlock = findHandoffBlock(window);
-    if (handoffBlock != null) {
-      PendingBlock previous = findLastProposal(window + 1);
-      extendChain(window + 1, previous != null ? previous : handoffBlock);
-    } else if (context.isLeader(window)) {
-      extendChain(window, findLastProposal(window));
+    // A block signed before its parent's notarization would let the previous leader, which can
+    // prevent that notarization, void this window. See journal/bad-leaders.md.
+    PendingBlock previous = findLastProposal(window);
+    if (previous != null
+        || (window > lastAbandonedWindow
+            && Views.isWindowStart(certificates.getCurrentView())
+            && !certificates.isLagging())) {
+      extendChain(window, previous);
+    } else {
+      voter.nullify();
     }
-  }
-
-  private boolean canLeadCurrentWindow() {
-    long window = certificates.getCurrentWindow();
-    if (lastProposal == null || Views.getWindow(lastProposal.view()) < window) {
-      return window > lastAbandonedWindow
-          && Views.isWindowStart(certificates.getCurrentView())
-          && !certificates.isLagging();
-    }
-    // The first block may extend a block that was not notarized after all.
-    return tree.getCandidates().stream()
-        .noneMatch(
-            block -> Views.isWindowStart(block.view()) && !voter.hasSafeParent(block.header()));
-  }
-
-  /**
-   * Returns the last block of {@code window} if this node leads the next one. Extending it before
-   * its notarization closes the gap at a leader change; voters still wait for that notarization.
-   */
-  private @Nullable PendingBlock findHandoffBlock(long window) {
-    if (!context.isLeader(window + 1) || window < lastAbandonedWindow) {
-      return null;
-    }
-    return tree.getCandidates().stream()
-        .filter(
-            block ->
-                block.view() == Views.getLastView(window)
-                    && block.getExecuted() != null
-                    && !block.isInvalid())
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns this node's newest proposal, unless it precedes {@code window}. */
@@ -203,7 +173,7 @@ public final class Proposer {
     if (!parent.header().closesEpoch()) {
       proposeIfDue(parent.getExecuted().state(), parentView, view);
     } else if (isEmptyBlockDue(parentView, view)) {
-      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.getExecuted(), true);
+      sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.getExecuted());
     }
   }
 
@@ -211,22 +181,25 @@ public final class Proposer {
     long timestampMs = context.replica.getBlockTimeMs(parent);
     boolean isRequired =
         parent.hasQueuedWork()
-            || parent.advancesExpiry(context.selfIndex, timestampMs)
+            || parent.hasDueExpiry(timestampMs)
             || isEmptyBlockDue(parentView, view);
-    long batchDueMs = mempool.hasProposals() ? lastBatchMs + getBatchIntervalMs() : Long.MAX_VALUE;
+    long batchDueMs =
+        mempool.proposals.hasProposals() ? lastBatchMs + getBatchIntervalMs() : Long.MAX_VALUE;
     long workDueMs =
         isRequired || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
-            : Math.min(batchDueMs, sheetPool.getDueMs(parent));
+            : Math.min(
+                Math.min(batchDueMs, mempool.escalatedInputs.getDueMs()),
+                sheetPool.getDueMs(parent));
     if (workDueMs == Long.MAX_VALUE) {
       boolean isSettled = parentView == certificates.getCommittedView();
-      if (isSettled && (pacemaker.isWindowEndRequested() || parent.hasDueExpiry(timestampMs))) {
+      if (isSettled && pacemaker.isWindowEndRequested()) {
         voter.nullify();
       }
       return;
     }
     long nowMs = context.getNowMs();
-    long blockIntervalMs = getBlockIntervalMs();
+    long blockIntervalMs = pacemaker.getBlockIntervalMs();
     long dueMs = Math.max(lastBlockMs + blockIntervalMs, workDueMs);
     if (nowMs < dueMs) {
       // Past the block interval, a sheet or proposal that arrives can make a block due earlier.
@@ -238,16 +211,15 @@ public final class Proposer {
     }
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
-    boolean isChecked =
-        !context.verificationOrder.isCheckDeferred() && !mempool.hasUncheckedProposals();
-    boolean hasContent = mempool.takeOtherItems(builder);
+    boolean hasContent = mempool.escalatedInputs.takeInputs(builder, parent, timestampMs);
+    hasContent |= mempool.takeOtherItems(builder);
     // The next leader lacks the sheets that were sent before the handoff began.
     boolean isLastBlock = view == Views.getLastView(Views.getWindow(view));
     hasContent |= sheetPool.takeSheets(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
     // Waiting for the next block would delay the batch by more than opening it now advances it.
     if (!builder.isBoundary()
         && nowMs + blockIntervalMs / 2 >= batchDueMs
-        && mempool.takeProposals(builder, parent, timestampMs)) {
+        && mempool.proposals.takeProposals(builder, parent, timestampMs)) {
       hasContent = true;
       lastBatchMs = nowMs;
     }
@@ -256,22 +228,17 @@ public final class Proposer {
     } else {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
-      sign(executed.block(), executed, isChecked);
+      sign(executed.block(), executed);
     }
-  }
-
-  private long getBlockIntervalMs() {
-    int configuredMs = context.replica.config().blockIntervalMs();
-    return configuredMs > 0
-        ? configuredMs
-        : MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / NODES_PER_INTERVAL_MS;
   }
 
   private long getBatchIntervalMs() {
     int configuredMs = context.replica.config().batchIntervalMs();
     return configuredMs > 0
         ? configuredMs
-        : Math.max(getBlockIntervalMs(), (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));
+        : Math.max(
+            pacemaker.getBlockIntervalMs(),
+            (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */
@@ -296,7 +263,7 @@ public final class Proposer {
     }
   }
 
-  private void sign(Block block, ExecutedBlock executed, boolean isChecked) {
+  private void sign(Block block, ExecutedBlock executed) {
     isSigning = true;
     Statement statement = new Statement(VoteKind.PROPOSE, block.view(), block.hash());
     context.sign(
@@ -305,12 +272,7 @@ public final class Proposer {
           isSigning = false;
           PendingBlock pending =
               PendingBlock.createOwn(
-                  new SignedBlock(block, result.ed25519().orElseThrow()), executed, isChecked);
-          if (context.getNowMs() - lastBlockMs > getBlockIntervalMs() / 4) {
-            // A leader that is short of CPU time checks and votes only if the quorum needs it.
-            voter.deferVerification(
-                block.view(), context.getNowMs() + pacemaker.getTimeoutMs() / 2);
-          }
+                  new SignedBlock(block, result.ed25519().orElseThrow()), executed, true);
           lastProposal = pending;
           onProposed.accept(pending);
         },

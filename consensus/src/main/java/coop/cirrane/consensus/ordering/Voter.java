@@ -1,7 +1,12 @@
 package coop.cirrane.consensus.ordering;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.StepDelays;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -29,8 +34,6 @@ import java.util.TreeMap;
 public final class Voter {
 
   private static final long MAX_RESEND_INTERVAL_MS = 2_000;
-  private static final long MAX_BLOCK_TIME_LEAD_MS = 5_000;
-  private static final long MAX_BLOCK_TIME_LAG_MS = 60_000;
 
   /**
    * A node that replays a backlog of certificates skips the finalize votes that they make obsolete.
@@ -51,19 +54,24 @@ public final class Voter {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
+  private final Pacemaker pacemaker;
   private final VoteRoutes routes;
   private final OwnVotes votes = new OwnVotes();
 
-  /** By view, the earliest time at which this node verifies the signatures in its own block. */
-  private final NavigableMap<Long, Long> verificationStartsMs = new TreeMap<>();
+  /** By view, this node's wall time when the first block became a candidate. */
+  private final NavigableMap<Long, Long> arrivalTimesMs = new TreeMap<>();
 
   private final List<SentVote> sentVotes = new ArrayList<>();
 
   private long lastNullifyView = Views.BASE_VIEW;
+  private long broadcastWindow = -1;
+  private long timeRefusedMs = ReplicaContext.NEVER_MS;
   private boolean isVerifying;
   private int pendingSignatureCount;
 
-  public Voter(EpochContext context, CertificateStore certificates, BlockTree tree) {
+  public Voter(
+      EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
+    this.pacemaker = pacemaker;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -100,6 +108,7 @@ public final class Voter {
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
     for (PendingBlock pending : tree.getCandidates()) {
+      arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
       if (pending.getExecuted() == null
           || pending.isInvalid()
           || !VotingRules.isOpenForNotarize(pending.view(), certificates, votes)) {
@@ -114,9 +123,9 @@ public final class Voter {
     }
   }
 
-  /** Delays the verification of this node's own block at {@code view} until {@code startMs}. */
-  void deferVerification(long view, long startMs) {
-    verificationStartsMs.put(view, startMs);
+  /** Returns whether this node lately refused a block for its time, so its clock is suspect. */
+  public boolean hasRefusedBlockTime() {
+    return context.getNowMs() - timeRefusedMs < Tuning.CLOCK_PROBE_ROUND_MS;
   }
 
   /** Gives up the current window. This node has signed finalize only for lower views. */
@@ -127,6 +136,12 @@ public final class Voter {
 
       signVote(Statement.createNullify(view), Optional.empty());
     }
+  }
+
+  /** Like {@link #nullify}, for a cause that most nodes cannot see. They all get the vote. */
+  void nullifyAndBroadcast() {
+    broadcastWindow = certificates.getCurrentWindow();
+    nullify();
   }
 
   private void finalizeIfAllowed(Certificate notarization) {
@@ -144,10 +159,28 @@ public final class Voter {
     return VotingRules.hasSafeParent(header, tree, certificates, votes);
   }
 
+  /**
+   * A time that equals the parent's is never too early: a leader cannot go below that, so its
+   * predecessor could otherwise make its blocks unacceptable.
+   */
   private boolean hasPlausibleTime(BlockHeader header) {
-    long leadMs = header.timestampMs() - context.replica.host().getWallTimeMs();
-    return header.isTail()
-        || (leadMs <= MAX_BLOCK_TIME_LEAD_MS && leadMs >= -MAX_BLOCK_TIME_LAG_MS);
+    PendingBlock parent = tree.find(header.parentHash());
+    long parentTimeMs =
+        parent != null
+            ? parent.header().timestampMs()
+            : context.replica.getFinalizedState().timestampMs();
+    long maxTimeMs =
+        Math.max(parentTimeMs, context.replica.host().getWallTimeMs() + Tuning.MAX_CLOCK_SKEW_MS);
+    long minTimeMs =
+        requireNonNull(arrivalTimesMs.get(header.view()))
+            - Tuning.MAX_CLOCK_SKEW_MS
+            - 2 * pacemaker.getTimeoutMs();
+    boolean isPlausible =
+        header.isTail() || (header.timestampMs() >= minTimeMs && header.timestampMs() <= maxTimeMs);
+    if (!isPlausible) {
+      timeRefusedMs = context.getNowMs();
+    }
+    return isPlausible;
   }
 
   /**
@@ -156,21 +189,24 @@ public final class Voter {
    */
   private void storeAndVerify(PendingBlock pending) {
     if (tree.requestStorage(pending)) {
+      Runnable endStep = context.delays.startStep(StepDelays.Resource.DISK);
+      Runnable onDurable =
+          context.skipAfterClose(
+              () -> {
+                tree.onDurable(pending);
+                context.requestAdvance();
+              });
       context
           .replica
           .host()
           .storeBlock(
               pending.signed,
-              context.skipAfterClose(
-                  () -> {
-                    tree.onDurable(pending);
-                    context.requestAdvance();
-                  }));
+              () -> {
+                endStep.run();
+                onDurable.run();
+              });
     }
-    if (!pending.hasValidSignatures()
-        && !isVerifying
-        && context.getNowMs()
-            >= verificationStartsMs.getOrDefault(pending.view(), ReplicaContext.NEVER_MS)) {
+    if (!pending.hasValidSignatures() && !isVerifying) {
       isVerifying = true;
       Block block = pending.block();
       context.offload(
@@ -178,12 +214,8 @@ public final class Voter {
           isValid -> {
             isVerifying = false;
             tree.onSignaturesVerified(pending, isValid);
-            if (!isValid) {
-
-              context.verificationOrder.onInvalidSignatureInBlock();
-              if (Views.getWindow(pending.view()) == certificates.getCurrentWindow()) {
-                nullify();
-              }
+            if (!isValid && Views.getWindow(pending.view()) == certificates.getCurrentWindow()) {
+              nullify();
             }
             context.requestAdvance();
           });
@@ -199,7 +231,13 @@ public final class Voter {
           Message.Vote vote =
               new Message.Vote(context.getEpochNumber(), statement, result.bls().orElseThrow());
           sentVotes.add(new SentVote(vote, context.getNowMs()));
-          context.send(routes.streamVoteRecipients(statement, 0), vote);
+          boolean isBroadcast =
+              statement.kind() == VoteKind.NULLIFY && statement.window() == broadcastWindow;
+          context.send(
+              isBroadcast
+                  ? context.schedule.streamNodesByWeight()
+                  : routes.streamVoteRecipients(statement, 0),
+              vote);
           pendingSignatureCount--;
         },
         () -> pendingSignatureCount--);
@@ -210,7 +248,7 @@ public final class Voter {
    */
   void resendVotes(long viewTimeoutMs) {
     votes.prune(certificates.getCommittedView());
-    verificationStartsMs.headMap(certificates.getCommittedView()).clear();
+    arrivalTimesMs.headMap(certificates.getCurrentView()).clear();
     sentVotes.removeIf(sent -> !isUnresolved(sent.vote.statement()));
     for (SentVote sent : sentVotes) {
       if (context.getNowMs() - sent.sentMs

@@ -1,69 +1,68 @@
 package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.Views;
-import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * Decides when this node gives up on a leader: one that is silent, or makes no progress on work.
+ * Decides when this node gives up on a leader: one that is absent, takes too long for a view, or
+ * takes too long for its window. See journal/bad-leaders.md.
  */
 public final class Pacemaker {
-  /**
-   * The leaders of this many windows after the current one send heartbeats when it is about to end.
-   */
-  public static final int UPCOMING_WINDOW_COUNT = 2;
-
-  public static final long HEARTBEAT_INTERVAL_MS = 200;
-
-  private static final long MAX_TIMEOUT_MS = 5_000;
-  private static final int TIMEOUT_DECAY_VIEW_COUNT = 64;
-  private static final int MAX_SKIPPED_WINDOW_COUNT = 3;
+  /** What this node waits for. */
+  public enum Wait {
+    NOTHING,
+    /** The inclusion of its own input. Monitors judge that, so this times only a silent leader. */
+    OWN_INPUT,
+    /** A certificate that needs no further block. */
+    CERTIFICATE,
+    /** A block, or the notarization of one. */
+    BLOCK
+  }
 
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final long minTimeoutMs;
-  private final long[] lastHeartbeatMs;
+  private final ViewTimeout timeout;
+  private final LeaderPresence presence;
 
-  private long timeoutMs;
+  /** The nodes that have voted to nullify the current window. */
+  private final BitSet nullifyingNodes = new BitSet();
+
+  private long nullifyingWeight;
   private long view = Views.BASE_VIEW;
-  private long viewStartMs;
-
-  /** Since when this node has been able to hear the current leader. */
-  private long windowStartMs;
-
   private long waitStartMs;
-  private long previousWaitMs;
+  private long windowStartMs;
+  private long finalityWaitStartMs;
+  private long finalizedView = Views.BASE_VIEW;
+  private long checkedMs;
+  private long windowWaitMs;
   private boolean hasTimedOut;
-  private boolean isRunning;
-
-  /** Whether this node was listening just before the window began. */
-  private boolean isSkippable;
-
-  /** Whether the leader had time to send a heartbeat while the previous window was completed. */
-  private boolean isAnnounced;
-
-  private long handoffStartMs = Long.MAX_VALUE;
-  private int failedWindowCount;
-  private long lastFailedView = Views.BASE_VIEW;
+  private boolean hasStalled;
+  private boolean isWindowMandatory;
   private long windowToEnd = -1;
-  private long yieldedWindow = -1;
 
-  public Pacemaker(EpochContext context, CertificateStore certificates, long initialTimeoutMs) {
+  public Pacemaker(EpochContext context, CertificateStore certificates, ViewTimeout timeout) {
     this.context = context;
     this.certificates = certificates;
-    minTimeoutMs = context.replica.config().viewTimeoutMs();
-    timeoutMs = initialTimeoutMs;
-    lastHeartbeatMs = new long[context.getNodeCount()];
-    Arrays.fill(lastHeartbeatMs, ReplicaContext.NEVER_MS);
+    this.timeout = timeout;
+    presence = new LeaderPresence(context);
   }
 
   public long getTimeoutMs() {
-    return timeoutMs;
+    return timeout.getTimeoutMs();
   }
 
-  /** Returns how long this node has had work in the current view. */
+  /** Returns the least time between two blocks of a leader. */
+  public long getBlockIntervalMs() {
+    int configuredMs = context.replica.config().blockIntervalMs();
+    return configuredMs > 0
+        ? configuredMs
+        : Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS;
+  }
+
+  /** Returns how long this node has been waiting in the current view. */
   public long getWaitMs() {
     return context.getNowMs() - waitStartMs;
   }
@@ -72,22 +71,44 @@ public final class Pacemaker {
     return hasTimedOut;
   }
 
-  /** Notes that the current leader has ended its window. */
-  public void onLeaderYielded() {
-    yieldedWindow = certificates.getCurrentWindow();
+  /**
+   * Returns whether so many windows before this one had no block that its leader neither declines
+   * nor is skipped. A cluster in which every node is slow would otherwise have no leader.
+   */
+  public boolean isWindowMandatory() {
+    return isWindowMandatory;
   }
 
   public void onHeartbeat(int nodeIndex) {
-    lastHeartbeatMs[nodeIndex] = context.getNowMs();
+    presence.onHeartbeat(nodeIndex);
   }
 
-  /** Makes the end of {@code window} count as work. */
+  public void onDecline(int nodeIndex, long window) {
+    presence.onDecline(nodeIndex, window);
+  }
+
+  /** Only the leader's vote, or votes that include an honest one, make this node follow. */
+  public void onNullifyVote(int senderIndex, long window) {
+    if (window == Views.getWindow(view) && !nullifyingNodes.get(senderIndex)) {
+      nullifyingNodes.set(senderIndex);
+      nullifyingWeight += context.getWeight(senderIndex);
+    }
+    presence.onDecline(senderIndex, window);
+  }
+
+  /** Counts the current view as timed out, because its leader omits an input. */
+  public void onInputOmitted() {
+    hasTimedOut = true;
+  }
+
+  /** Makes the end of {@code window} count as work. Requires a reason that the chain shows. */
   public void requestWindowEnd(long window) {
     windowToEnd = Math.max(windowToEnd, window);
   }
 
   public boolean isWindowEndRequested() {
-    return windowToEnd >= certificates.getCurrentWindow();
+    return windowToEnd >= certificates.getCurrentWindow()
+        && context.getNowMs() - windowStartMs >= Tuning.MIN_WINDOW_MS;
   }
 
   /** Follows the current view, and returns whether it entered a new window. */
@@ -96,87 +117,102 @@ public final class Pacemaker {
     if (newView == view) {
       return false;
     }
-    boolean isNewWindow = Views.getWindow(newView) != Views.getWindow(view);
-    boolean isNotarized = newView == certificates.getNotarizedView() + 1;
-    failedWindowCount = isNotarized ? 0 : failedWindowCount + 1;
-    // The leader's timer starts first, so it usually ends a slow window before the others time out.
-    boolean isAbandoned =
-        !isNotarized
-            && getLastHeartbeatMs() >= windowStartMs
-            && Views.getWindow(lastFailedView) < Views.getWindow(view)
-            && Math.max(getWaitMs(), previousWaitMs) >= timeoutMs / 3;
-    previousWaitMs = isNewWindow ? 0 : getWaitMs();
-    // Only a failure raises the timeout, so that a slow leader cannot stretch it.
-    if (hasTimedOut || isAbandoned) {
-      boolean isRepeated = certificates.getFinalizedView() < lastFailedView;
-      lastFailedView = view;
-      timeoutMs =
-          Math.min(
-              Math.max(MAX_TIMEOUT_MS, minTimeoutMs),
-              isRepeated ? timeoutMs * 2 : timeoutMs * 3 / 2);
-    } else if (isNotarized) {
-      timeoutMs -=
-          Math.ceilDiv(
-              Math.max(0, timeoutMs - Math.max(minTimeoutMs, 3 * getWaitMs())),
-              TIMEOUT_DECAY_VIEW_COUNT);
+    long window = Views.getWindow(newView);
+    boolean isNewWindow = window != Views.getWindow(view);
+    if (view != Views.BASE_VIEW) {
+      rateView(newView);
     }
     view = newView;
     hasTimedOut = false;
     waitStartMs = context.getNowMs();
-    viewStartMs = waitStartMs;
     if (isNewWindow) {
       windowStartMs = waitStartMs;
-      isSkippable = isRunning;
-      isRunning = true;
-      isAnnounced = isNotarized && handoffStartMs <= waitStartMs - timeoutMs / 2;
-      handoffStartMs = Long.MAX_VALUE;
-    } else if (view >= LeaderTargets.getHandoffView(Views.getWindow(view))) {
-      handoffStartMs = Math.min(handoffStartMs, waitStartMs);
+      finalityWaitStartMs = waitStartMs;
+      checkedMs = waitStartMs;
+      windowWaitMs = 0;
+      hasStalled = false;
+      nullifyingNodes.clear();
+      nullifyingWeight = 0;
+      presence.onWindowStarted(window);
+      isWindowMandatory =
+          window - Math.ceilDiv(certificates.getNotarizedView() + 1, Views.WINDOW_LENGTH)
+              >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
+      if (isWindowMandatory) {
+        presence.reset(window);
+      }
     }
     return isNewWindow;
+  }
+
+  /**
+   * A window has failed if it is nullified after a long wait. The timers of other nodes may have
+   * run out first, so half of the least timeout is long. A skipped window takes less.
+   */
+  private void rateView(long newView) {
+    int leaderIndex = context.schedule.getLeader(Views.getWindow(view));
+    hasStalled |= hasTimedOut || getWaitMs() >= context.replica.config().viewTimeoutMs() / 2;
+    if (newView == certificates.getNotarizedView() + 1) {
+      presence.onHeartbeat(leaderIndex);
+      timeout.onViewsNotarized((int) Math.min(newView - view, Views.WINDOW_LENGTH), getWaitMs());
+    } else if (hasStalled) {
+      timeout.onWindowFailed(
+          context.getNodeId(leaderIndex), includesHonestNode(context.getWeight(leaderIndex)));
+    }
   }
 
   /** Starts all timers again, after a time in which this node could not observe the others. */
   public void restartTimers() {
     waitStartMs = context.getNowMs();
-    windowStartMs = waitStartMs;
-    isSkippable = false;
-  }
-
-  /** Returns whether this node should nullify the current view. */
-  public boolean checkTimeout(boolean hasWork) {
-    if (!hasWork && !isWindowEndRequested()) {
-      waitStartMs = context.getNowMs();
-    }
-    if (getWaitMs() >= timeoutMs || getLeaderSilenceMs() >= timeoutMs + HEARTBEAT_INTERVAL_MS) {
-      hasTimedOut = true;
-    }
-    return hasTimedOut || yieldedWindow == Views.getWindow(view) || isLeaderAbsent();
-  }
-
-  /** Returns whether the window may be about to end by nullification. */
-  public boolean isViewLate() {
-    return context.getNowMs() - viewStartMs >= HEARTBEAT_INTERVAL_MS;
+    finalityWaitStartMs = waitStartMs;
+    checkedMs = waitStartMs;
+    presence.restartTimers();
   }
 
   /**
-   * Returns whether the leader was silent as its window approached, so that it is skipped early.
+   * Runs the timers up to now.
+   *
+   * @param awaitsInput whether this node monitors an input that the next blocks must hold
    */
-  private boolean isLeaderAbsent() {
-    return isSkippable
-        && failedWindowCount <= MAX_SKIPPED_WINDOW_COUNT
-        && getLastHeartbeatMs() < windowStartMs - timeoutMs - HEARTBEAT_INTERVAL_MS
-        && context.getNowMs() - windowStartMs >= (isAnnounced ? 0 : timeoutMs / 4);
+  public void runTimers(Wait wait, boolean awaitsInput) {
+    long nowMs = context.getNowMs();
+    if (wait == Wait.BLOCK || awaitsInput) {
+      windowWaitMs += nowMs - checkedMs;
+    }
+    checkedMs = nowMs;
+    if (wait == Wait.NOTHING && !isWindowEndRequested()) {
+      waitStartMs = nowMs;
+    } else if (wait == Wait.OWN_INPUT && !isWindowEndRequested()) {
+      waitStartMs = Math.max(waitStartMs, nowMs - presence.getSilenceMs(Views.getWindow(view)));
+    }
+    // With faulty votes, a leader can have blocks notarized that too few nodes vote to finalize.
+    if (finalizedView != certificates.getFinalizedView()
+        || finalizedView == certificates.getNotarizedView()) {
+      finalizedView = certificates.getFinalizedView();
+      finalityWaitStartMs = nowMs;
+    }
+    hasTimedOut |=
+        getWaitMs() >= getTimeoutMs() || nowMs - finalityWaitStartMs >= 3 * getTimeoutMs();
   }
 
-  private long getLeaderSilenceMs() {
-    return context.getNowMs() - Math.max(getLastHeartbeatMs(), windowStartMs);
-  }
-
-  private long getLastHeartbeatMs() {
+  /** Returns whether this node should nullify the current view. */
+  public boolean isNullifyDue() {
+    if (view != certificates.getCurrentView()) {
+      return false; // The timers are those of an earlier view until updateView runs.
+    }
     long window = Views.getWindow(view);
-    return context.isLeader(window)
-        ? context.getNowMs()
-        : lastHeartbeatMs[context.schedule.getLeader(window)];
+    return hasTimedOut
+        || windowWaitMs >= getWindowLimitMs()
+        || presence.isDeclined(window)
+        || presence.getSilenceMs(window) >= getTimeoutMs() + Tuning.HEARTBEAT_INTERVAL_MS
+        || includesHonestNode(nullifyingWeight);
+  }
+
+  private long getWindowLimitMs() {
+    return Views.WINDOW_LENGTH
+        * Math.max(getTimeoutMs() / Tuning.MEAN_VIEWS_PER_TIMEOUT, getBlockIntervalMs() * 3 / 2);
+  }
+
+  private boolean includesHonestNode(long weight) {
+    return 3 * weight >= context.epoch.snapshot().totalWeight();
   }
 }

@@ -84,7 +84,7 @@ public sealed interface Message extends Encodable {
               Head.read(reader));
       case 18 ->
           new RelayAssignment(epoch, reader.readLong(), NodeSet.read(reader), NodeSet.read(reader));
-      case 19 -> new Escalation(epoch, BlockBody.read(reader));
+      case 19 -> new Escalation(epoch, reader.readBoolean(), BlockBody.read(reader));
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
@@ -220,11 +220,13 @@ public sealed interface Message extends Encodable {
   /**
    * One input that no block has taken in time. A monitor passes it on to the leader, and the leader
    * puts it into its next block ahead of all queues.
+   *
+   * @param isForLeader whether the sender is a monitor that passes the input on
    */
-  record Escalation(long epoch, BlockBody input) implements Message {
+  record Escalation(long epoch, boolean isForLeader, BlockBody input) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(19).writeLong(epoch).write(input);
+      writer.writeByte(19).writeLong(epoch).writeBoolean(isForLeader).write(input);
     }
   }
 

@@ -25,6 +25,8 @@ public final class Schedule {
   private static final int MAX_DRAW_COUNT = 16;
   private static final int LEADER_CACHE_SIZE = 8;
   private static final int MAX_QUORUM_NODE_PERCENT = 25;
+  private static final int MONITOR_WEIGHT_PERCENT = 80;
+  private static final int MIN_MONITOR_COUNT = 16;
 
   /** Nodes that are near each other: one region, or all of the lightest regions of many. */
   public record Zone(int[] nodesByWeight, WeightedSampler roleSampler) {}
@@ -33,6 +35,7 @@ public final class Schedule {
   private final Snapshot snapshot;
   private final int[] nodesByWeight;
   private final int[] quorumNodes;
+  private final int monitorCount;
   private final WeightedSampler weightSampler;
   private final List<Zone> zones = new ArrayList<>();
   private final int[] zoneIndexes;
@@ -53,6 +56,13 @@ public final class Schedule {
         100 * heaviestNodes.length <= MAX_QUORUM_NODE_PERCENT * snapshot.nodeCount()
             ? heaviestNodes
             : new int[0];
+    monitorCount =
+        Math.max(
+            Math.min(MIN_MONITOR_COUNT, nodesByWeight.length),
+            (int)
+                streamHeaviestNodes(
+                        Math.ceilDiv(snapshot.totalWeight() * MONITOR_WEIGHT_PERCENT, 100))
+                    .count());
     weightSampler = new WeightedSampler(nodesByWeight, snapshot::getWeight);
     zoneIndexes = new int[snapshot.nodeCount()];
     Map<String, Integer> zonesByRegion = new HashMap<>();
@@ -129,6 +139,22 @@ public final class Schedule {
 
   public IntStream streamNodesByWeight() {
     return Arrays.stream(nodesByWeight);
+  }
+
+  /**
+   * Returns the nodes that test the leader with overdue inputs, heaviest first. The honest ones
+   * among them hold more than a third of the weight.
+   */
+  public IntStream streamMonitors() {
+    return Arrays.stream(nodesByWeight, 0, monitorCount);
+  }
+
+  public int getMonitorCount() {
+    return monitorCount;
+  }
+
+  public boolean isMonitor(int nodeIndex) {
+    return streamMonitors().anyMatch(index -> index == nodeIndex);
   }
 
   /** Returns the fewest nodes that hold {@code weight} together, or all nodes. */

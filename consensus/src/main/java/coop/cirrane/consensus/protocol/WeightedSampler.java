@@ -8,7 +8,7 @@ public final class WeightedSampler {
   private final int[] nodeIndexes;
   private final long[] cumulativeWeights;
 
-  WeightedSampler(int[] nodeIndexes, IntToLongFunction getWeight) {
+  public WeightedSampler(int[] nodeIndexes, IntToLongFunction getWeight) {
     this.nodeIndexes = nodeIndexes;
     cumulativeWeights = Arrays.stream(nodeIndexes).mapToLong(getWeight).toArray();
     Arrays.parallelPrefix(cumulativeWeights, Long::sum);

@@ -141,7 +141,7 @@ class MessageCodecTest {
                 new Message.SheetBundle.Item(
                     7, values.nextSheet().choices(), signature, values.nextEd25519Signature()))),
         new Submission(epoch, values.nextBody()),
-        new Message.Escalation(epoch, values.nextBody()),
+        new Message.Escalation(epoch, isPresent, values.nextBody()),
         new Message.Decline(epoch, number),
         new Message.ClockQuery(epoch, number),
         new Message.ClockReply(epoch, number, values.nextCounter()),

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.command;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.simulation.DeferredChecks;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.scenario.LargeScenario;
@@ -34,18 +33,8 @@ public final class SimulatorCommand {
   int runSweep(
       @Option(names = "--first-seed", defaultValue = "0") long firstSeed,
       @Option(names = "--seeds", defaultValue = "1000") long seedCount,
-      @Option(names = "--threads", defaultValue = "2") int threadCount,
-      @Option(
-              names = "--defer-checks",
-              description = "Makes leaders check their inputs after proposing, as under load.")
-          boolean defersChecks) {
-    boolean hasPassed =
-        defersChecks
-            ? (boolean)
-                DeferredChecks.createClassLoader()
-                    .invokeStatic(Sweep.class, "runSeeds", firstSeed, seedCount, threadCount)
-            : Sweep.runSeeds(firstSeed, seedCount, threadCount);
-    return hasPassed ? 0 : 1;
+      @Option(names = "--threads", defaultValue = "2") int threadCount) {
+    return Sweep.runSeeds(firstSeed, seedCount, threadCount) ? 0 : 1;
   }
 
   @Command(name = "trace", description = "Prints every event of one seed.")

@@ -1,32 +1,29 @@
 package coop.cirrane.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.byzantine.InvalidSigner;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
-import coop.cirrane.simulation.scenario.RandomScenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Faulty nodes send invalid signatures to a leader that proposes its inputs unchecked. */
-class DeferredCheckTest extends ClusterTest {
+/** Faulty nodes send invalid signatures to a leader under load. */
+class ForgedInputTest extends ClusterTest {
   private static final String INVALID_BLOCK_EVENT = "its body holds an invalid signature";
 
   @ParameterizedTest(name = "forgesProposals={0}")
   @ValueSource(booleans = {false, true})
-  void forgedInputsUnderLoadCostFewWindows(boolean forgesProposals) {
+  void forgedInputsUnderLoadCostNoWindow(boolean forgesProposals) {
     boolean[] isArmed = {false};
     Behavior forger =
         new Behavior() {
@@ -52,20 +49,20 @@ class DeferredCheckTest extends ClusterTest {
                   }
                 }));
     submitLoad(600);
+    long initialCount = cluster.getLeader().getStatus().nullifiedWindowCount();
 
     isArmed[0] = true;
     submitLoad(2_000);
+    assertEquals(initialCount, cluster.getLeader().getStatus().nullifiedWindowCount());
     cluster.getNodes(0, 1).forEach(SimulatedNode::crash);
     client.waitUntilSettled(Duration.ofSeconds(3));
 
-    assertTrue(events.stream().anyMatch(event -> event.contains(INVALID_BLOCK_EVENT)));
+    assertTrue(events.stream().noneMatch(event -> event.contains(INVALID_BLOCK_EVENT)));
     for (SimulatedNode node : cluster.getNodes(0, 1)) {
       assertTrue(
           events.stream().anyMatch(event -> event.contains("ignoring " + node.getId())),
           node + " is not ignored");
     }
-    long windowCount = cluster.getLeader().getStatus().nullifiedWindowCount();
-    assertTrue(windowCount <= 2, "nullified windows: " + windowCount);
   }
 
   /** Submits 6,000 proposals/s, and a few more through the faulty nodes. */
@@ -80,25 +77,5 @@ class DeferredCheckTest extends ClusterTest {
       }
       cluster.advanceTime(Duration.ofMillis(10));
     }
-  }
-
-  @Test
-  void randomRunsWithDeferredChecksBreakNoInvariant() {
-    assertNotEquals(
-        0L,
-        DeferredChecks.createClassLoader()
-            .invokeStatic(DeferredCheckTest.class, "countInvalidBlockEvents"));
-  }
-
-  static long countInvalidBlockEvents() {
-    long[] eventCount = {0};
-    for (long seed = 0; seed < 8; seed++) {
-      RandomScenario scenario = new RandomScenario(seed, 5, BehaviorKind.INVALID_SIGNATURES);
-      scenario
-          .getOptions()
-          .setTraceSink(line -> eventCount[0] += line.contains(INVALID_BLOCK_EVENT) ? 1 : 0);
-      scenario.run();
-    }
-    return eventCount[0];
   }
 }

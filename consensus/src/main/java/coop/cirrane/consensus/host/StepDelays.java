@@ -1,0 +1,75 @@
+package coop.cirrane.consensus.host;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Measures how long this node's own signer, disk and timers take. No peer chooses the size of these
+ * steps, except that of a stored block. See journal/slow-nodes.md.
+ */
+public final class StepDelays {
+  /** What a step waits for. */
+  public enum Resource {
+    SIGNER,
+    DISK,
+    CPU
+  }
+
+  private static final class Meter {
+    final Deque<Long> pendingStartsMs = new ArrayDeque<>();
+    double meanDelayMs;
+    long slowMs = ReplicaContext.NEVER_MS;
+  }
+
+  private final Host host;
+  private final long viewTimeoutMs;
+  private final Map<Resource, Meter> meters = new EnumMap<>(Resource.class);
+
+  public StepDelays(Host host, long viewTimeoutMs) {
+    this.host = host;
+    this.viewTimeoutMs = viewTimeoutMs;
+    for (Resource resource : Resource.values()) {
+      meters.put(resource, new Meter());
+    }
+  }
+
+  /** Starts a step, and returns the action that ends it. */
+  public Runnable startStep(Resource resource) {
+    Meter meter = requireNonNull(meters.get(resource));
+    Long startMs = host.getMonotonicTimeMs();
+    meter.pendingStartsMs.add(startMs);
+    return () -> {
+      meter.pendingStartsMs.remove(startMs);
+      addDelay(resource, host.getMonotonicTimeMs() - startMs);
+    };
+  }
+
+  /** One long stall counts no more than a timeout, so it does not mark the node as slow. */
+  public void addDelay(Resource resource, long delayMs) {
+    Meter meter = requireNonNull(meters.get(resource));
+    meter.meanDelayMs +=
+        (Math.min(delayMs, viewTimeoutMs) - meter.meanDelayMs) / Tuning.AVERAGED_STEP_COUNT;
+    if (Math.min(meter.meanDelayMs, (double) delayMs) > viewTimeoutMs / 4.0) {
+      meter.slowMs = host.getMonotonicTimeMs();
+    }
+  }
+
+  /** Returns a resource that was slow lately, or whose step is pending for half a timeout. */
+  public Optional<Resource> findSlowResource() {
+    long nowMs = host.getMonotonicTimeMs();
+    return meters.entrySet().stream()
+        .filter(
+            entry -> {
+              Long startMs = entry.getValue().pendingStartsMs.peek();
+              return nowMs - entry.getValue().slowMs < Tuning.SLOW_STATE_MS
+                  || (startMs != null && nowMs - startMs > viewTimeoutMs / 2);
+            })
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+}

@@ -1,0 +1,86 @@
+package coop.cirrane.consensus.ordering;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Availability;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.CertificateStore;
+
+/** Tells all nodes whether this node will lead its current and upcoming windows. */
+public final class Heartbeats {
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final Pacemaker pacemaker;
+  private final Availability availability;
+  private final Voter voter;
+  private final Proposer proposer;
+  private long sentMs = ReplicaContext.NEVER_MS;
+  private long lastDeclinedWindow = -1;
+
+  public Heartbeats(
+      EpochContext context,
+      CertificateStore certificates,
+      Pacemaker pacemaker,
+      Availability availability,
+      Voter voter,
+      Proposer proposer) {
+    this.context = context;
+    this.certificates = certificates;
+    this.pacemaker = pacemaker;
+    this.availability = availability;
+    this.voter = voter;
+    this.proposer = proposer;
+  }
+
+  /** A block serves as a heartbeat. */
+  public void onBlockSent() {
+    sentMs = context.getNowMs();
+  }
+
+  /** Makes the next heartbeat due, which names the block that nodes may lack. */
+  void onStalled() {
+    sentMs = ReplicaContext.NEVER_MS;
+  }
+
+  public void sendIfDue() {
+    long window = certificates.getCurrentWindow();
+    if (!voter.isEnabled() || !context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
+      return;
+    }
+    availability
+        .findDeclineReason()
+        .ifPresent(
+            reason -> {
+              if (!pacemaker.isWindowMandatory()) {
+                declineWindow(window, reason);
+              }
+              declineWindow(window + 1, reason);
+            });
+    long intervalMs =
+        context.isLeader(window)
+            ? Tuning.HEARTBEAT_INTERVAL_MS
+            : context.replica.config().viewTimeoutMs();
+    if (!certificates.isLagging() && context.getNowMs() - sentMs >= intervalMs) {
+      sentMs = context.getNowMs();
+      context.send(
+          context.streamPeers(),
+          new Message.Status(
+              context.getEpochNumber(),
+              context.replica.getFinalizedState().height(),
+              certificates.getHighestCertificates(),
+              proposer.findOutstandingProposal()));
+    }
+  }
+
+  private void declineWindow(long window, String reason) {
+    if (context.isLeader(window) && window > lastDeclinedWindow) {
+      lastDeclinedWindow = window;
+      context.log("this node declines to lead window " + window + ", because " + reason);
+      context.send(
+          context.schedule.streamNodesByWeight(),
+          new Message.Decline(context.getEpochNumber(), window));
+    }
+  }
+}

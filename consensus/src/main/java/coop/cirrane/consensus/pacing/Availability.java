@@ -1,0 +1,41 @@
+package coop.cirrane.consensus.pacing;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.safety.CertificateStore;
+import java.util.Optional;
+
+/** Decides whether this node is fit to lead and to relay. See journal/slow-nodes.md. */
+public final class Availability {
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final ClockProbe clockProbe;
+
+  public Availability(EpochContext context, CertificateStore certificates, ClockProbe clockProbe) {
+    this.context = context;
+    this.certificates = certificates;
+    this.clockProbe = clockProbe;
+  }
+
+  /** Returns why this node leaves its windows to others, if it does. */
+  public Optional<String> findDeclineReason() {
+    if (certificates.isLagging()) {
+      return Optional.of("it is behind");
+    }
+    if (clockProbe.isClockWrong()) {
+      return Optional.of("its clock is wrong");
+    }
+    if (clockProbe.isLinkSlow()) {
+      return Optional.of("its round trips to peers exceed the view timeout");
+    }
+    return context
+        .delays
+        .findSlowResource()
+        .map(
+            resource ->
+                switch (resource) {
+                  case SIGNER -> "its signer is slow";
+                  case DISK -> "its disk is slow";
+                  case CPU -> "it is short of CPU time";
+                });
+  }
+}

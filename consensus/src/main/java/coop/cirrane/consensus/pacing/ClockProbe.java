@@ -1,0 +1,159 @@
+package coop.cirrane.consensus.pacing;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.Limits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * Compares this node's clock with those of the heaviest nodes, and measures the round trips to
+ * them. Each result is one that a third of the total weight supports, so faulty nodes alone cannot
+ * cause it.
+ */
+public final class ClockProbe {
+  /**
+   * One answer.
+   *
+   * @param offsetMs how far this node's clock is at least ahead of the peer's; negative if behind
+   */
+  private record Sample(int weight, long offsetMs, long roundTripMs) {}
+
+  private final ReplicaContext replica;
+  private final ViewTimeout timeout;
+  private final Map<Integer, Sample> samplesByNode = new HashMap<>();
+  private long epochNumber = -1;
+  private long nonce;
+  private long sentMs = ReplicaContext.NEVER_MS;
+  private long dueMs;
+  private long offsetMs;
+  private long roundTripMs;
+
+  public ClockProbe(ReplicaContext replica, ViewTimeout timeout) {
+    this.timeout = timeout;
+    this.replica = replica;
+    dueMs = drawDueMs();
+  }
+
+  /** Returns how far this node's clock is ahead of its peers' clocks; negative if behind. */
+  public long getOffsetMs() {
+    return offsetMs;
+  }
+
+  /** Returns whether this node refuses the blocks of honest leaders, or they refuse its blocks. */
+  public boolean isClockWrong() {
+    return Math.abs(offsetMs) > Tuning.MAX_CLOCK_SKEW_MS;
+  }
+
+  /** After a failed window the whole network may be slow, so the link is not blamed. */
+  public boolean isLinkSlow() {
+    return roundTripMs > timeout.getTimeoutMs() && !timeout.hasFailedWindow();
+  }
+
+  /** Nodes that start together must not ask the monitors at the same moment. */
+  private long drawDueMs() {
+    return replica.getNowMs()
+        + Tuning.CLOCK_PROBE_INTERVAL_MS / 2
+        + replica.host().getRandom().nextLong(Tuning.CLOCK_PROBE_INTERVAL_MS);
+  }
+
+  /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
+  public void tick(EpochContext context, boolean isUrgent) {
+    if (context.getNowMs() - sentMs < Tuning.CLOCK_PROBE_ROUND_MS) {
+      return;
+    }
+    long totalWeight = context.epoch.snapshot().totalWeight();
+    if (3L * samplesByNode.values().stream().mapToInt(Sample::weight).sum() >= totalWeight) {
+      evaluateRound(totalWeight);
+    }
+    cancelRound();
+    if (context.selfIndex >= 0
+        && (isUrgent || isClockWrong() || isLinkSlow() || context.getNowMs() >= dueMs)) {
+      dueMs = drawDueMs();
+      epochNumber = context.getEpochNumber();
+      nonce = context.nextRandomLong();
+      sentMs = context.getNowMs();
+      context.send(
+          context.schedule.streamMonitors().filter(index -> index != context.selfIndex),
+          new Message.ClockQuery(epochNumber, nonce));
+    }
+  }
+
+  /** Discards the answers of the open round. */
+  public void cancelRound() {
+    samplesByNode.clear();
+    epochNumber = -1;
+  }
+
+  public void onQuery(String peerId, Message.ClockQuery query) {
+    replica.send(
+        peerId,
+        new Message.ClockReply(query.epoch(), query.nonce(), replica.host().getWallTimeMs()));
+  }
+
+  public void onReply(EpochContext context, int senderIndex, Message.ClockReply reply) {
+    if (reply.epoch() != epochNumber
+        || reply.nonce() != nonce
+        || samplesByNode.containsKey(senderIndex)) {
+      return;
+    }
+    long elapsedMs = context.getNowMs() - sentMs;
+    long wallTimeMs = replica.host().getWallTimeMs();
+    long peerTimeMs = Math.clamp(reply.wallTimeMs(), 0, Limits.MAX_JSON_INTEGER);
+    // The peer read its clock at some time during the round trip.
+    samplesByNode.put(
+        senderIndex,
+        new Sample(
+            context.getWeight(senderIndex),
+            Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
+            elapsedMs));
+  }
+
+  private void evaluateRound(long totalWeight) {
+    boolean wasClockWrong = isClockWrong();
+    offsetMs =
+        findSupportedValue(Sample::offsetMs, totalWeight)
+            - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
+    roundTripMs = findSupportedValue(Sample::roundTripMs, totalWeight);
+    if (isClockWrong() != wasClockWrong) {
+      replica
+          .listener()
+          .onEvent(describeFault(offsetMs).orElse("this node's clock agrees with its peers again"));
+    }
+  }
+
+  /** Describes an offset that keeps a node from voting. */
+  public static Optional<String> describeFault(long offsetMs) {
+    if (Math.abs(offsetMs) <= Tuning.MAX_CLOCK_SKEW_MS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "this node's clock is "
+            + Math.abs(offsetMs)
+            + (offsetMs > 0 ? " ms ahead of" : " ms behind")
+            + " the clocks of at least a third of the weight, and voting allows "
+            + Tuning.MAX_CLOCK_SKEW_MS
+            + " ms; synchronize the clock");
+  }
+
+  /** Returns the highest positive value that a third of the weight reaches, or else 0. */
+  private long findSupportedValue(ToLongFunction<Sample> getValue, long totalWeight) {
+    List<Sample> samples = new ArrayList<>(samplesByNode.values());
+    samples.sort(Comparator.comparingLong(getValue).reversed());
+    long weight = 0;
+    for (Sample sample : samples) {
+      weight += sample.weight();
+      if (3 * weight >= totalWeight) {
+        return Math.max(0, getValue.applyAsLong(sample));
+      }
+    }
+    return 0;
+  }
+}

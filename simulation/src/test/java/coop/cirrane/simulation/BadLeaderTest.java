@@ -1,0 +1,295 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.StallingLeader;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a faulty node that breaks no signing rule can cost the others. */
+class BadLeaderTest extends ClusterTest {
+  private static final int MIN_TIMEOUT_MS = ReplicaConfig.DEFAULT.viewTimeoutMs();
+
+  /** Runs an honest replica that never learns of other nodes' inputs, once it is active. */
+  private static final class Censor implements Behavior {
+    final Predicate<Message> isOmitted;
+    boolean isActive;
+
+    Censor(Predicate<Message> isOmitted) {
+      this.isOmitted = isOmitted;
+    }
+
+    @Override
+    public void receive(NodeProcess process, String peerId, Message message) {
+      if (!isActive || !(message instanceof Message.Escalation || isOmitted.test(message))) {
+        Behavior.super.receive(process, peerId, message);
+      }
+    }
+  }
+
+  private long getWindow() {
+    return Views.getWindow(cluster.getHonestNodes().getFirst().getStatus().view());
+  }
+
+  private long getMaxTimeoutMs() {
+    return cluster.getActiveNodes().stream()
+        .mapToLong(node -> node.getStatus().viewTimeoutMs())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Ends windows until the next leaders, from the current one on, are as given. */
+  private void rotateUntilLeaders(IntPredicate... conditions) {
+    Schedule schedule = new Schedule(getEpoch());
+    rotateLeaderUntil(
+        _ ->
+            IntStream.range(0, conditions.length)
+                .allMatch(
+                    offset -> conditions[offset].test(schedule.getLeader(getWindow() + offset))));
+  }
+
+  private Adversary getAdversary() {
+    return new Adversary(cluster.getNode(0).getProcess());
+  }
+
+  private boolean hasBlockInWindow(long window) {
+    return cluster.getInvariants().getBlocks().stream()
+        .anyMatch(block -> Views.getWindow(block.view()) == window);
+  }
+
+  @Test
+  void nullifyVotesOfOneNodeMakeNoIdleClusterWrite() {
+    start(new ClusterOptions(1, List.of(30, 14, 14, 14, 14, 14)).setBehavior(0, SCRIPTED));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    long writeCount = cluster.countDiskWrites();
+    for (int index = 0; index < 20; index++) {
+      Adversary adversary = getAdversary();
+      long view = cluster.getNode(1).getStatus().view();
+      adversary
+          .process()
+          .transmit(adversary.getPeerIds(), adversary.signVote(Statement.createNullify(view)));
+      advanceSeconds(1);
+    }
+    assertEquals(writeCount, cluster.countDiskWrites());
+    assertEquals(MIN_TIMEOUT_MS, getMaxTimeoutMs());
+  }
+
+  @Test
+  void rejoinRecordsOfOneNodeCauseOneBlockPerMinute() {
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED));
+    long initialHeight = 0;
+    for (int second = 0; second < 180; second++) {
+      if (second == 60) {
+        initialHeight = getCommittedHeight();
+      }
+      Adversary adversary = getAdversary();
+      Digest nonce = adversary.drawDigest();
+      Rejoin rejoin =
+          new Rejoin(
+              0,
+              nonce,
+              cluster
+                  .getNode(0)
+                  .getKeys()
+                  .ed25519()
+                  .sign(Rejoin.toSignedBytes(getEpoch().id(), nonce)));
+      BlockBody body =
+          new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Submission(0, body));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, false, body));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, true, body));
+      advanceSeconds(1);
+    }
+    long blockCount = getCommittedHeight() - initialHeight;
+    assertTrue(blockCount <= 3, "blocks in two minutes: " + blockCount);
+  }
+
+  @Test
+  void aWindowOfSlowEmptyBlocksEndsSoonAfterAnInputWaits() {
+    start(createOptions(1, 7).setBehavior(0, new StallingLeader()));
+    while (cluster.getLeader().isHonest()) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    long window = getWindow();
+
+    SignedProposal proposal = submitProposal();
+    cluster.runUntil("the window ends", Duration.ofMillis(1_200), () -> getWindow() > window);
+    assertOutcome(Outcome.PASSED, proposal);
+  }
+
+  @Test
+  void aWindowWhoseViewsEachEndJustInTimeIsBounded() {
+    boolean[] isActive = {false};
+    Behavior staggerer =
+        new Behavior() {
+          @Override
+          public void send(NodeProcess process, List<String> peerIds, Message message) {
+            if (isActive[0] && message instanceof Message.BlockProposal) {
+              // Nodes 1 to 3 wait for a notarization that needs the others.
+              process.transmit(
+                  peerIds.stream().filter(id -> id.compareTo("n0004") < 0).toList(), message);
+              process.schedule(170, () -> process.transmit(peerIds, message));
+            } else if (!isActive[0] || !carries(message, VoteKind.NULLIFY)) {
+              process.transmit(peerIds, message);
+            }
+          }
+        };
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, staggerer)
+            .setConfig(Configs.create(false, 1, 16, ReplicaConfig.VoteRouting.ZONE_COLLECTORS)));
+    rotateUntilLeaders(index -> index == 0);
+    isActive[0] = true;
+    long window = getWindow();
+    long startMs = cluster.getWallTimeMs();
+    while (getWindow() == window) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+    long windowMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(windowMs > 3_000 && windowMs < 5_500, "the window lasted " + windowMs + " ms");
+  }
+
+  @ParameterizedTest(name = "omitsProposals={0}, seed={1}")
+  @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+  void aLeaderThatKeepsProposingCannotOmitOneNodesInput(boolean omitsProposals, long seed) {
+    Censor censor =
+        new Censor(
+            message ->
+                omitsProposals
+                    && message instanceof Message.Submission submission
+                    && submission.items().proposals().stream()
+                        .anyMatch(signed -> signed.proposal().key().equals("omitted")));
+    start(
+        createOptions(seed, 7)
+            .setBehavior(0, censor)
+            .setVotePattern(
+                (index, signed) ->
+                    index > 4 && signed.proposal().key().equals("omitted")
+                        ? Choice.NO
+                        : Choice.YES));
+    rotateUntilLeaders(index -> index == 0, index -> index != 0);
+    censor.isActive = true;
+    // The proposal needs node 1's ballot, and no other proposal does.
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, _) ->
+                omitsProposals || sender.getIndex() != 1 || receiver.getIndex() != 0);
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "omitted", "1", LIFETIME);
+    cluster.getNode(2).execute(replica -> replica.submitProposal(proposal));
+    for (int elapsedMs = 0; elapsedMs < 1_750; elapsedMs += 250) {
+      SignedProposal other =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      cluster.getNode(3).execute(replica -> replica.submitProposal(other));
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+    assertEquals(Optional.of(Outcome.PASSED), client.findOutcome(proposal));
+  }
+
+  @Test
+  void escalatedInputsThatTheLeaderNeverGotDoNotEndItsWindow() {
+    start(createOptions(1, 10).setBehavior(0, SCRIPTED));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
+    String value = "1".repeat(Limits.MAX_VALUE_BYTES);
+    for (int round = 0; round < 100; round++) {
+      for (SimulatedNode node : getFollowers()) {
+        // Some are late, and some become late on their way to the leader.
+        Duration lifetime = round % 2 == 0 ? LIFETIME : Duration.ofMillis(10L * round - 300);
+        BlockBody input =
+            BlockBody.ofProposals(
+                List.of(client.createProposal(ProposalType.DISPATCH_RULE, "key", value, lifetime)));
+        getAdversary()
+            .process()
+            .transmit(List.of(node.getId()), new Message.Escalation(0, false, input));
+      }
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    assertTrue(getCommittedHeight() > Views.WINDOW_LENGTH);
+    assertEquals(nullifiedCount, cluster.getLeader().getStatus().nullifiedWindowCount());
+  }
+
+  @Test
+  void aLastBlockThatOnlyTheSuccessorGetsDoesNotVoidItsWindow() {
+    Behavior spoiler =
+        new Behavior() {
+          @Override
+          public void send(NodeProcess process, List<String> peerIds, Message message) {
+            if (message instanceof Message.BlockProposal proposal
+                && Views.isWindowStart(proposal.block().block().view() + 1)) {
+              int successor = new Schedule(getEpoch()).getLeader(getWindow() + 1);
+              process.transmit(List.of(cluster.getNode(successor).getId()), message);
+            } else if (!(message instanceof Message.Status status
+                && status.proposal().isPresent())) {
+              process.transmit(peerIds, message);
+            }
+          }
+        };
+    start(createOptions(1, 7).setBehavior(0, spoiler));
+    rotateUntilLeaders(index -> index == 0, index -> index != 0);
+    long nextWindow = getWindow() + 1;
+    while (getWindow() <= nextWindow) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+    advanceSeconds(2);
+    assertTrue(hasBlockInWindow(nextWindow));
+  }
+
+  @Test
+  void onlySuccessiveFailuresRaiseTheTimeoutAndAGoodWindowRestoresIt() {
+    List<Censor> censors =
+        Stream.generate(() -> new Censor(message -> message instanceof Message.Submission))
+            .limit(2)
+            .toList();
+    start(createOptions(1, 7).setBehavior(0, censors.get(0)).setBehavior(1, censors.get(1)));
+    rotateUntilLeaders(index -> index == 0, index -> index == 1, index -> index > 1);
+    censors.forEach(censor -> censor.isActive = true);
+    long window = getWindow();
+    submitProposal();
+    cluster.runUntil("one window fails", TIMEOUT, () -> getWindow() == window + 1);
+    cluster.advanceTime(Duration.ofMillis(100));
+    assertEquals(MIN_TIMEOUT_MS, getMaxTimeoutMs());
+    cluster.runUntil("two windows fail", TIMEOUT, () -> getWindow() == window + 2);
+    cluster.advanceTime(Duration.ofMillis(100));
+    assertEquals(2L * MIN_TIMEOUT_MS, getMaxTimeoutMs());
+    while (getWindow() == window + 2) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+    assertEquals(MIN_TIMEOUT_MS, getMaxTimeoutMs());
+  }
+}
