@@ -72,14 +72,14 @@ public record Adversary(NodeProcess process) {
   }
 
   /** Returns a header of the leader of {@code view} that no execution yields. */
-  public BlockHeader createHeader(long view, Digest parentHash, Digest bodyHash) {
+  public BlockHeader createHeader(long view, long parentView, Digest parentHash, Digest bodyHash) {
     LedgerState finalized = process.getLedger().getFinalizedState();
     return new BlockHeader(
         getEpoch().number(),
         getEpoch().snapshot().hash(),
         view,
         finalized.height() + 2,
-        view - 1,
+        parentView,
         parentHash,
         getIndex(),
         process.getWallTimeMs(),

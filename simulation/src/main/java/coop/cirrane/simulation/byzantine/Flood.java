@@ -88,16 +88,15 @@ public enum Flood {
             epochNumber,
             new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin)));
       }
-      case BLOCKS ->
-          adversary.signBlock(
-              Block.create(
-                  BlockBody.EMPTY,
-                  bodyHash ->
-                      adversary.createHeader(
-                          adversary.findOwnView(adversary.drawStatement().view()),
-                          adversary.drawDigest(),
-                          bodyHash)),
-              List.of());
+      case BLOCKS -> {
+        long view = adversary.findOwnView(adversary.drawStatement().view());
+        yield adversary.signBlock(
+            Block.create(
+                BlockBody.EMPTY,
+                bodyHash ->
+                    adversary.createHeader(view, view - 1, adversary.drawDigest(), bodyHash)),
+            List.of());
+      }
       case RELAY_ASSIGNMENTS -> {
         NodeSet allNodes = NodeSet.of(nodeCount, IntStream.range(0, nodeCount));
         yield new Message.RelayAssignment(

@@ -34,7 +34,8 @@ public final class LargeAncestorLeader implements Behavior {
   private static final Digest BODY_HASH = Domain.BODY.hash(Digest.hash(BODY));
 
   private final Map<Digest, BlockProposal> blocks = new HashMap<>();
-  private EpochView lastWindow = new EpochView(0, Views.BASE_VIEW);
+  private long dueMs;
+  private EpochView lastView = new EpochView(0, Views.BASE_VIEW);
 
   @Override
   public void onStart(NodeProcess process) {
@@ -44,19 +45,29 @@ public final class LargeAncestorLeader implements Behavior {
 
   private void proposeChain(Adversary adversary) {
     ReplicaStatus status = adversary.getStatus();
-    EpochView window =
-        new EpochView(status.epoch(), Views.getFirstView(Views.getWindow(status.view())));
-    if (!adversary.isLeader() || window.equals(lastWindow)) {
+    EpochView currentView = new EpochView(status.epoch(), status.view());
+    long nowMs = adversary.process().getWallTimeMs();
+    if (!currentView.equals(lastView)) {
+      lastView = currentView;
+      // Fetching takes a round trip per block, so a view that lasts is worth a chain.
+      dueMs = nowMs + (Views.isWindowStart(status.view()) ? 0 : adversary.drawInt(800) + 200);
+    }
+    if (!adversary.isLeader() || nowMs < dueMs) {
       return;
     }
-    lastWindow = window;
+    dueMs = Long.MAX_VALUE;
     // The ancestors claim views of far windows, or start at the current view.
     long view = adversary.drawInt(4) == 0 ? status.view() : 1L << (20 + adversary.drawInt(20));
     Digest parentHash = adversary.drawDigest();
+    // The first block of a window may name any earlier view as that of its parent.
+    boolean claimsNearParents = adversary.drawBoolean();
     boolean pushesAncestors = adversary.drawInt(4) == 0;
     for (int count = 0; count < ANCESTOR_COUNT; count++) {
-      view = adversary.findOwnView(view + 1);
-      BlockProposal ancestor = signLargeBlock(adversary, view, parentHash);
+      view =
+          adversary.findOwnView(
+              claimsNearParents ? Views.getFirstView(Views.getWindow(view) + 1) : view + 1);
+      BlockProposal ancestor =
+          signLargeBlock(adversary, view, claimsNearParents ? status.view() : view - 1, parentHash);
       parentHash = ancestor.block().block().hash();
       if (pushesAncestors) {
         adversary.sendToSubset(ancestor);
@@ -65,16 +76,19 @@ public final class LargeAncestorLeader implements Behavior {
     long tipView = adversary.findOwnView(status.view() + 1 + adversary.drawInt(10));
     adversary
         .process()
-        .transmit(adversary.getPeerIds(), signLargeBlock(adversary, tipView, parentHash));
+        .transmit(
+            adversary.getPeerIds(), signLargeBlock(adversary, tipView, tipView - 1, parentHash));
   }
 
-  private BlockProposal signLargeBlock(Adversary adversary, long view, Digest parentHash) {
+  private BlockProposal signLargeBlock(
+      Adversary adversary, long view, long parentView, Digest parentHash) {
     try {
       Constructor<Block> constructor =
           Block.class.getDeclaredConstructor(BlockHeader.class, byte[].class, BlockBody.class);
       constructor.setAccessible(true);
       Block block =
-          constructor.newInstance(adversary.createHeader(view, parentHash, BODY_HASH), BODY, null);
+          constructor.newInstance(
+              adversary.createHeader(view, parentView, parentHash, BODY_HASH), BODY, null);
       return blocks.computeIfAbsent(block.hash(), _ -> adversary.signBlock(block, List.of()));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot create a Block that shares its body", e);
