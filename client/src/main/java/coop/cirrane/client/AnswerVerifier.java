@@ -1,5 +1,6 @@
 package coop.cirrane.client;
 
+import java.util.OptionalLong;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
@@ -47,6 +48,8 @@ import java.util.Optional;
 final class AnswerVerifier {
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
 
+  private static final long MAX_CLOCK_SKEW_MS = 2_000;
+
   private final ClientContext context;
   private final ReceiptVerifier verifier;
 
@@ -91,15 +94,19 @@ final class AnswerVerifier {
     return verified;
   }
 
-  VerifiedReceipt verifyValue(ValueResponse response, String type, String key) {
+  VerifiedReceipt verifyValue(ValueResponse response, String type, String key, OptionalLong atMs) {
     VerifiedReceipt verified =
         verifyReceipt(checkSelfContained(response.receipt()), response.receipt().proposal().id());
     Proposal proposal = verified.proposal().proposal();
     check(
-        verified.outcome() == Outcome.PASSED
-            && proposal.type().equals(type)
-            && proposal.key().equals(key),
+        verified.outcome() == Outcome.PASSED && proposal.hasChange(type, key),
         "the receipt does not set the requested key");
+    // For the present, the allowance covers the difference between the two clocks.
+    check(
+        atMs.isPresent()
+            ? proposal.effectiveMs().orElse(verified.entry().timestampMs()) <= atMs.getAsLong()
+            : proposal.effectiveMs().orElse(0) <= System.currentTimeMillis() + MAX_CLOCK_SKEW_MS,
+        "the value of the receipt is not in force at the requested time");
     return verified;
   }
 
@@ -250,24 +257,35 @@ final class AnswerVerifier {
     return list;
   }
 
-  EntryList verifyEntries(EntryList list, EntryQuery query) {
-    long minIndex = query.fromIndex();
-    for (ProvenEntry item : list.entries()) {
-      long index = item.entry().index();
+  /** The start of a period, like the entries that a filter skips, is the node's report. */
+  private static void checkOrder(EntryList list, EntryQuery query) {
+    int step = query.isBackward() ? -1 : 1;
+    int cursorOffset = query.isBackward() ? 1 : 0;
+    long expectedIndex = query.fromIndex() - cursorOffset;
+    boolean mayHaveGap = query.isFiltered() || query.isBackward() || query.period().sinceMs() > 0;
+    for (ProvenEntry item : query.isBackward() ? list.entries().reversed() : list.entries()) {
+      long gap = step * (item.entry().index() - expectedIndex);
+      check(gap == 0 || (gap > 0 && mayHaveGap), "entry %s is out of order", item.entry().index());
+      check(query.matches(item), "entry %s does not match the query", item.entry().index());
       check(
-          query.isFiltered() ? index >= minIndex : index == minIndex,
-          "entry %s is out of order",
-          index);
-      check(query.matches(item), "entry %s does not match the query", index);
-      minIndex = index + 1;
+          !query.hasBallots() || item.proposal() == null || item.ballots() != null,
+          "entry %s lacks its ballots",
+          item.entry().index());
+      expectedIndex = item.entry().index() + step;
+      mayHaveGap = query.isFiltered();
     }
     Long nextIndex = list.nextIndex();
-    check(
-        nextIndex == null
-            || (nextIndex > query.fromIndex()
-                && (query.isFiltered() ? nextIndex >= minIndex : nextIndex == minIndex)),
-        "next_index %s is out of order",
-        String.valueOf(nextIndex));
+    if (nextIndex != null) {
+      long gap = step * (nextIndex - cursorOffset - expectedIndex);
+      check(
+          nextIndex != query.fromIndex() && (gap == 0 || (gap > 0 && mayHaveGap)),
+          "next_index %s is out of order",
+          nextIndex);
+    }
+  }
+
+  EntryList verifyEntries(EntryList list, EntryQuery query) {
+    checkOrder(list, query);
     if (!list.entries().isEmpty()) {
       HeadProof proof = requireNonNull(list.proof(), "proof is missing");
       verifier.verifyHead(proof.head(), proof.transitions());

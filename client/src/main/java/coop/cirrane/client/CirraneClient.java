@@ -1,5 +1,8 @@
 package coop.cirrane.client;
 
+import java.time.Instant;
+import coop.cirrane.core.api.KeyList;
+import java.util.OptionalLong;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -337,15 +340,37 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Returns the self-contained receipt of the decision that last set a key, or fails with
-   * NOT_FOUND.
+   * Returns the self-contained receipt of the decision whose value for a key is in force now, or fails with
+   * NOT_FOUND. {@link Proposal#findChange} gives the value.
    */
   public CompletableFuture<VerifiedReceipt> getValue(String type, String key, Duration timeout) {
+    return requestValue(type, key, OptionalLong.empty(), timeout);
+  }
+
+  /** Returns what {@link #getValue} returns, for the value that is in force at {@code time}. */
+  public CompletableFuture<VerifiedReceipt> getValueAt(String type, String key, Instant time, Duration timeout) {
+    return requestValue(type, key, OptionalLong.of(time.toEpochMilli()), timeout);
+  }
+
+  private CompletableFuture<VerifiedReceipt> requestValue(String type, String key, OptionalLong atMs, Duration timeout) {
     return get(
-        new RequestTarget("/v1/values").add("type", type).add("key", key),
+        new RequestTarget("/v1/values").add("type", type).add("key", key).add("at_ms", atMs.isPresent() ? atMs.getAsLong() : null),
         ValueResponse.class,
         timeout,
-        response -> answers.verifyValue(response, type, key));
+        response -> answers.verifyValue(response, type, key, atMs));
+  }
+
+  /**
+   * Returns a node's list of keys and values, which has no proof; {@link #getValue} proves one.
+   *
+   * @param cursor the next cursor of the previous page, or null for the first
+   */
+  public CompletableFuture<KeyList> listKeys(@Nullable String type, String prefix, @Nullable String cursor, int pageSize, Duration timeout) {
+    return get(
+        new RequestTarget("/v1/keys").add("type", type).add("prefix", prefix).add("from", cursor).add("limit", pageSize),
+        KeyList.class,
+        timeout,
+        Function.identity());
   }
 
   /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */

@@ -1,16 +1,23 @@
 package coop.cirrane.client;
 
-import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.TimeRange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects one page of entries. A null component matches everything.
+ * Selects one page of entries. A null component matches everything. A proposal matches {@code type}
+ * and {@code key} if one of its changes has both.
  *
+ * @param fromIndex the first index; if {@code isBackward}, the index that the page ends before
  * @param isOffenseOnly whether only the entries that record evidence match
+ * @param isBackward whether pages go from the newest entries to the oldest; each is in ledger order
+ * @param hasBallots whether each decision comes with the choice of every node
  */
 public record EntryQuery(
     long fromIndex,
@@ -19,26 +26,54 @@ public record EntryQuery(
     @Nullable String memberId,
     @Nullable String type,
     @Nullable String key,
-    @Nullable Outcome outcome) {
+    @Nullable Outcome outcome,
+    TimeRange period,
+    boolean isBackward,
+    boolean hasBallots) {
+  /** The {@code fromIndex} of the first backward page. */
+  public static final long END_INDEX = Limits.MAX_JSON_INTEGER;
+
+  /** Creates a forward query of all times, without ballots. */
+  public EntryQuery(long fromIndex, int pageSize, boolean isOffenseOnly, @Nullable String memberId, @Nullable String type, @Nullable String key, @Nullable Outcome outcome) {
+    this(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, TimeRange.ALL, false, false);
+  }
+
   public static EntryQuery forRange(long fromIndex, int pageSize) {
     return new EntryQuery(fromIndex, pageSize, false, null, null, null, null);
   }
 
   public EntryQuery withRange(long newFromIndex, int newPageSize) {
-    return new EntryQuery(newFromIndex, newPageSize, isOffenseOnly, memberId, type, key, outcome);
+    return new EntryQuery(newFromIndex, newPageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, hasBallots);
   }
 
+  public EntryQuery withPeriod(TimeRange newPeriod) {
+    return new EntryQuery(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, newPeriod, isBackward, hasBallots);
+  }
+
+  public EntryQuery withBallots() {
+    return new EntryQuery(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, true);
+  }
+
+  /** Returns the query of the newest page. */
+  public EntryQuery reverse() {
+    return new EntryQuery(END_INDEX, pageSize, isOffenseOnly, memberId, type, key, outcome, period, true, hasBallots);
+  }
+
+  /** Returns whether the matches can have gaps between them. */
   boolean isFiltered() {
-    return !equals(forRange(fromIndex, pageSize));
+    return isOffenseOnly || selectsDecisions();
+  }
+
+  private boolean selectsDecisions() {
+    return memberId != null || type != null || key != null || outcome != null;
   }
 
   public boolean matches(ProvenEntry item) {
+    if (!period.contains(item.entry().timestampMs())) {
+      return false;
+    }
     if (item.proposal() == null || !(item.entry().content() instanceof Entry.Decision decision)) {
-      return memberId == null
-          && type == null
-          && key == null
-          && outcome == null
-          && (!isOffenseOnly || item.evidence() != null);
+      return !selectsDecisions() && (!isOffenseOnly || item.evidence() != null);
     }
     return !isOffenseOnly
         && (outcome == null || outcome == decision.outcome())
@@ -46,19 +81,24 @@ public record EntryQuery(
   }
 
   boolean matchesProposal(Proposal proposal) {
-    return (memberId == null || memberId.equals(proposal.memberId()))
-        && (type == null || type.equals(proposal.type()))
-        && (key == null || key.equals(proposal.key()));
+    return (memberId == null || memberId.equals(proposal.memberId())) && proposal.hasChange(type, key);
+  }
+
+  public boolean matchesChange(KeyChange change) {
+    return change.matches(type, key);
   }
 
   RequestTarget toTarget(String path) {
     return new RequestTarget(path)
-        .add("from", fromIndex)
+        .add(isBackward ? "before" : "from", fromIndex)
         .add("limit", pageSize)
         .add("kind", isOffenseOnly ? "offense" : null)
         .add("member_id", memberId)
         .add("type", type)
         .add("key", key)
-        .add("outcome", outcome == null ? null : Json.toName(outcome));
+        .add("outcome", outcome == null ? null : Json.toName(outcome))
+        .add("since_ms", period.sinceMs() == 0 ? null : period.sinceMs())
+        .add("until_ms", period.untilMs() == Long.MAX_VALUE ? null : period.untilMs())
+        .add("ballots", hasBallots ? "true" : null);
   }
 }

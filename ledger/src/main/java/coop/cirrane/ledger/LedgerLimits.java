@@ -11,6 +11,9 @@ public final class LedgerLimits {
   /** The encoded size of a batch's proposals. */
   public static final int MAX_BATCH_BYTES = 2 << 20;
 
+  /** The changes of a batch's new proposals, without the first of each. */
+  public static final int MAX_FURTHER_CHANGES_PER_BATCH = 4_096;
+
   public static final int MAX_GOVERNANCE_PROPOSALS_PER_BLOCK = 64;
   public static final int MAX_JSON_DEPTH = 32;
 
@@ -67,7 +70,6 @@ public final class LedgerLimits {
         + proposal.firstType().length()
         + proposal.keyByteCount()
         + proposal.valueByteCount()
-        + proposal.extensionByteCount()
         + Digest.LENGTH * signed.signature().path().size();
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.api.QuotaStatus;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
@@ -46,10 +47,8 @@ public interface LedgerState {
   /** May read the proposal from the store. */
   Optional<OpenProposal> findOpenProposal(Digest proposalId);
 
-  /**
-   * Returns why a proposal that {@link #checkProposal} accepts would be superseded if approved now.
-   */
-  Optional<String> findSupersededReason(Proposal proposal);
+  /** Returns a copy of the passed changes that the next boundary applies, for any one thread. */
+  PendingChanges copyPendingChanges();
 
   /**
    * Returns why a block with time {@code timestampMs} cannot open the proposal. Checks no

@@ -1,5 +1,6 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.proposal.KeyChange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -164,7 +165,7 @@ class EpochRulesTest {
   void supersedesChangeThatLeavesInvalidSnapshot(
       String type, String key, String value, String expectedReason) {
     Optional<String> predicted =
-        chain.getState().findSupersededReason(chain.createProposal(type, key, value).proposal());
+        chain.getState().copyPendingChanges().applyChanges(List.of(new KeyChange(type, key, value)), _ -> 0);
     Entry.Decision decision = approve(type, key, value);
     assertEquals(Outcome.SUPERSEDED, decision.outcome());
     assertTrue(decision.reason().contains(expectedReason), decision.reason());

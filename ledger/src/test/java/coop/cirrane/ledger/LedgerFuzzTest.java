@@ -52,13 +52,17 @@ class LedgerFuzzTest {
   }
 
   @Test
-  void executesEveryMutatedMembershipChangeThatItAdmits() {
+  void executesEveryMutatedGovernanceChangeThatItAdmits() {
     NodeInfo node = chain.network().createNode("added", "member-0", 1, "region");
     Map.of(
             "added",
             TestNetwork.formatNodeAddition(node),
             TestNetwork.getNodeId(1),
             "{\"action\":\"update_node\",\"node\":{\"address\":\"[::1]:7400\",\"region\":\"north\"}}",
+            "charter",
+            "{\"threshold_percent\":80}",
+            "quotas",
+            "{\"budget_bytes\":8000000,\"refill_bytes_per_day\":2000000}",
             "member-1",
             "{\"action\":\"update_member\",\"key\":\"" + node.ed25519Key() + "\"}")
         .forEach(
@@ -71,7 +75,7 @@ class LedgerFuzzTest {
                       TestChain fresh = new TestChain(chain.network());
                       SignedProposal signed =
                           fresh.createProposal(
-                              ProposalType.MEMBERSHIP_CHANGE,
+                              value.contains("action") ? ProposalType.MEMBERSHIP_CHANGE : ProposalType.CHARTER_CHANGE,
                               key,
                               new String(input, StandardCharsets.UTF_8));
                       if (ProposalRules.checkValue(signed.proposal()).isEmpty()) {

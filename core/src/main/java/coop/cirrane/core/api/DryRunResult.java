@@ -1,12 +1,15 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a node expects of a proposal that it would accept. It is a forecast, and has no proof.
  *
- * @param currentValue null if the key was never set
+ * @param currentVersion that of the first change's key, as is {@code currentValue}
  * @param supersededReason why an approval would have no effect now; null if it would have one
+ * @param keys the key of each change, if there are several
  */
 public record DryRunResult(
     long epoch,
@@ -14,4 +17,18 @@ public record DryRunResult(
     long totalWeight,
     long currentVersion,
     @Nullable String currentValue,
-    @Nullable String supersededReason) {}
+    @Nullable String supersededReason,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Key> keys) {
+  /** Returns the current version of the key of the change at {@code changeIndex}. */
+  public long getVersion(int changeIndex) {
+    return keys == null ? currentVersion : keys.get(changeIndex).currentVersion();
+  }
+
+  /**
+   * The highest version of a key.
+   *
+   * @param currentValue null if the key was never set, or if the values of the keys before it reach
+   *     {@link ApiLimits#MAX_PAGE_VALUE_BYTES}
+   */
+  public record Key(String type, String key, long currentVersion, @Nullable String currentValue) {}
+}

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One page of entries in ledger order.
  *
- * @param nextIndex the {@code from} of the next page; null if the page reaches the end of the
- *     ledger, which a read barrier has then confirmed
+ * @param nextIndex the {@code from} of the next page, or its {@code before} when paging backward; null at the end of
+ *     the range, which a read barrier has confirmed where that is the end of the ledger
  * @param proof null if there are no entries
  */
 public record EntryList(
@@ -52,6 +52,10 @@ public record EntryList(
                 evidenceHash,
                 content instanceof Entry.Offense offense ? offense.evidenceHash() : null),
         "entry %s does not name its proposal or evidence",
+        item.entry().index());
+    check(
+        item.ballots() == null || (content instanceof Entry.Decision decision && item.ballots().matches(decision)),
+        "the counted ballots do not give the ballots_hash of entry %s",
         item.entry().index());
   }
 }

@@ -75,7 +75,7 @@ public record Tally(
         weightsByChoice[Choice.NO.ordinal()],
         weightsByChoice[Choice.ABSTAIN.ordinal()],
         weightsByChoice[Choice.BLANK.ordinal()],
-        epoch.getRequiredWeight(epoch.findType(signed.proposal().type()).orElseThrow()),
+        epoch.getRequiredWeight(signed.proposal()),
         snapshot.totalWeight(),
         votes);
   }

@@ -33,47 +33,9 @@ public sealed interface SnapshotChange extends Encodable {
    * {@link IllegalArgumentException} if a change names an unknown ID or the result is invalid.
    */
   static Snapshot applyAll(Snapshot base, long epoch, Iterable<SnapshotChange> changes) {
-    Map<String, MemberInfo> members = new HashMap<>();
-    Map<String, NodeInfo> nodes = new HashMap<>();
-    base.members().forEach(member -> members.put(member.memberId(), member));
-    base.nodes().forEach(node -> nodes.put(node.nodeId(), node));
-    int rulesVersion = base.rulesVersion();
-    Map<String, ProposalType> types = new HashMap<>();
-    base.charter()
-        .ifPresent(charter -> charter.types().forEach(type -> types.put(type.name(), type)));
-    Optional<Quotas> quotas = base.charter().map(Charter::quotas);
-    for (SnapshotChange change : changes) {
-      switch (change) {
-        case SetRulesVersion(int nextVersion) -> {
-          checkArgument(
-              nextVersion > rulesVersion,
-              "rules_version must be above %s, got %s",
-              rulesVersion,
-              nextVersion);
-          rulesVersion = nextVersion;
-        }
-        case PutType(ProposalType type) -> types.put(type.name(), type);
-        case SetQuotas(Quotas nextQuotas) -> quotas = Optional.of(nextQuotas);
-        case SetWeight(String nodeId, int weight) ->
-            checkArgument(
-                nodes.computeIfPresent(nodeId, (_, node) -> node.withWeight(weight)) != null,
-                "unknown node_id %s",
-                nodeId);
-        case PutNode(NodeInfo node) -> nodes.put(node.nodeId(), node);
-        case RemoveNode(String nodeId) ->
-            checkArgument(nodes.remove(nodeId) != null, "unknown node_id %s", nodeId);
-        case PutMember(MemberInfo member) -> members.put(member.memberId(), member);
-        case RemoveMember(String memberId) ->
-            checkArgument(members.remove(memberId) != null, "unknown member_id %s", memberId);
-      }
-    }
-    checkArgument(types.isEmpty() == quotas.isEmpty(), "a charter needs both types and quotas");
-    return new Snapshot(
-        rulesVersion,
-        epoch,
-        members.values(),
-        nodes.values(),
-        quotas.map(value -> Charter.create(types.values(), value)));
+    SnapshotDraft draft = new SnapshotDraft(base);
+    changes.forEach(draft::applyChange);
+    return draft.toSnapshot(epoch);
   }
 
   /**

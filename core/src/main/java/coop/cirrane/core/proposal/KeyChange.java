@@ -1,5 +1,7 @@
 package coop.cirrane.core.proposal;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One change of a proposal. {@link Proposal} checks the limits of the components.
  *
@@ -14,5 +16,11 @@ public record KeyChange(String type, String key, String value, long expectedVers
 
   public KeyChange withExpectedVersion(long version) {
     return new KeyChange(type, key, value, version);
+  }
+
+
+  /** A null argument matches everything. */
+  public boolean matches(@Nullable String expectedType, @Nullable String expectedKey) {
+    return (expectedType == null || expectedType.equals(type)) && (expectedKey == null || expectedKey.equals(key));
   }
 }

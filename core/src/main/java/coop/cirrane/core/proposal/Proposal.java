@@ -228,8 +228,14 @@ public final class Proposal implements Encodable {
 
   public Optional<KeyChange> findChange(String type, String key) {
     return changes().stream()
-        .filter(change -> change.type().equals(type) && change.key().equals(key))
-        .findFirst();
+        .filter(change -> change.matches(type, key)).findFirst();
+  }
+
+  /** Returns whether one change has both {@code type} and {@code key}; null matches everything. */
+  public boolean hasChange(@Nullable String type, @Nullable String key) {
+    return changeCount == 1
+        ? (type == null || type.equals(type())) && (key == null || key.equals(key()))
+        : changes().stream().anyMatch(change -> change.matches(type, key));
   }
 
   /** Returns the distinct types of the changes, in the order of their first use. */
@@ -289,14 +295,10 @@ public final class Proposal implements Encodable {
     return keyByteCount;
   }
 
-  /** Returns the length of the first change's value. */
-  public int valueByteCount() {
-    return valueByteCount;
-  }
 
-  /** Returns the length of the further changes, the rationale and the effective time, or 0. */
-  public int extensionByteCount() {
-    return encoding.length - getExtensionOffset();
+  /** Returns the length of the value together with any further changes, rationale and time. */
+  public int valueByteCount() {
+    return valueByteCount + encoding.length - getExtensionOffset();
   }
 
   public long deadlineMs() {

@@ -1,5 +1,8 @@
 package coop.cirrane.ledger.archive;
 
+import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.ledger.table.KeyValue;
+import java.util.Map;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -9,6 +12,7 @@ import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -53,10 +57,42 @@ public interface LedgerArchive {
   List<EntryDetails> readEntryDetails(long fromIndex, int maxCount);
 
   /** Returns the matching entries from {@code fromIndex} on, in ledger order. */
-  EntryPage listEntries(EntryFilter filter, long fromIndex, int maxCount);
+  default EntryPage listEntries(EntryFilter filter, long fromIndex, int maxCount) {
+    return listEntries(filter, fromIndex, Long.MAX_VALUE, maxCount);
+  }
+
+  /** Returns the first matching entries in [{@code fromIndex}, {@code endIndex}). */
+  EntryPage listEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount);
+
+  /**
+   * Returns the last matching entries in [{@code fromIndex}, {@code endIndex}), in ledger order. The
+   * page's next index is the {@code endIndex} of the page before it.
+   */
+  EntryPage listLastEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount);
+
+  /** Returns the index of the first entry at or after {@code timeMs}, or the ledger size. */
+  long findFirstIndexAt(long timeMs);
+
+  /** Returns the highest version of a key. Its entry can be newer than the latest head. */
+  Optional<KeyValue> findLatestValue(String type, String key);
+
+  /** Returns the highest versions of the keys with {@code prefix}, from {@code fromKey} on. */
+  SequencedMap<String, KeyValue> listLatestValues(String type, String prefix, String fromKey, int maxCount);
+
+  /**
+   * Returns the highest version up to the latest head whose time has come: one with an effective
+   * time of at most {@code maxEffectiveMs}, or without one and with an entry time of at most {@code
+   * maxEntryTimeMs}.
+   *
+   * @param latest the result of {@link #findLatestValue}
+   */
+  Optional<KeyValue> findValueInForce(String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs);
 
   /** Returns all ballots that the chain holds for a decision, late ones included, by node index. */
   ChoiceVector readRecordedChoices(long ledgerIndex);
+
+  /** Returns the counted and the late ballots of each decision among {@code entries}, by index. */
+  Map<Long, EntryBallots> readBallots(List<Entry> entries);
 
   List<Digest> proveInclusion(long ledgerIndex, long ledgerSize);
 

@@ -1,5 +1,7 @@
 package coop.cirrane.ledger.execution;
 
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -36,6 +38,7 @@ final class NewBatch {
   private final Admissions admissions;
   private int byteCount;
   private int governanceCount;
+  private int furtherChangeCount;
 
   NewBatch(
       ChainState parent,
@@ -81,7 +84,13 @@ final class NewBatch {
     if (isFull()) {
       return Optional.of("the batch is full, or the block is a boundary block");
     }
-    boolean isGovernance = Governance.isGovernanceType(signed.proposal().firstType());
+    int furtherCount = signed.proposal().changeCount() - 1;
+    if (signed.proposal().isExtended()
+        && (byteCount + LedgerLimits.getByteCount(signed) > LedgerLimits.MAX_BATCH_BYTES
+            || furtherChangeCount + furtherCount > LedgerLimits.MAX_FURTHER_CHANGES_PER_BATCH)) {
+      return Optional.of("the batch is too full for the bytes or the changes of the proposal");
+    }
+    boolean isGovernance = isGovernance(signed.proposal());
     if (isGovernance && governanceCount == LedgerLimits.MAX_GOVERNANCE_PROPOSALS_PER_BLOCK) {
       return Optional.of("the block holds MAX_GOVERNANCE_PROPOSALS_PER_BLOCK governance proposals");
     }
@@ -97,8 +106,18 @@ final class NewBatch {
     proposals.add(signed);
     admissions.addProposal(signed, timestampMs);
     byteCount += LedgerLimits.getByteCount(signed);
+    furtherChangeCount += furtherCount;
     governanceCount += isGovernance ? 1 : 0;
     return Optional.empty();
+  }
+
+  private boolean isGovernance(Proposal proposal) {
+    for (String type : proposal.types()) {
+      if (ProposalType.isGovernance(type, parent.epoch().rulesVersion())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<SignedProposal> getAddedProposals() {

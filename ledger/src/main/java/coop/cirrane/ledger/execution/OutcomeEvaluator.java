@@ -17,7 +17,7 @@ import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
 import coop.cirrane.ledger.state.Overlay;
-import coop.cirrane.ledger.state.PendingChanges;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.StateKeys;
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class OutcomeEvaluator {
   final List<DecidedProposal> decisions = new ArrayList<>();
   final PendingChanges pendingChanges;
+  private final ProposalApplier applier;
   private final ChainState parent;
   private final Overlay overlay;
   private final EntryLog.Appender appender;
@@ -55,7 +56,8 @@ final class OutcomeEvaluator {
     this.appender = appender;
     this.timestampMs = timestampMs;
     this.expiryTimeMs = expiryTimeMs;
-    pendingChanges = new PendingChanges(parent);
+    pendingChanges = parent.copyPendingChanges();
+    applier = new ProposalApplier(overlay, pendingChanges, parent.epoch().isVersion1() ? 0 : timestampMs);
     for (ProposalType type : parent.epoch().types()) {
       requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
     }
@@ -144,50 +146,26 @@ final class OutcomeEvaluator {
       SignedProposal signed,
       Outcome outcome,
       Digest ballotsHash) {
-    Application application =
-        outcome == Outcome.PASSED ? applyProposal(signed.proposal()) : Application.NONE;
+    ProposalApplier.Result application =
+        outcome == Outcome.PASSED ? applier.applyProposal(signed.proposal(), appender.getNextIndex()) : ProposalApplier.Result.NONE;
     Tally tally = update.getTally();
     Entry entry =
         appender.appendEntry(
             new Entry.Decision(
                 signed.id(),
-                application.refusal.isEmpty() ? outcome : Outcome.SUPERSEDED,
-                application.refusal,
+                application.refusal().isEmpty() ? outcome : Outcome.SUPERSEDED,
+                application.refusal(),
                 update.batch.hash(),
                 position,
                 ballotsHash,
                 tally.getWeight(position, Choice.YES),
                 tally.getWeight(position, Choice.NO),
                 tally.getWeight(position, Choice.ABSTAIN),
-                application.keyVersion));
+                application.keyVersion(), application.furtherKeyVersions()));
     Withdrawal withdrawal =
         outcome == Outcome.WITHDRAWN ? update.withdrawalsByPosition.get(position) : null;
     decisions.add(
         new DecidedProposal(
-            entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex));
-  }
-
-  /** The result of applying an approved proposal; {@code refusal} is empty if it took effect. */
-  private record Application(String refusal, long keyVersion, long previousIndex) {
-    static final Application NONE = new Application("", 0, -1);
-  }
-
-  private Application applyProposal(Proposal proposal) {
-    byte[] key = StateKeys.forValue(proposal.type(), proposal.key());
-    Digest keyHash = Digest.hash(key);
-    KeyVersion previous = overlay.getVersion(key, keyHash);
-    Optional<String> refusal = pendingChanges.applyProposal(proposal, previous.version());
-    if (refusal.isPresent()) {
-      return new Application(refusal.get(), 0, -1);
-    }
-    KeyVersion next = new KeyVersion(previous.version() + 1, appender.getNextIndex());
-    overlay.putVersion(keyHash, next);
-    byte[] row = KeyValue.encodeRow(proposal, next);
-    if (previous.version() == 0) {
-      overlay.insertRow(key, row);
-    } else {
-      overlay.updateRow(key, row);
-    }
-    return new Application("", next.version(), previous.ledgerIndex());
+            entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex()));
   }
 }

@@ -27,7 +27,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
-import coop.cirrane.ledger.state.PendingChanges;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.Optional;
@@ -124,7 +124,7 @@ public final class StateMachine implements Ledger {
                 .nextSnapshotHash()
                 .equals(
                     Version1Rules.upgradeSnapshot(
-                            state.context.genesis, new PendingChanges(state).getSnapshot())
+                            state.context.genesis, state.copyPendingChanges().getSnapshot())
                         .hash());
     return new BlockAssembler(
             state, header.view(), header.leaderIndex(), header.timestampMs(), isUpgrade)

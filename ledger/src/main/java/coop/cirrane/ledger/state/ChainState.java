@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.state;
 
+import coop.cirrane.ledger.governance.PendingChanges;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Collections2;
@@ -239,9 +240,8 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
-  public Optional<String> findSupersededReason(Proposal proposal) {
-    long keyVersion = findValue(proposal.type(), proposal.key()).map(KeyValue::version).orElse(0L);
-    return new PendingChanges(this).applyProposal(proposal, keyVersion);
+  public PendingChanges copyPendingChanges() {
+    return new PendingChanges(epoch.snapshot(), root.pendingChanges(), context.scheme);
   }
 
   public Optional<Location> findLocation(Digest proposalId) {

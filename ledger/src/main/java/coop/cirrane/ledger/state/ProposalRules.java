@@ -1,5 +1,9 @@
 package coop.cirrane.ledger.state;
 
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import static com.google.common.base.Preconditions.checkArgument;
 import com.google.errorprone.annotations.FormatMethod;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -18,31 +22,28 @@ import org.jspecify.annotations.Nullable;
 public final class ProposalRules {
   private ProposalRules() {}
 
-  /** Returns why the value does not suit the proposal's type. Needs no state; thread-safe. */
+  /** Returns why a value does not suit its type under the latest rules. Thread-safe. */
   public static Optional<Rejection> checkValue(Proposal proposal) {
-    if (proposal.isExtended()) {
-      return reject(Rejection.Code.INVALID_VALUE, "the ledger accepts no extended proposal");
-    }
-    try {
-      JsonSyntax.checkValue(proposal.value());
-      if (Governance.isGovernanceType(proposal.type())) {
-        Governance.parseEffect(proposal);
-      }
-      return Optional.empty();
-    } catch (IllegalArgumentException e) {
-      return reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage());
-    }
+    return checkValue(proposal, RulesVersion.LATEST);
   }
 
-  /**
-   * Returns the edit of {@code snapshot} that the proposal makes, if its type makes one. Throws
-   * {@link IllegalArgumentException} if the edit does not apply.
-   */
-  public static Optional<SnapshotChange> findChange(
-      Proposal proposal, Snapshot snapshot, SignatureScheme scheme) {
-    return Governance.isGovernanceType(proposal.type())
-        ? Optional.of(Governance.parseEffect(proposal).createChange(snapshot, scheme))
-        : Optional.empty();
+  private static Optional<Rejection> checkValue(Proposal proposal, int rulesVersion) {
+    boolean hasEffectiveTime = proposal.effectiveMs().isPresent();
+    for (KeyChange change : proposal.changes()) {
+      try {
+        JsonSyntax.checkValue(change.value());
+        Governance.checkForm(change, rulesVersion);
+        checkArgument(
+            !hasEffectiveTime || !ProposalType.isGovernance(change.type(), rulesVersion),
+            "a %s applies at the next epoch, so its proposal cannot have an effective time",
+            change.type());
+      } catch (IllegalArgumentException e) {
+        return proposal.changeCount() == 1
+            ? reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage())
+            : reject(Rejection.Code.INVALID_VALUE, "%s %s: %s", change.type(), change.key(), e.getMessage());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Checks everything except the quotas. */
@@ -79,10 +80,18 @@ public final class ProposalRules {
           proposal.memberId(),
           state.epoch().number());
     }
-    if (state.epoch().findType(proposal.firstType()).isEmpty()) {
-      return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", proposal.firstType());
+    if (proposal.isExtended() && state.epoch().isVersion1()) {
+      return reject(
+          Rejection.Code.UNAVAILABLE,
+          "several changes, a rationale and an effective time need rules version 2, but epoch %s has version 1",
+          state.epoch().number());
     }
-    return checkValue(proposal);
+    for (String type : proposal.types()) {
+      if (state.epoch().findType(type).isEmpty()) {
+        return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", type);
+      }
+    }
+    return checkValue(proposal, state.epoch().rulesVersion());
   }
 
   @FormatMethod

@@ -1,10 +1,16 @@
 package coop.cirrane.ledger.table;
 
+import java.util.Arrays;
+import com.google.common.collect.Comparators;
+import java.util.LinkedHashMap;
+import java.nio.charset.StandardCharsets;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.proposal.Proposal;
 import java.util.Optional;
+import java.util.SequencedMap;
+import com.google.common.primitives.Bytes;
 import java.util.OptionalLong;
 
 /**
@@ -30,6 +36,22 @@ public record KeyValue(
         .map(row -> ByteReader.decode(row, KeyValue::read));
   }
 
+  /** Reads the keys with {@code prefix} from {@code fromKey} on, in the order of their bytes. */
+  public static SequencedMap<String, KeyValue> list(StateReader store, String type, String prefix, String fromKey, int maxCount) {
+    int keyOffset = StateKeys.forValue(type, "").length;
+    byte[] prefixKey = StateKeys.forValue(type, prefix);
+    SequencedMap<String, KeyValue> values = new LinkedHashMap<>();
+    StateTable.openActive(store)
+        .scanState(
+            Comparators.max(prefixKey, StateKeys.forValue(type, fromKey), Arrays::compareUnsigned),
+            Bytes.concat(prefixKey, new byte[] {(byte) 0xff}), // UTF-8 never holds this byte.
+            (key, row) -> {
+              values.put(new String(key, keyOffset, key.length - keyOffset, StandardCharsets.UTF_8), ByteReader.decode(row, KeyValue::read));
+              return values.size() < maxCount;
+            });
+    return values;
+  }
+
   private static KeyValue read(ByteReader reader) {
     long version = reader.readLong();
     long ledgerIndex = reader.readLong();
@@ -49,14 +71,13 @@ public record KeyValue(
     return new KeyVersion(reader.readLong(), reader.readLong());
   }
 
-  /** Returns the row that holds the value of {@code proposal}. */
-  public static byte[] encodeRow(Proposal proposal, KeyVersion version) {
-    int valueByteCount = proposal.valueByteCount();
-    return new ByteWriter(
-            2 * Long.BYTES + ByteWriter.getCountLength(valueByteCount) + valueByteCount)
-        .writeLong(version.version())
-        .writeLong(version.ledgerIndex())
-        .writeString(proposal.value())
-        .toBytes();
+  /** Returns the row of this value. The times follow the value, if there are any. */
+  public byte[] encodeRow() {
+    ByteWriter writer = new ByteWriter(4 * Long.BYTES + 3 + value.length()).writeLong(version).writeLong(ledgerIndex).writeString(value);
+    if (changedMs > 0 || effectiveMs.isPresent()) {
+      writer.writeLong(changedMs);
+      effectiveMs.ifPresent(writer::writeLong);
+    }
+    return writer.toBytes();
   }
 }

@@ -1,5 +1,11 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.api.EntryBallots;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import java.util.function.Supplier;
+import coop.cirrane.core.api.TimeRange;
+import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Stopwatch;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.EntryList;
@@ -58,26 +64,43 @@ final class EntryRoutes {
   private ApiResponse listEntries(ApiRequest request, EntryFilter filter)
       throws InterruptedException {
     long fromIndex = request.getIndex("from", 0);
+    long beforeIndex = request.getIndex("before", -1);
+    TimeRange period = new TimeRange(request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
     int pageSize = request.getPageSize();
     long knownEpoch = request.getKnownEpoch();
+    String ballotsText = request.findText("ballots").orElse("false");
+    checkArgument(ballotsText.matches("true|false"), "ballots must be true or false, got \"%s\"", ballotsText);
+    boolean hasBallots = ballotsText.equals("true");
+    Supplier<EntryPage> search = () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
     monitor.awaitEntry(fromIndex, request.getWaitMs());
     // The last page is read again after the barrier, so that a waiting request holds no entries.
     Optional<ApiResponse> innerPage =
-        gateway.runQuery(
-            request,
-            () ->
-                Optional.of(searchEntries(filter, fromIndex, pageSize))
-                    .filter(page -> page.nextIndex().isPresent())
-                    .map(page -> ApiResponse.createJson(createList(page, knownEpoch))));
+        beforeIndex > archive.getLedgerSize()
+            ? Optional.empty()
+            : gateway.runQuery(
+                request,
+                () ->
+                    Optional.of(search.get())
+                        .filter(page -> beforeIndex >= 0 || page.nextIndex().isPresent())
+                        .map(page -> ApiResponse.createJson(createList(page, knownEpoch, hasBallots))));
     if (innerPage.isPresent()) {
       return innerPage.get();
     }
     gateway.awaitBarrier();
-    return gateway.runQuery(
-        request,
-        () ->
-            ApiResponse.createJson(
-                createList(searchEntries(filter, fromIndex, pageSize), knownEpoch)));
+    return gateway.runQuery(request, () -> ApiResponse.createJson(createList(search.get(), knownEpoch, hasBallots)));
+  }
+
+  /** A {@code beforeIndex} of -1 selects the first matches, and any other the last ones before it. */
+  private EntryPage searchPeriod(EntryFilter filter, TimeRange period, long fromIndex, long beforeIndex, int maxCount) {
+    // The end comes first, so that an entry that commits meanwhile is outside the range.
+    long endIndex = period.untilMs() == Long.MAX_VALUE ? archive.getLedgerSize() : archive.findFirstIndexAt(period.untilMs());
+    long startIndex = period.sinceMs() == 0 ? fromIndex : Math.max(fromIndex, archive.findFirstIndexAt(period.sinceMs()));
+    if (startIndex >= endIndex) {
+      return new EntryPage(List.of(), OptionalLong.empty());
+    }
+    return beforeIndex < 0
+        ? archive.listEntries(filter, startIndex, endIndex, maxCount)
+        : archive.listLastEntries(filter, startIndex, Math.min(beforeIndex, endIndex), maxCount);
   }
 
   private EntryPage searchEntries(EntryFilter filter, long fromIndex, int maxCount) {
@@ -86,7 +109,7 @@ final class EntryRoutes {
         : archive.listEntries(filter, fromIndex, maxCount);
   }
 
-  private EntryList createList(EntryPage page, long knownEpoch) {
+  private EntryList createList(EntryPage page, long knownEpoch, boolean hasBallots) {
     List<EntryDetails> entries = page.entries();
     int count = entries.size();
     OptionalLong next = page.nextIndex();
@@ -95,6 +118,7 @@ final class EntryRoutes {
       return new EntryList(List.of(), nextIndex, null);
     }
     Head head = archive.findLatestHead().orElseThrow();
+    Map<Long, EntryBallots> ballotsByIndex = hasBallots ? archive.readBallots(Lists.transform(entries, EntryDetails::entry)) : Map.of();
     List<ProvenEntry> proven = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       long ledgerIndex = entries.get(index).entry().index();
@@ -103,7 +127,7 @@ final class EntryRoutes {
       proven.add(
           toProvenEntry(
               entries.get(index),
-              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize())));
+              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize()), ballotsByIndex.get(ledgerIndex)));
     }
     return new EntryList(
         proven,
@@ -113,12 +137,12 @@ final class EntryRoutes {
   }
 
   private static ProvenEntry toProvenEntry(
-      EntryDetails details, @Nullable List<Digest> inclusionPath) {
+      EntryDetails details, @Nullable List<Digest> inclusionPath, @Nullable EntryBallots ballots) {
     return new ProvenEntry(
         details.entry(),
         details.proposal().orElse(null),
         details.evidence().orElse(null),
-        inclusionPath);
+inclusionPath, ballots);
   }
 
   private ApiResponse streamEvents(ApiRequest request) {
@@ -166,7 +190,7 @@ final class EntryRoutes {
       text.append("id: ")
           .append(details.entry().index())
           .append("\nevent: entry\ndata: ")
-          .append(new String(Json.toBytes(toProvenEntry(details, null)), StandardCharsets.UTF_8))
+          .append(new String(Json.toBytes(toProvenEntry(details, null, null)), StandardCharsets.UTF_8))
           .append("\n\n");
     }
     nextIndex.accumulateAndGet(page.nextIndex().orElse(ledgerSize), Math::max);

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The routes that return heads, proofs, epochs, blocks and values. */
+/** The routes that return heads, proofs, epochs and blocks. */
 final class LedgerRoutes {
   private static final int MAX_SEGMENT_BYTES = 2 << 20;
 
@@ -45,7 +45,7 @@ final class LedgerRoutes {
     router.addPublicRoute("GET", "/v1/proofs/consistency", this::getConsistencyProof);
     router.addPublicRoute("GET", "/v1/epochs/{epoch}", this::getEpoch);
     router.addPublicRoute("GET", "/v1/blocks", this::getBlocks);
-    router.addPublicRoute("GET", "/v1/values", this::getValue);
+    new ValueRoutes(archive, gateway).register(router);
   }
 
   /**
@@ -136,40 +136,6 @@ final class LedgerRoutes {
             () ->
                 new HistoryUnavailableException(
                     "this node does not hold the block at height " + height));
-  }
-
-  private ApiResponse getValue(ApiRequest request) throws InterruptedException {
-    String type = request.getText("type");
-    String key = request.getText("key");
-    long knownEpoch = request.getKnownEpoch();
-    node.genesis().getType(type);
-    checkArgument(
-        Utf8.encodedLength(key) <= Limits.MAX_KEY_BYTES,
-        "key must have at most %s bytes",
-        Limits.MAX_KEY_BYTES);
-    gateway.awaitBarrier();
-    KeyValue value =
-        gateway
-            .readState(state -> state.findValue(type, key))
-            .orElseThrow(
-                () ->
-                    new ApiException(
-                        ErrorCode.NOT_FOUND,
-                        "no passed " + type + " proposal has set the key \"" + key + "\""));
-    Head head =
-        archive
-            .findLatestHead()
-            .filter(latest -> latest.header().ledgerSize() > value.ledgerIndex())
-            .orElseThrow(() -> new HistoryUnavailableException("this node is catching up"));
-    return gateway.runQuery(
-        request,
-        () ->
-            ApiResponse.createJson(
-                new ValueResponse(
-                    value.value(),
-                    value.version(),
-                    value.ledgerIndex(),
-                    archive.createReceipt(value.ledgerIndex(), head, knownEpoch))));
   }
 
   /** Final data needs no read barrier, but its absence does. */

@@ -1,5 +1,7 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.ledger.governance.PendingChanges;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
@@ -61,47 +63,58 @@ final class OpenProposalRoutes {
     router.addPublicRoute("GET", "/v1/proposals/{proposal_id}/tally", this::getTally);
   }
 
-  private ApiResponse previewProposal(ApiRequest request) {
+  /** What a dry run needs of the finalized state. */
+  private record PreviewState(Epoch epoch, PendingChanges pendingChanges) {}
+
+  private ApiResponse previewProposal(ApiRequest request) throws InterruptedException {
     SignedProposal unsigned = new SignedProposal(request.parseBody(Proposal.class), NO_SIGNATURE);
     gateway.awaitBarrier();
-    return ApiResponse.createJson(gateway.readState(state -> forecastEffect(state, unsigned)));
+    PreviewState preview = gateway.readState(state -> checkProposal(state, unsigned));
+    // Reading the keys and checking new nodes' keys is too slow for the replica thread.
+    return gateway.runQuery(request, () -> ApiResponse.createJson(forecastEffect(preview, unsigned.proposal())));
   }
 
-  private static DryRunResult forecastEffect(LedgerState state, SignedProposal unsigned) {
+  private static PreviewState checkProposal(LedgerState state, SignedProposal unsigned) {
     state
         .checkProposal(unsigned, System.currentTimeMillis())
         .ifPresent(
             rejection -> {
               throw new ApiException(ApiErrors.fromRejection(rejection));
             });
-    Proposal proposal = unsigned.proposal();
-    Optional<KeyValue> current = state.findValue(proposal.type(), proposal.key());
-    Epoch epoch = state.epoch();
+    return new PreviewState(state.epoch(), state.copyPendingChanges());
+  }
+
+  private DryRunResult forecastEffect(PreviewState preview, Proposal proposal) {
+    List<KeyChange> changes = proposal.changes();
+    List<DryRunResult.Key> keys = new ArrayList<>();
+    long valueLength = 0;
+    for (KeyChange change : changes) {
+      Optional<KeyValue> current = archive.findLatestValue(change.type(), change.key());
+      String value = valueLength < ApiLimits.MAX_PAGE_VALUE_BYTES ? current.map(KeyValue::value).orElse(null) : null;
+      keys.add(new DryRunResult.Key(change.type(), change.key(), current.map(KeyValue::version).orElse(0L), value));
+      valueLength += value == null ? 0 : value.length();
+    }
+    Epoch epoch = preview.epoch;
     return new DryRunResult(
         epoch.number(),
-        epoch.getRequiredWeight(epoch.getType(proposal.type())),
+        epoch.getRequiredWeight(proposal),
         epoch.snapshot().totalWeight(),
-        current.map(KeyValue::version).orElse(0L),
-        current.map(KeyValue::value).orElse(null),
-        state.findSupersededReason(proposal).orElse(null));
+        keys.getFirst().currentVersion(),
+        keys.getFirst().currentValue(),
+        preview.pendingChanges.applyChanges(changes, index -> keys.get(index).currentVersion()).orElse(null),
+        keys.size() > 1 ? keys : null);
   }
 
   private ApiResponse listOpenProposals(ApiRequest request) {
     long cursor = request.getIndex("from", 0);
     int pageSize = request.getPageSize();
-    Predicate<Proposal> filter =
-        createFilter(request, "member_id", Proposal::memberId)
-            .and(createFilter(request, "type", Proposal::type))
-            .and(createFilter(request, "key", Proposal::key));
+    Optional<String> memberId = request.findText("member_id");
+    String type = request.findText("type").orElse(null);
+    String key = request.findText("key").orElse(null);
+    Predicate<Proposal> filter = proposal -> memberId.map(proposal.memberId()::equals).orElse(true) && proposal.hasChange(type, key);
     gateway.awaitBarrier();
     return ApiResponse.createJson(
         gateway.readState(state -> readOpenPage(state, cursor, pageSize, filter)));
-  }
-
-  private static Predicate<Proposal> createFilter(
-      ApiRequest request, String name, Function<Proposal, String> getField) {
-    Optional<String> expected = request.findText(name);
-    return proposal -> expected.isEmpty() || expected.get().equals(getField.apply(proposal));
   }
 
   /** A cursor is the opening height times the greatest batch size, plus the position. */
@@ -134,7 +147,7 @@ final class OpenProposalRoutes {
         SignedProposal signed = batch.proposals().get(position);
         if (!batch.isDecided(position) && filter.test(signed.proposal())) {
           items.add(new OpenProposalList.Item(signed.id(), signed));
-          valueByteCount += Utf8.encodedLength(signed.proposal().value());
+          valueByteCount += signed.proposal().valueByteCount();
         }
       }
     }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.epoch.ProposalType;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.api.ApiError;
@@ -212,6 +213,9 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   private void checkSignature(SignedProposal signed, boolean isKnownValid) {
+    if (signed.proposal().isExtended() || signed.proposal().firstType().equals(ProposalType.CHARTER_CHANGE)) {
+      throw new ApiException(ErrorCode.INVALID_VALUE, "ballot policies cannot judge this form of proposal yet");
+    }
     if (!isKnownValid && !signed.verify(node.scheme(), node.genesis().ledgerId())) {
       throw new ApiException(
           ErrorCode.INVALID_SIGNATURE,

@@ -1,5 +1,8 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.proposal.KeyChange;
+import java.util.OptionalLong;
+import coop.cirrane.core.entry.Outcome;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.EpochTransition;
@@ -45,6 +48,9 @@ final class BlockIndexer {
         rows.add(
             new StateChange.Put(
                 IndexKeys.forProposal(decision.proposalId()), Longs.toByteArray(entry.index())));
+        if (decision.outcome() == Outcome.PASSED) {
+          addDatedVersions(entry.index(), proposal, rows);
+        }
       }
       EntryTags entryTags = EntryTags.forEntry(entry, proposal);
       tags.add(entryTags);
@@ -80,6 +86,15 @@ final class BlockIndexer {
   static StateChange createRow(EpochTransition transition) {
     return new StateChange.Put(
         IndexKeys.forTransition(transition.closingHead().header().epoch()), transition.encode());
+  }
+
+  private static void addDatedVersions(long ledgerIndex, Proposal proposal, List<StateChange> rows) {
+    OptionalLong effectiveMs = proposal.effectiveMs();
+    if (effectiveMs.isPresent()) {
+      for (KeyChange change : proposal.changes()) {
+        rows.add(new StateChange.Put(IndexKeys.forDatedVersion(change.type(), change.key(), ledgerIndex), Longs.toByteArray(effectiveMs.getAsLong())));
+      }
+    }
   }
 
   private void addPostings(long chunk, long[] terms, List<StateChange> rows) {

@@ -1,5 +1,9 @@
 package coop.cirrane.node.storage;
 
+import java.util.stream.Collectors;
+import coop.cirrane.core.api.EntryBallots;
+import java.util.HashMap;
+import coop.cirrane.ledger.table.KeyValue;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
@@ -26,6 +30,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -112,9 +117,35 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public EntryPage listEntries(EntryFilter filter, long fromIndex, int maxCount) {
+  public EntryPage listEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount) {
     checkPage(fromIndex, maxCount);
-    return new EntrySearch(store, filter, fromIndex, maxCount).findPage(getLedgerSize());
+    return new EntrySearch(store, filter, fromIndex, maxCount).findPage(Math.min(endIndex, getLedgerSize()));
+  }
+
+  @Override
+  public EntryPage listLastEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount) {
+    checkPage(fromIndex, maxCount);
+    return new ReverseEntrySearch(store, new EntryReader(store), filter, maxCount).findPage(fromIndex, Math.min(endIndex, getLedgerSize()));
+  }
+
+  @Override
+  public long findFirstIndexAt(long timeMs) {
+    return new EntryReader(store).findFirstIndexAt(timeMs, getLedgerSize());
+  }
+
+  @Override
+  public Optional<KeyValue> findLatestValue(String type, String key) {
+    return KeyValue.find(store, type, key);
+  }
+
+  @Override
+  public SequencedMap<String, KeyValue> listLatestValues(String type, String prefix, String fromKey, int maxCount) {
+    return KeyValue.list(store, type, prefix, fromKey, maxCount);
+  }
+
+  @Override
+  public Optional<KeyValue> findValueInForce(String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
+    return new ValueHistory(store, type, key, getLedgerSize()).findInForce(latest, maxEntryTimeMs, maxEffectiveMs);
   }
 
   @Override
@@ -129,6 +160,30 @@ final class DiskLedgerArchive implements LedgerArchive {
             decision.position(),
             Long.MAX_VALUE)
         .choicesByNode();
+  }
+
+  @Override
+  public Map<Long, EntryBallots> readBallots(List<Entry> entries) {
+    Map<Long, EntryBallots> ballotsByIndex = new HashMap<>();
+    EntryReader reader = new EntryReader(store);
+    Map<Digest, List<Entry>> entriesByBatch =
+        entries.stream()
+            .filter(entry -> entry.content() instanceof Entry.Decision)
+            .collect(Collectors.groupingBy(entry -> ((Entry.Decision) entry.content()).openingHash(), LinkedHashMap::new, Collectors.toList()));
+    entriesByBatch.forEach(
+        (openingHash, decisions) -> {
+          var records = reader.readRecords(reader.getOpeningBlock(openingHash), Long.MAX_VALUE);
+          for (Entry entry : decisions) {
+            Entry.Decision decision = (Entry.Decision) entry.content();
+            Snapshot snapshot = getSnapshot(entry.epoch());
+            ballotsByIndex.put(
+                entry.index(),
+                EntryBallots.create(
+                    BallotColumn.count(snapshot, records, decision).choicesByNode(),
+                    BallotColumn.count(snapshot, records, decision.position(), Long.MAX_VALUE).choicesByNode()));
+          }
+        });
+    return ballotsByIndex;
   }
 
   @Override

@@ -75,6 +75,25 @@ final class EntryReader implements MerkleNodeSource {
     }
   }
 
+  /** Returns the first entry at or after {@code timeMs}, or {@code ledgerSize}. Times never fall. */
+  long findFirstIndexAt(long timeMs, long ledgerSize) {
+    long heldIndex = Math.min(ledgerSize, store.getManifest().getLastMissing().ledgerSize());
+    long lowIndex = heldIndex;
+    long highIndex = ledgerSize;
+    while (lowIndex < highIndex) {
+      ArchivedBlock archived = getBlockOfEntry((lowIndex + highIndex) >>> 1);
+      if (archived.header().timestampMs() < timeMs) {
+        lowIndex = archived.header().ledgerSize();
+      } else {
+        highIndex = archived.getFirstIndex();
+      }
+    }
+    if (lowIndex == heldIndex) {
+      checkHeld(0, ledgerSize);
+    }
+    return Math.min(lowIndex, ledgerSize);
+  }
+
   Entry getEntry(long ledgerIndex) {
     return getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
   }

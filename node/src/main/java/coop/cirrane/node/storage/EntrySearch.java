@@ -14,35 +14,23 @@ import java.util.OptionalLong;
  * Finds one page of the entries that match a filter, through {@link EntryTags}. Not thread-safe.
  */
 final class EntrySearch {
-  /**
-   * A page ends after this much work. An index row costs 1, and a block read {@link #BLOCK_COST}.
-   */
-  private static final int MAX_COST = 200_000;
-
-  private static final int BLOCK_COST = 200;
-
   private final StateReader index;
   private final EntryReader reader;
-  private final EntryFilter filter;
   private final EntryTags tags;
-  private final int maxCount;
-  private final List<EntryDetails> matches = new ArrayList<>();
+  private final SearchResults results;
   private long nextIndex;
-  private int cost;
-  private long valueByteCount;
 
   EntrySearch(DiskLedgerStore store, EntryFilter filter, long fromIndex, int maxCount) {
     index = store.getIndex();
     reader = new EntryReader(store);
-    this.filter = filter;
     tags = EntryTags.forFilter(filter);
-    this.maxCount = maxCount;
+    results = new SearchResults(reader, filter, maxCount);
     nextIndex = fromIndex;
   }
 
   EntryPage findPage(long ledgerSize) {
     reader.checkHeld(nextIndex, ledgerSize);
-    while (nextIndex < ledgerSize && hasCapacity()) {
+    while (nextIndex < ledgerSize && results.hasCapacity()) {
       long chunk = nextIndex / EntryTags.CHUNK_ENTRY_COUNT;
       long postedChunk = findPostedChunk(chunk, ledgerSize / EntryTags.CHUNK_ENTRY_COUNT + 1);
       if (postedChunk > chunk) {
@@ -60,15 +48,7 @@ final class EntrySearch {
       }
     }
     return new EntryPage(
-        matches, nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());
-  }
-
-  private boolean hasCapacity() {
-    return !isPageFull() && cost < MAX_COST;
-  }
-
-  private boolean isPageFull() {
-    return matches.size() == maxCount || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES;
+        results.getMatches(), nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());
   }
 
   /**
@@ -85,7 +65,7 @@ final class EntrySearch {
             return false;
           });
       if (chunk[0] > fromChunk) {
-        cost += 20;
+        results.addCost(20);
         return chunk[0];
       }
     }
@@ -100,19 +80,12 @@ final class EntrySearch {
       return false;
     }
 
-    int blockCost = 1;
-    for (; nextIndex < Math.min(endIndex, blockEndIndex) && !isPageFull(); nextIndex++) {
+    for (; nextIndex < Math.min(endIndex, blockEndIndex) && !results.isFull(); nextIndex++) {
       if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))) {
-        blockCost = BLOCK_COST;
-        EntryDetails details = reader.getDetails(nextIndex);
-        if (filter.matches(details)) {
-          matches.add(details);
-          valueByteCount +=
-              details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
-        }
+        results.addCandidate(nextIndex);
       }
     }
-    cost += blockCost;
-    return nextIndex < endIndex && hasCapacity();
+    results.addCost(1);
+    return nextIndex < endIndex && results.hasCapacity();
   }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import java.util.List;
 import com.google.common.hash.Hashing;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.Proposal;
@@ -20,16 +21,32 @@ record EntryTags(long[] terms, long tag, long mask) {
   static final int CHUNK_ENTRY_COUNT = 16_384;
   static final int TAG_BYTES = 6;
 
+  /** The kind bits of a decision with several changes, whose key and type bits mean nothing. */
+  private static final long SEVERAL_CHANGES = forKindBits(3);
+
+  private static final long DECISION = forKindBits(EntryFilter.Kind.DECISION.ordinal());
+  private static final long KEY_AND_TYPE_MASK = forFilter(new EntryFilter(null, null, "", "", null)).mask;
+
+  private static long forKindBits(long bits) {
+    return bits << (Byte.SIZE * TAG_BYTES - 2);
+  }
+
   static EntryTags forEntry(Entry entry, @Nullable Proposal proposal) {
-    return forFilter(
-        proposal == null
-            ? new EntryFilter(EntryFilter.Kind.of(entry), null, null, null, null)
-            : new EntryFilter(
-                EntryFilter.Kind.DECISION,
-                proposal.memberId(),
-                proposal.type(),
-                proposal.key(),
-                ((Entry.Decision) entry.content()).outcome()));
+    if (proposal == null) {
+      return forFilter(new EntryFilter(EntryFilter.Kind.of(entry), null, null, null, null));
+    }
+    if (proposal.changeCount() == 1) {
+      return forDecision(entry, proposal.memberId(), proposal.type(), proposal.key());
+    }
+    List<EntryTags> all = proposal.changes().stream().map(change -> forDecision(entry, proposal.memberId(), change.type(), change.key())).toList();
+    return new EntryTags(
+        all.stream().flatMapToLong(tags -> Arrays.stream(tags.terms)).distinct().toArray(),
+        all.getFirst().tag | SEVERAL_CHANGES,
+        all.getFirst().mask);
+  }
+
+  private static EntryTags forDecision(Entry entry, String memberId, String type, String key) {
+    return forFilter(new EntryFilter(EntryFilter.Kind.DECISION, memberId, type, key, ((Entry.Decision) entry.content()).outcome()));
   }
 
   static EntryTags forFilter(EntryFilter filter) {
@@ -50,7 +67,11 @@ record EntryTags(long[] terms, long tag, long mask) {
   }
 
   boolean matchesTag(long entryTag) {
-    return (entryTag & mask) == tag;
+    if ((entryTag & SEVERAL_CHANGES) != SEVERAL_CHANGES) {
+      return (entryTag & mask) == tag;
+    }
+    long decisionTag = (entryTag & ~SEVERAL_CHANGES) | DECISION;
+    return ((decisionTag ^ tag) & mask & ~KEY_AND_TYPE_MASK) == 0;
   }
 
   private static final class Builder {

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import java.nio.ByteBuffer;
 
@@ -41,6 +42,16 @@ final class IndexKeys {
   /** Names a chunk of entries in which a search term occurs. */
   static byte[] forPosting(long term, long chunk) {
     return createKey('L', term, chunk);
+  }
+
+  /** Names an entry that set a key with an effective time. A key's newest entry sorts first. */
+  static byte[] forDatedVersion(String type, String key, long ledgerIndex) {
+    Digest hash = new ByteWriter().writeString(type).writeString(key).toDigest();
+    return createKey('V', hash.word0(), hash.word1(), hash.word2(), Long.MAX_VALUE - ledgerIndex);
+  }
+
+  static long readDatedIndex(byte[] key) {
+    return Long.MAX_VALUE - readLastLong(key);
   }
 
   static byte[] forTransition(long epochNumber) {

@@ -1,0 +1,63 @@
+package coop.cirrane.core.api;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.entry.Entry;
+import com.google.common.collect.ImmutableList;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The ballots on a decision. Both texts have one character per node index of the entry's epoch:
+ * {@code -} for none, {@code y}, {@code n} or {@code a}.
+ *
+ * @param counted the ballots that the entry's {@code ballots_hash} commits to
+ * @param late the other nodes' ballots, recorded after the outcome; the node's unverified report
+ */
+public record EntryBallots(String counted, String late) {
+  private static final String CHARACTERS = "-yna";
+  private static final ImmutableList<Choice> CHOICES = ImmutableList.of(Choice.BLANK, Choice.YES, Choice.NO, Choice.ABSTAIN);
+
+  public EntryBallots {
+    checkArgument(counted.length() == late.length(), "counted and late must have the same length");
+    for (int index = 0; index < counted.length(); index++) {
+      checkArgument(
+          CHARACTERS.indexOf(counted.charAt(index)) >= 0
+              && CHARACTERS.indexOf(late.charAt(index)) >= 0
+              && (counted.charAt(index) == '-' || late.charAt(index) == '-'),
+          "node %s must have at most one ballot, as y, n or a",
+          index);
+    }
+  }
+
+  /** {@code recorded} holds the first ballot of each node, counted or not. */
+  public static EntryBallots create(ChoiceVector counted, ChoiceVector recorded) {
+    StringBuilder countedText = new StringBuilder(counted.size());
+    StringBuilder lateText = new StringBuilder(counted.size());
+    for (int index = 0; index < counted.size(); index++) {
+      Choice choice = counted.get(index);
+      countedText.append(toCharacter(choice));
+      lateText.append(toCharacter(choice == Choice.BLANK ? recorded.get(index) : Choice.BLANK));
+    }
+    return new EntryBallots(countedText.toString(), lateText.toString());
+  }
+
+  private static char toCharacter(Choice choice) {
+    return CHARACTERS.charAt(CHOICES.indexOf(choice));
+  }
+
+  /** Returns the counted or late ballot of a node. */
+  public Choice getChoice(int nodeIndex) {
+    return CHOICES.get(CHARACTERS.indexOf((isLate(nodeIndex) ? late : counted).charAt(nodeIndex)));
+  }
+
+  public boolean isLate(int nodeIndex) {
+    return late.charAt(nodeIndex) != '-';
+  }
+
+  /** Returns whether {@code decision} commits to the counted ballots. */
+  public boolean matches(Entry.Decision decision) {
+    return !counted.isEmpty()
+        && Entry.Decision.hashBallots(ChoiceVector.create(counted.length(), index -> isLate(index) ? Choice.BLANK : getChoice(index)))
+            .equals(decision.ballotsHash());
+  }
+}

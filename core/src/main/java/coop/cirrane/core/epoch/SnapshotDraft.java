@@ -1,0 +1,74 @@
+package coop.cirrane.core.epoch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** A mutable copy of a snapshot. Only the result of {@link #toSnapshot} must be valid. */
+public final class SnapshotDraft {
+  private final Map<String, MemberInfo> members = new HashMap<>();
+  private final Map<String, NodeInfo> nodes = new HashMap<>();
+  private final Map<String, ProposalType> types = new HashMap<>();
+  private int rulesVersion;
+  private Optional<Quotas> quotas;
+
+  public SnapshotDraft(Snapshot base) {
+    base.members().forEach(member -> members.put(member.memberId(), member));
+    base.nodes().forEach(node -> nodes.put(node.nodeId(), node));
+    base.charter()
+        .ifPresent(charter -> charter.types().forEach(type -> types.put(type.name(), type)));
+    rulesVersion = base.rulesVersion();
+    quotas = base.charter().map(Charter::quotas);
+  }
+
+  public boolean hasMember(String memberId) {
+    return members.containsKey(memberId);
+  }
+
+  public Optional<NodeInfo> findNode(String nodeId) {
+    return Optional.ofNullable(nodes.get(nodeId));
+  }
+
+  public Optional<Quotas> findQuotas() {
+    return quotas;
+  }
+
+  /** Throws {@link IllegalArgumentException} for an unknown ID or a value out of range. */
+  public void applyChange(SnapshotChange change) {
+    switch (change) {
+      case SnapshotChange.SetRulesVersion(int nextVersion) -> {
+        checkArgument(
+            nextVersion > rulesVersion,
+            "rules_version must be above %s, got %s",
+            rulesVersion,
+            nextVersion);
+        rulesVersion = nextVersion;
+      }
+      case SnapshotChange.PutType(ProposalType type) -> types.put(type.name(), type);
+      case SnapshotChange.SetQuotas(Quotas nextQuotas) -> quotas = Optional.of(nextQuotas);
+      case SnapshotChange.SetWeight(String nodeId, int weight) ->
+          checkArgument(
+              nodes.computeIfPresent(nodeId, (_, node) -> node.withWeight(weight)) != null,
+              "unknown node_id %s",
+              nodeId);
+      case SnapshotChange.PutNode(NodeInfo node) -> nodes.put(node.nodeId(), node);
+      case SnapshotChange.RemoveNode(String nodeId) ->
+          checkArgument(nodes.remove(nodeId) != null, "unknown node_id %s", nodeId);
+      case SnapshotChange.PutMember(MemberInfo member) -> members.put(member.memberId(), member);
+      case SnapshotChange.RemoveMember(String memberId) ->
+          checkArgument(members.remove(memberId) != null, "unknown member_id %s", memberId);
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if the snapshot is invalid. */
+  public Snapshot toSnapshot(long epoch) {
+    checkArgument(types.isEmpty() == quotas.isEmpty(), "a charter needs both types and quotas");
+    return new Snapshot(
+        rulesVersion,
+        epoch,
+        members.values(),
+        nodes.values(),
+        quotas.map(value -> Charter.create(types.values(), value)));
+  }
+}

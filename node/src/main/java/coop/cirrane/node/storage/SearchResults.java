@@ -1,0 +1,57 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.api.ApiLimits;
+import java.util.ArrayList;
+import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryFilter;
+import java.util.List;
+
+/** Collects the matches of one page, and bounds its size and the work of finding it. */
+final class SearchResults {
+  /** A page ends after this much work. An index row costs 1, and a block read {@link #BLOCK_COST}. */
+  private static final int MAX_COST = 200_000;
+
+  private static final int BLOCK_COST = 200;
+
+  private final EntryReader reader;
+  private final EntryFilter filter;
+  private final int maxCount;
+  private final List<EntryDetails> matches = new ArrayList<>();
+  private long lastHeight = -1;
+  private int cost;
+  private long valueByteCount;
+
+  SearchResults(EntryReader reader, EntryFilter filter, int maxCount) {
+    this.reader = reader;
+    this.filter = filter;
+    this.maxCount = maxCount;
+  }
+
+  /** Loads the entry, and keeps it if it matches. */
+  void addCandidate(long ledgerIndex) {
+    long height = reader.getBlockOfEntry(ledgerIndex).height();
+    cost += height == lastHeight ? 0 : BLOCK_COST;
+    lastHeight = height;
+    EntryDetails details = reader.getDetails(ledgerIndex);
+    if (filter.matches(details)) {
+      matches.add(details);
+      valueByteCount += details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
+    }
+  }
+
+  void addCost(int rowCount) {
+    cost += rowCount;
+  }
+
+  boolean hasCapacity() {
+    return !isFull() && cost < MAX_COST;
+  }
+
+  boolean isFull() {
+    return matches.size() == maxCount || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES;
+  }
+
+  List<EntryDetails> getMatches() {
+    return matches;
+  }
+}
