@@ -2,6 +2,7 @@ package coop.cirrane.cli;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.Receipt;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A client for one command, whose calls share the command's timeout. */
 public final class ClientSession implements AutoCloseable {
@@ -25,6 +27,8 @@ public final class ClientSession implements AutoCloseable {
 
   /** Verified transitions from genesis, which the receipts of one command share. */
   private List<EpochTransition> transitions = List.of();
+
+  private @Nullable Epoch currentEpoch;
 
   public ClientSession(ConnectionOptions options) throws IOException {
     List<URI> nodeUrls = options.getNodeUrls();
@@ -54,6 +58,21 @@ public final class ClientSession implements AutoCloseable {
 
   public Genesis getGenesis() {
     return getVerifier().genesis();
+  }
+
+  /** Returns the epoch that was current at the first call. */
+  public Epoch getCurrentEpoch() {
+    if (currentEpoch == null) {
+      currentEpoch = await(client.getCurrentEpoch(timeout));
+    }
+    return currentEpoch;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the genesis or a later charter has the type. */
+  public void checkType(String typeName) {
+    if (getGenesis().findType(typeName).isEmpty()) {
+      getCurrentEpoch().getType(typeName);
+    }
   }
 
   public Duration getTimeout() {

@@ -1,6 +1,5 @@
 package coop.cirrane.client;
 
-import java.util.OptionalLong;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
@@ -43,6 +42,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
 final class AnswerVerifier {

@@ -1,8 +1,5 @@
 package coop.cirrane.client;
 
-import java.time.Instant;
-import coop.cirrane.core.api.KeyList;
-import java.util.OptionalLong;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +11,7 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.api.OpenProposalList;
@@ -40,8 +38,10 @@ import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -340,21 +340,26 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Returns the self-contained receipt of the decision whose value for a key is in force now, or fails with
-   * NOT_FOUND. {@link Proposal#findChange} gives the value.
+   * Returns the self-contained receipt of the decision whose value for a key is in force now, or
+   * fails with NOT_FOUND. {@link Proposal#findChange} gives the value.
    */
   public CompletableFuture<VerifiedReceipt> getValue(String type, String key, Duration timeout) {
     return requestValue(type, key, OptionalLong.empty(), timeout);
   }
 
   /** Returns what {@link #getValue} returns, for the value that is in force at {@code time}. */
-  public CompletableFuture<VerifiedReceipt> getValueAt(String type, String key, Instant time, Duration timeout) {
+  public CompletableFuture<VerifiedReceipt> getValueAt(
+      String type, String key, Instant time, Duration timeout) {
     return requestValue(type, key, OptionalLong.of(time.toEpochMilli()), timeout);
   }
 
-  private CompletableFuture<VerifiedReceipt> requestValue(String type, String key, OptionalLong atMs, Duration timeout) {
+  private CompletableFuture<VerifiedReceipt> requestValue(
+      String type, String key, OptionalLong atMs, Duration timeout) {
     return get(
-        new RequestTarget("/v1/values").add("type", type).add("key", key).add("at_ms", atMs.isPresent() ? atMs.getAsLong() : null),
+        new RequestTarget("/v1/values")
+            .add("type", type)
+            .add("key", key)
+            .add("at_ms", atMs.isPresent() ? atMs.getAsLong() : null),
         ValueResponse.class,
         timeout,
         response -> answers.verifyValue(response, type, key, atMs));
@@ -365,9 +370,18 @@ public final class CirraneClient implements AutoCloseable {
    *
    * @param cursor the next cursor of the previous page, or null for the first
    */
-  public CompletableFuture<KeyList> listKeys(@Nullable String type, String prefix, @Nullable String cursor, int pageSize, Duration timeout) {
+  public CompletableFuture<KeyList> listKeys(
+      @Nullable String type,
+      String prefix,
+      @Nullable String cursor,
+      int pageSize,
+      Duration timeout) {
     return get(
-        new RequestTarget("/v1/keys").add("type", type).add("prefix", prefix).add("from", cursor).add("limit", pageSize),
+        new RequestTarget("/v1/keys")
+            .add("type", type)
+            .add("prefix", prefix)
+            .add("from", cursor)
+            .add("limit", pageSize),
         KeyList.class,
         timeout,
         Function.identity());

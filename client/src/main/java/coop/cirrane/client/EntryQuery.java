@@ -1,13 +1,13 @@
 package coop.cirrane.client;
 
-import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.json.Json;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +34,25 @@ public record EntryQuery(
   public static final long END_INDEX = Limits.MAX_JSON_INTEGER;
 
   /** Creates a forward query of all times, without ballots. */
-  public EntryQuery(long fromIndex, int pageSize, boolean isOffenseOnly, @Nullable String memberId, @Nullable String type, @Nullable String key, @Nullable Outcome outcome) {
-    this(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, TimeRange.ALL, false, false);
+  public EntryQuery(
+      long fromIndex,
+      int pageSize,
+      boolean isOffenseOnly,
+      @Nullable String memberId,
+      @Nullable String type,
+      @Nullable String key,
+      @Nullable Outcome outcome) {
+    this(
+        fromIndex,
+        pageSize,
+        isOffenseOnly,
+        memberId,
+        type,
+        key,
+        outcome,
+        TimeRange.ALL,
+        false,
+        false);
   }
 
   public static EntryQuery forRange(long fromIndex, int pageSize) {
@@ -43,20 +60,42 @@ public record EntryQuery(
   }
 
   public EntryQuery withRange(long newFromIndex, int newPageSize) {
-    return new EntryQuery(newFromIndex, newPageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, hasBallots);
+    return new EntryQuery(
+        newFromIndex,
+        newPageSize,
+        isOffenseOnly,
+        memberId,
+        type,
+        key,
+        outcome,
+        period,
+        isBackward,
+        hasBallots);
   }
 
   public EntryQuery withPeriod(TimeRange newPeriod) {
-    return new EntryQuery(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, newPeriod, isBackward, hasBallots);
+    return new EntryQuery(
+        fromIndex,
+        pageSize,
+        isOffenseOnly,
+        memberId,
+        type,
+        key,
+        outcome,
+        newPeriod,
+        isBackward,
+        hasBallots);
   }
 
   public EntryQuery withBallots() {
-    return new EntryQuery(fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, true);
+    return new EntryQuery(
+        fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, true);
   }
 
   /** Returns the query of the newest page. */
   public EntryQuery reverse() {
-    return new EntryQuery(END_INDEX, pageSize, isOffenseOnly, memberId, type, key, outcome, period, true, hasBallots);
+    return new EntryQuery(
+        END_INDEX, pageSize, isOffenseOnly, memberId, type, key, outcome, period, true, hasBallots);
   }
 
   /** Returns whether the matches can have gaps between them. */
@@ -81,7 +120,8 @@ public record EntryQuery(
   }
 
   boolean matchesProposal(Proposal proposal) {
-    return (memberId == null || memberId.equals(proposal.memberId())) && proposal.hasChange(type, key);
+    return (memberId == null || memberId.equals(proposal.memberId()))
+        && proposal.hasChange(type, key);
   }
 
   public boolean matchesChange(KeyChange change) {

@@ -12,8 +12,8 @@ import java.util.Optional;
  * @param batch the batch after the deciding block; one instance for all of its outcomes there
  * @param withdrawal present exactly if the outcome is withdrawn; signed with the key that the
  *     proposer has in the entry's epoch
- * @param previousIndex for a passed proposal, the entry that last set its first key; otherwise or if none
- *     did, -1
+ * @param previousIndex for a passed proposal, the entry that last set its first key; otherwise or
+ *     if none did, -1
  */
 public record DecidedProposal(
     Entry entry,

@@ -1,13 +1,12 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.api.QuotaStatus;
-import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.Collection;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package coop.cirrane.ledger;
 
-import coop.cirrane.core.proposal.KeyChange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,6 +20,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.vote.Statement;
@@ -165,7 +165,10 @@ class EpochRulesTest {
   void supersedesChangeThatLeavesInvalidSnapshot(
       String type, String key, String value, String expectedReason) {
     Optional<String> predicted =
-        chain.getState().copyPendingChanges().applyChanges(List.of(new KeyChange(type, key, value)), _ -> 0);
+        chain
+            .getState()
+            .copyPendingChanges()
+            .applyChanges(List.of(new KeyChange(type, key, value)), _ -> 0);
     Entry.Decision decision = approve(type, key, value);
     assertEquals(Outcome.SUPERSEDED, decision.outcome());
     assertTrue(decision.reason().contains(expectedReason), decision.reason());

@@ -75,7 +75,9 @@ class LedgerFuzzTest {
                       TestChain fresh = new TestChain(chain.network());
                       SignedProposal signed =
                           fresh.createProposal(
-                              value.contains("action") ? ProposalType.MEMBERSHIP_CHANGE : ProposalType.CHARTER_CHANGE,
+                              value.contains("action")
+                                  ? ProposalType.MEMBERSHIP_CHANGE
+                                  : ProposalType.CHARTER_CHANGE,
                               key,
                               new String(input, StandardCharsets.UTF_8));
                       if (ProposalRules.checkValue(signed.proposal()).isEmpty()) {

@@ -43,7 +43,7 @@ public final class MembershipCommand {
   @Command(name = "remove-member", description = "Remove a member that has no nodes.")
   int removeMember(
       @Parameters(paramLabel = "MEMBER_ID", description = "The member.") String memberId) {
-    return printProposal(memberId, createValue("remove_member"));
+    return printProposal(memberId, createValue("remove_member", memberId));
   }
 
   @Command(name = "add-node", description = "Add a node.")
@@ -52,7 +52,8 @@ public final class MembershipCommand {
       throws IOException {
     NodeInfo node = NodeDescriptor.read(file).node();
     return printProposal(
-        node.nodeId(), createValue("add_node").set("node", Json.MAPPER.valueToTree(node)));
+        node.nodeId(),
+        createValue("add_node", node.nodeId()).set("node", Json.MAPPER.valueToTree(node)));
   }
 
   @Command(name = "rotate-keys", description = "Create new signing and TLS keys for a node.")
@@ -70,7 +71,7 @@ public final class MembershipCommand {
     TlsKey tlsKey = TlsKey.generate();
     keys.write(directory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME));
     tlsKey.write(directory.resolve(NodeConfig.TLS_KEY_FILE_NAME));
-    ObjectNode value = createValue("update_node");
+    ObjectNode value = createValue("update_node", nodeId);
     value
         .putObject("node")
         .put("bls_key", keys.toBlsKey().getPublicKey().toHex())
@@ -88,7 +89,7 @@ public final class MembershipCommand {
       @Option(names = "--region", paramLabel = "NAME", description = "Its new region.")
           @Nullable String region) {
     NodeInfo.checkAddress(nodeId, address);
-    ObjectNode value = createValue("update_node");
+    ObjectNode value = createValue("update_node", nodeId);
     ObjectNode node = value.putObject("node").put("address", address);
     if (region != null) {
       Limits.checkIdentifier("region", region);
@@ -99,16 +100,20 @@ public final class MembershipCommand {
 
   @Command(name = "remove-node", description = "Remove a node.")
   int removeNode(@Parameters(paramLabel = "NODE_ID", description = "The node.") String nodeId) {
-    return printProposal(nodeId, createValue("remove_node"));
+    return printProposal(nodeId, createValue("remove_node", nodeId));
   }
 
   private int printMemberChange(String action, Path file) throws IOException {
     MemberInfo member = MemberDescriptor.read(file).member();
-    return printProposal(member.memberId(), createValue(action).put("key", member.key().toHex()));
+    return printProposal(
+        member.memberId(), createValue(action, member.memberId()).put("key", member.key().toHex()));
   }
 
-  private static ObjectNode createValue(String action) {
-    return Output.createObject().put("action", action);
+  /** The value names its target, so that the ledger refuses it under another key. */
+  private static ObjectNode createValue(String action, String targetId) {
+    return Output.createObject()
+        .put("action", action)
+        .put(action.endsWith("_member") ? "member_id" : "node_id", targetId);
   }
 
   /** As text, prints the value alone, so that a shell can pass it to {@code propose --value}. */

@@ -1,13 +1,13 @@
 package coop.cirrane.cli.member;
 
+import coop.cirrane.cli.ClientSession;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.Genesis;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A mixin that selects decisions. */
-final class FilterOptions {
+public final class FilterOptions {
   @Option(
       names = "--member",
       paramLabel = "MEMBER_ID",
@@ -26,9 +26,9 @@ final class FilterOptions {
       description = "Only passed, rejected, expired, withdrawn or superseded proposals.")
   private @Nullable Outcome outcome;
 
-  EntryQuery toQuery(Genesis genesis) {
+  public EntryQuery toQuery(ClientSession session) {
     if (type != null) {
-      genesis.getType(type);
+      session.checkType(type);
     }
     return new EntryQuery(0, 1, false, memberId, type, key, outcome);
   }

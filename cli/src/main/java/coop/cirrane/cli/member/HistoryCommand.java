@@ -21,9 +21,11 @@ public final class HistoryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientSession session = new ClientSession(connection)) {
-      String type = session.getGenesis().getType(keyOptions.type).name();
+      session.checkType(keyOptions.type);
       return pageOptions.printEntries(
-          session, new EntryQuery(0, 1, false, null, type, keyOptions.key, Outcome.PASSED), output);
+          session,
+          new EntryQuery(0, 1, false, null, keyOptions.type, keyOptions.key, Outcome.PASSED),
+          output);
     }
   }
 }

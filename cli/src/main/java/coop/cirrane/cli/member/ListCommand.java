@@ -2,16 +2,13 @@ package coop.cirrane.cli.member;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.OpenProposalList;
-import coop.cirrane.core.proposal.SignedProposal;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,11 +30,13 @@ public final class ListCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientSession session = new ClientSession(connection)) {
-      EntryQuery query = filterOptions.toQuery(session.getGenesis());
+      EntryQuery query = filterOptions.toQuery(session);
       if (!isOpen) {
         return pageOptions.printEntries(session, query, output);
       }
-      checkArgument(query.outcome() == null, "--open excludes --outcome");
+      checkArgument(
+          query.outcome() == null && !pageOptions.needsEntries(),
+          "--open excludes --outcome, --since, --until and --newest-first");
       return pageOptions.printRows(
           session,
           "proposals",
@@ -48,17 +47,11 @@ public final class ListCommand implements Callable<Integer> {
                     (client, timeout) ->
                         client.listOpenProposals(query.withRange(cursor, pageSize), timeout));
             return new PageOptions.Page(
-                Lists.transform(list.proposals(), item -> describeOpenProposal(item.proposal())),
+                Lists.transform(
+                    list.proposals(),
+                    item -> EntryFormat.listOpenRows(item.proposal(), query::matchesChange)),
                 list.nextCursor());
           });
     }
-  }
-
-  private static ObjectNode describeOpenProposal(SignedProposal signed) {
-    ObjectNode row =
-        Output.createObject()
-            .put("deadline", Instant.ofEpochMilli(signed.proposal().deadlineMs()).toString());
-    EntryFormat.addProposal(row, signed);
-    return row;
   }
 }

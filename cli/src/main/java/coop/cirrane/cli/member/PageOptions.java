@@ -8,11 +8,15 @@ import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.PeriodOptions;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.TimeRange;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin that reads and prints the entries of a query, page by page. */
@@ -21,28 +25,39 @@ final class PageOptions {
 
   @Option(
       names = "--from",
-      defaultValue = "0",
       paramLabel = "INDEX",
       description = "Start here; the previous run's next_from continues it.")
-  private long fromIndex;
+  private @Nullable Long fromIndex;
+
+  @Option(names = "--newest-first", description = "Start at the end of the ledger, and go back.")
+  private boolean isNewestFirst;
+
+  @Mixin private PeriodOptions periodOptions;
 
   @Option(
       names = "--limit",
       defaultValue = "100",
       paramLabel = "N",
-      description = "Print at most N rows (default: ${DEFAULT-VALUE}).")
+      description = "Print at most N entries or proposals (default: ${DEFAULT-VALUE}).")
   private int limit;
 
-  /** The rows of one request, and where the next starts; null at the end. */
-  record Page(List<ObjectNode> rows, @Nullable Long nextIndex) {}
+  /** The rows of each item of one request, and where the next starts; null at the end. */
+  record Page(List<List<ObjectNode>> rowsByItem, @Nullable Long nextIndex) {}
 
-  /** Reads at most {@code pageSize} rows. */
+  /** Reads at most {@code pageSize} items. */
   @FunctionalInterface
   interface PageReader {
     Page readPage(long fromIndex, int pageSize);
   }
 
-  int printEntries(ClientSession session, EntryQuery query, Output output) {
+  /** Returns whether an option is set that applies to entries only. */
+  boolean needsEntries() {
+    return isNewestFirst || !periodOptions.toRange().equals(TimeRange.ALL);
+  }
+
+  int printEntries(ClientSession session, EntryQuery filter, Output output) {
+    EntryQuery query =
+        (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
     return printRows(
         session,
         "entries",
@@ -53,27 +68,41 @@ final class PageOptions {
                   (client, timeout) ->
                       client.listEntries(query.withRange(index, pageSize), timeout));
           return new Page(
-              Lists.transform(list.entries(), EntryFormat::describeEntry), list.nextIndex());
+              Lists.transform(
+                  isNewestFirst ? list.entries().reversed() : list.entries(),
+                  item -> EntryFormat.listRows(item, query)),
+              list.nextIndex());
         });
   }
 
-  /** A search that uses half of the timeout ends early, with a next_from. */
   int printRows(ClientSession session, String fieldName, Output output, PageReader reader) {
-    checkArgument(fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
-    checkArgument(
-        limit >= 1 && limit <= MAX_LIMIT, "--limit must be in 1..%s, got %s", MAX_LIMIT, limit);
+    checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
+    checkLimit(limit);
     ObjectNode report = Output.createObject();
     ArrayNode rows = report.putArray(fieldName);
-    Long nextIndex = fromIndex;
+    Long nextIndex =
+        Objects.requireNonNullElse(fromIndex, isNewestFirst ? EntryQuery.END_INDEX : 0L);
+    int itemCount = 0;
     do {
-      Page page =
-          reader.readPage(nextIndex, Math.min(limit - rows.size(), ApiLimits.MAX_PAGE_SIZE));
-      rows.addAll(page.rows());
+      Page page = reader.readPage(nextIndex, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
+      page.rowsByItem().forEach(rows::addAll);
+      itemCount += page.rowsByItem().size();
       nextIndex = page.nextIndex();
     } while (nextIndex != null
-        && rows.size() < limit
-        && session.getRemainingTime().compareTo(session.getTimeout().dividedBy(2)) > 0);
+        && itemCount < limit
+        && rows.size() < MAX_LIMIT
+        && hasTimeForPage(session));
     output.printResult(report.put("next_from", nextIndex));
     return ExitCode.SUCCESS;
+  }
+
+  static void checkLimit(int limit) {
+    checkArgument(
+        limit >= 1 && limit <= MAX_LIMIT, "--limit must be in 1..%s, got %s", MAX_LIMIT, limit);
+  }
+
+  /** A listing that has used half of the timeout ends early, with a next_from. */
+  static boolean hasTimeForPage(ClientSession session) {
+    return session.getRemainingTime().compareTo(session.getTimeout().dividedBy(2)) > 0;
   }
 }

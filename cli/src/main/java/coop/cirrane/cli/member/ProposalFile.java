@@ -3,9 +3,9 @@ package coop.cirrane.cli.member;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ImmutableList;
 import coop.cirrane.cli.DurationConverter;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Times;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.cli.table.RowCollector;
@@ -14,92 +14,115 @@ import coop.cirrane.cli.table.TableReader;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.cli.table.TableSchema;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.node.config.MemberKey;
+import coop.cirrane.core.proposal.KeyChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
-/** Reads proposals from a CSV or JSON Lines file. */
+/** Reads one change per row from a CSV file, a JSON Lines file or a weight table. */
 final class ProposalFile {
-  private static final ImmutableList<String> REQUIRED_COLUMNS =
-      ImmutableList.of("type", "key", "value");
-  private static final ImmutableList<String> OPTIONAL_COLUMNS =
-      ImmutableList.of("deadline", "expected_version");
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          List.of("type", "key", "value"),
+          List.of("deadline", "expected_version", "effective", "rationale"),
+          List.of("value", "expected_version"),
+          true);
   private static final Pattern JSON_FILE_NAME = Pattern.compile("(?i).*\\.(json|jsonl|ndjson)");
 
-  private final Duration defaultDeadline;
-  private final Genesis genesis;
-  private final MemberKey memberKey;
-  private final long nowMs = System.currentTimeMillis();
+  private final ProposalFactory factory;
+  private final ProposalDraft defaults;
+  private final long defaultVersion;
 
-  ProposalFile(Duration defaultDeadline, Genesis genesis, MemberKey memberKey) {
-    this.defaultDeadline = defaultDeadline;
-    this.genesis = genesis;
-    this.memberKey = memberKey;
+  /** {@code defaults} and {@code defaultVersion} fill the cells that a row leaves empty. */
+  ProposalFile(ProposalFactory factory, ProposalDraft defaults, long defaultVersion) {
+    this.factory = factory;
+    this.defaults = defaults;
+    this.defaultVersion = defaultVersion;
   }
 
   /** Reports each invalid row to {@code output}, and then throws. */
-  List<Row<Proposal>> readRows(Path file, Output output) throws IOException {
+  List<Row<ProposalDraft>> readRows(Path file, Output output) throws IOException {
     if (JSON_FILE_NAME.matcher(file.toString()).matches()) {
       return JsonLines.readRows(file, output, this::convertObject);
     }
-    Table table =
-        TableReader.readTable(
-            file,
-            new TableSchema(
-                REQUIRED_COLUMNS, OPTIONAL_COLUMNS, List.of("value", "expected_version"), true));
+    RowCollector<ProposalDraft> rows = new RowCollector<>(file, output);
+    if (!TableReader.hasColumns(file, SCHEMA.requiredColumns()) && WeightFile.isWeightTable(file)) {
+      for (Row<KeyChange> row :
+          WeightFile.readChanges(
+              file,
+              factory.getSession("a table of node_id and weight").getCurrentEpoch().snapshot(),
+              output)) {
+        rows.addRow(
+            row.lineNumber(),
+            () ->
+                createDraft(
+                    row.value().withExpectedVersion(defaultVersion), _ -> Optional.empty()));
+      }
+      return rows.finish();
+    }
+    Table table = TableReader.readTable(file, SCHEMA);
     ValueCells valueCells = new ValueCells(table);
-    RowCollector<Proposal> rows = new RowCollector<>(file, output);
     table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
     return rows.finish();
   }
 
-  private Proposal convertRow(TableRow row, ValueCells valueCells) {
-    return createProposal(
-        row.getText("type"),
-        row.getText("key"),
-        valueCells.toJson(row),
-        row.findText("deadline"),
-        row.findText("expected_version").isEmpty()
-            ? Proposal.ANY_VERSION
-            : row.getInteger("expected_version", 0, Limits.MAX_JSON_INTEGER));
+  private ProposalDraft convertRow(TableRow row, ValueCells valueCells) {
+    long version =
+        row.findText("expected_version")
+            .map(
+                cell ->
+                    cell.equalsIgnoreCase(ProposalDraft.CURRENT_VERSION_NAME)
+                        ? ProposalDraft.CURRENT_VERSION
+                        : row.getInteger("expected_version", 0, Limits.MAX_JSON_INTEGER))
+            .orElse(defaultVersion);
+    return createDraft(
+        new KeyChange(
+            factory.getTypeName(row.getText("type")),
+            row.getText("key"),
+            valueCells.toJson(row),
+            version),
+        row::findText);
   }
 
-  private Proposal convertObject(JsonNode object) {
+  private ProposalDraft convertObject(JsonNode object) {
     object
         .fieldNames()
         .forEachRemaining(
             name ->
                 checkArgument(
-                    REQUIRED_COLUMNS.contains(name) || OPTIONAL_COLUMNS.contains(name),
+                    SCHEMA.requiredColumns().contains(name)
+                        || SCHEMA.optionalColumns().contains(name),
                     "unexpected field \"%s\"; the fields are %s and optionally %s",
                     name,
-                    REQUIRED_COLUMNS,
-                    OPTIONAL_COLUMNS));
+                    SCHEMA.requiredColumns(),
+                    SCHEMA.optionalColumns()));
     checkArgument(object.has("value"), "value is missing");
-    JsonNode version = object.path("expected_version");
-    boolean hasVersion = object.hasNonNull("expected_version");
+    return createDraft(
+        new KeyChange(
+            factory.getTypeName(getText(object, "type")),
+            getText(object, "key"),
+            object.get("value").toString(),
+            object.hasNonNull("expected_version")
+                ? parseVersion(object.get("expected_version"))
+                : defaultVersion),
+        name -> object.hasNonNull(name) ? Optional.of(getText(object, name)) : Optional.empty());
+  }
+
+  private static long parseVersion(JsonNode version) {
+    if (ProposalDraft.CURRENT_VERSION_NAME.equals(version.textValue())) {
+      return ProposalDraft.CURRENT_VERSION;
+    }
     checkArgument(
-        !hasVersion
-            || (version.isIntegralNumber()
-                && version.canConvertToLong()
-                && version.longValue() >= 0),
-        "expected_version must be an integer >= 0, got %s",
+        version.isIntegralNumber() && version.canConvertToLong() && version.longValue() >= 0,
+        "expected_version must be an integer >= 0 or \"current\", got %s",
         version);
-    return createProposal(
-        getText(object, "type"),
-        getText(object, "key"),
-        object.get("value").toString(),
-        object.hasNonNull("deadline") ? Optional.of(getText(object, "deadline")) : Optional.empty(),
-        hasVersion ? version.longValue() : Proposal.ANY_VERSION);
+    return version.longValue();
   }
 
   private static String getText(JsonNode object, String name) {
@@ -107,22 +130,19 @@ final class ProposalFile {
     return object.get(name).textValue();
   }
 
-  private Proposal createProposal(
-      String type, String key, String value, Optional<String> deadline, long expectedVersion) {
-    // Spreadsheets capitalize cells.
-    String knownType =
-        genesis
-            .findType(type)
-            .or(() -> genesis.findType(type.toLowerCase(Locale.ROOT)))
-            .map(ProposalType::name)
-            .orElse(type);
-    return new ProposalDraft(
-            knownType,
-            key,
-            value,
-            deadline.map(ProposalFile::parseDeadline).orElse(defaultDeadline),
-            expectedVersion)
-        .toProposal(genesis, memberKey, nowMs);
+  private ProposalDraft createDraft(KeyChange change, Function<String, Optional<String>> findCell) {
+    return factory.checkDraft(
+        new ProposalDraft(
+            List.of(change),
+            findCell.apply("rationale").orElse(defaults.rationale()),
+            findCell
+                .apply("effective")
+                .map(cell -> OptionalLong.of(Times.parseStartMs("effective", cell)))
+                .orElse(defaults.effectiveMs()),
+            findCell
+                .apply("deadline")
+                .map(ProposalFile::parseDeadline)
+                .orElse(defaults.deadline())));
   }
 
   private static Duration parseDeadline(String text) {

@@ -4,6 +4,7 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.Row;
+import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.config.MemberKey;
@@ -23,6 +24,7 @@ public final class ProposeCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private ProposalOptions proposalOptions;
   @Mixin private SubmitOptions submitOptions;
+  @Mixin private DominanceOptions dominance;
 
   @Option(
       names = "--dry-run",
@@ -36,16 +38,16 @@ public final class ProposeCommand implements Callable<Integer> {
       if (!isDryRun) {
         session.getClient().connect(); // The handshake overlaps with the signing.
       }
-      List<Row<Proposal>> rows =
-          proposalOptions.createProposals(session.getGenesis(), memberKey, output);
+      ProposalFactory factory =
+          new ProposalFactory(memberKey, session.getGenesis(), List.of(), session);
+      List<Row<Proposal>> rows = proposalOptions.createProposals(factory, output);
+      boolean isOneProposal = !proposalOptions.hasFile() || proposalOptions.isAtomic();
       if (isDryRun) {
-        return proposalOptions.hasFile()
-            ? DryRun.checkAll(session, rows, output)
-            : DryRun.checkOne(session, rows.getFirst().value(), output);
+        DryRun dryRun = new DryRun(session, dominance, output);
+        return isOneProposal ? dryRun.checkOne(rows.getFirst().value()) : dryRun.checkAll(rows);
       }
-      List<Row<SignedProposal>> signed =
-          ProposalOptions.signAll(rows, session.getGenesis(), memberKey);
-      return proposalOptions.hasFile()
+      List<Row<SignedProposal>> signed = factory.signAll(rows);
+      return !isOneProposal || (proposalOptions.hasFile() && submitOptions.hasReceiptDirectory())
           ? submitOptions.submitAll(session, signed, output)
           : submitOptions.submitOne(session, signed.getFirst().value(), output);
     }

@@ -1,21 +1,26 @@
 package coop.cirrane.cli.member;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +29,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Runs one call per row of a file, many at a time, and prints the progress and a result per row.
- * The ledger does not keep the order of concurrent proposals, so a row starts only after the
- * previous row with its type and key has a result.
+ * Runs one call per row of a file, many at a time, prints the progress, and reports a result per
+ * change. The ledger does not keep the order of concurrent proposals, so a row starts only after
+ * the previous row with each of its keys has a result.
  */
 final class RowRunner<T, R> {
   static final int MAX_STREAMED_COUNT = 2_048;
@@ -36,10 +41,10 @@ final class RowRunner<T, R> {
   private static final ImmutableSet<String> SUCCESS_STATUSES =
       ImmutableSet.of("passed", "received", "valid");
 
-  /** Adds {@code status} and further fields to a row's result. */
+  /** Adds {@code status} and further fields to the results of a proposal, one per change. */
   @FunctionalInterface
   interface ResultWriter<R> {
-    void write(R result, ObjectNode row) throws IOException;
+    void write(R result, List<ObjectNode> results) throws IOException;
   }
 
   private record Completion<R>(int rowIndex, CompletableFuture<R> result) {}
@@ -48,9 +53,10 @@ final class RowRunner<T, R> {
   private final int maxConcurrentCount;
   private final Function<T, Proposal> getProposal;
   private final Deque<Integer> readyIndexes = new ArrayDeque<>();
-  private final Map<Integer, Integer> successorsByIndex = new HashMap<>();
+  private final SetMultimap<Integer, Integer> successorsByIndex = LinkedHashMultimap.create();
+  private final List<Integer> predecessorCounts = new ArrayList<>();
   private final BlockingQueue<Completion<R>> completions = new LinkedBlockingQueue<>();
-  private final ArrayNode results = Output.createArray();
+  private final List<List<ObjectNode>> resultsByRow = new ArrayList<>();
 
   RowRunner(Output output, int maxConcurrentCount, Function<T, Proposal> getProposal) {
     this.output = output;
@@ -58,8 +64,9 @@ final class RowRunner<T, R> {
     this.getProposal = getProposal;
   }
 
-  /** Returns the exit code. After a row times out, no further row starts. */
-  int run(List<Row<T>> rows, Function<T, CompletableFuture<R>> startCall, ResultWriter<R> writer)
+  /** Returns the report. After a row times out, no further row starts. */
+  ObjectNode run(
+      List<Row<T>> rows, Function<T, CompletableFuture<R>> startCall, ResultWriter<R> writer)
       throws IOException, InterruptedException {
     prepareRows(rows);
     boolean isUnavailable = false;
@@ -79,34 +86,49 @@ final class RowRunner<T, R> {
         activeCount--;
         doneCount++;
         isUnavailable |= !recordResult(completion, writer);
-        Optional.ofNullable(successorsByIndex.get(completion.rowIndex()))
-            .ifPresent(readyIndexes::add);
+        for (int successorIndex : successorsByIndex.get(completion.rowIndex())) {
+          predecessorCounts.set(successorIndex, predecessorCounts.get(successorIndex) - 1);
+          if (predecessorCounts.get(successorIndex) == 0) {
+            readyIndexes.add(successorIndex);
+          }
+        }
       }
       if (System.nanoTime() - progressTimeNs >= PROGRESS_INTERVAL_NS) {
         progressTimeNs = System.nanoTime();
         output.printProgress(doneCount + " of " + rows.size() + " rows done");
       }
     }
-    return printResults(isUnavailable);
+    return createReport();
   }
 
   private void prepareRows(List<Row<T>> rows) {
     Map<List<String>, Integer> lastIndexesByKey = new HashMap<>();
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-      Proposal proposal = getProposal.apply(rows.get(rowIndex).value());
-      results
-          .addObject()
-          .put("line", rows.get(rowIndex).lineNumber())
-          .put("status", "not_sent")
-          .put("type", proposal.type())
-          .put("key", proposal.key())
-          .put("proposal_id", proposal.computeId().toHex());
-      Integer previousIndex =
-          lastIndexesByKey.put(List.of(proposal.type(), proposal.key()), rowIndex);
-      if (previousIndex == null) {
+      Row<T> row = rows.get(rowIndex);
+      Proposal proposal = getProposal.apply(row.value());
+      String proposalId = proposal.computeId().toHex();
+      List<ObjectNode> results = new ArrayList<>();
+      int predecessorCount = 0;
+      for (KeyChange change : proposal.changes()) {
+        results.add(
+            Output.createObject()
+                .put(
+                    "line",
+                    row.lineNumbers().get(Math.min(results.size(), row.lineNumbers().size() - 1)))
+                .put("status", "not_sent")
+                .put("type", change.type())
+                .put("key", change.key())
+                .put("proposal_id", proposalId));
+        Integer previousIndex =
+            lastIndexesByKey.put(List.of(change.type(), change.key()), rowIndex);
+        if (previousIndex != null && successorsByIndex.put(previousIndex, rowIndex)) {
+          predecessorCount++;
+        }
+      }
+      resultsByRow.add(results);
+      predecessorCounts.add(predecessorCount);
+      if (predecessorCount == 0) {
         readyIndexes.add(rowIndex);
-      } else {
-        successorsByIndex.put(previousIndex, rowIndex);
       }
     }
   }
@@ -114,28 +136,40 @@ final class RowRunner<T, R> {
   /** Returns false if the result is unknown. */
   private boolean recordResult(Completion<R> completion, ResultWriter<R> writer)
       throws IOException {
-    ObjectNode row = (ObjectNode) results.get(completion.rowIndex());
+    List<ObjectNode> results = resultsByRow.get(completion.rowIndex());
     try {
-      writer.write(ClientSession.await(completion.result()), row);
+      writer.write(ClientSession.await(completion.result()), results);
       return true;
     } catch (ApiException e) {
       boolean isUnknown = e.getError().code().isRetryable();
-      row.put("status", isUnknown ? "unknown" : "refused").put("message", e.getError().message());
+      results.forEach(
+          row ->
+              row.put("status", isUnknown ? "unknown" : "refused")
+                  .put("message", e.getError().message()));
       return !isUnknown;
     }
   }
 
-  private int printResults(boolean isUnavailable) {
+  private ObjectNode createReport() {
+    ObjectNode report = Output.createObject();
+    ArrayNode results = report.putArray("rows");
+    resultsByRow.stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(row -> row.get("line").longValue()))
+        .forEach(results::add);
     Map<String, Integer> countsByStatus = new TreeMap<>();
     results.forEach(row -> countsByStatus.merge(row.get("status").textValue(), 1, Integer::sum));
-    ObjectNode report = Output.createObject();
-    report.set("rows", results);
     countsByStatus.forEach(report.put("row_count", results.size()).putObject("counts")::put);
-    output.printResult(report);
-    if (isUnavailable) {
+    return report;
+  }
+
+  /** {@code report} is a result of {@link #run}. */
+  static int getExitCode(ObjectNode report) {
+    JsonNode counts = report.get("counts");
+    if (counts.has("unknown")) {
       return ExitCode.UNAVAILABLE;
     }
-    return SUCCESS_STATUSES.containsAll(countsByStatus.keySet())
+    return counts.propertyStream().map(Map.Entry::getKey).allMatch(SUCCESS_STATUSES::contains)
         ? ExitCode.SUCCESS
         : ExitCode.NEGATIVE_RESULT;
   }

@@ -5,17 +5,14 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.Row;
-import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,25 +34,24 @@ public final class SignCommand implements Callable<Integer> {
       description = "A new file for the signed proposals, one per line.")
   private Path outputFile;
 
+  @Option(
+      names = "--added-type",
+      paramLabel = "TYPE",
+      description = "A type that a charter_change has added since the genesis; repeatable.")
+  private List<String> addedTypes = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
-    Genesis genesis = genesisOption.readGenesis();
-    MemberKey memberKey = proposalOptions.readMemberKey();
+    ProposalFactory factory =
+        new ProposalFactory(
+            proposalOptions.readMemberKey(), genesisOption.readGenesis(), addedTypes, null);
     List<Row<SignedProposal>> rows =
-        ProposalOptions.signAll(
-            proposalOptions.createProposals(genesis, memberKey, output), genesis, memberKey);
+        factory.signAll(proposalOptions.createProposals(factory, output));
     ArrayNode summaries = Output.createArray();
     try (Writer writer = Files.newBufferedWriter(outputFile, StandardOpenOption.CREATE_NEW)) {
       for (Row<SignedProposal> row : rows) {
         writer.append(Json.MAPPER.writeValueAsString(row.value())).append('\n');
-        Proposal proposal = row.value().proposal();
-        summaries
-            .addObject()
-            .put("proposal_id", row.value().id().toHex())
-            .put("deadline", Instant.ofEpochMilli(proposal.deadlineMs()).toString())
-            .put("type", proposal.type())
-            .put("key", proposal.key())
-            .put("value", proposal.value());
+        summaries.addAll(EntryFormat.listOpenRows(row.value(), _ -> true));
       }
     }
     output.printResult(proposalOptions.hasFile() ? summaries : summaries.get(0));

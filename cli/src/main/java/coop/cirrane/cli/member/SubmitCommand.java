@@ -5,6 +5,7 @@ import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.io.IOException;
@@ -33,6 +34,15 @@ public final class SubmitCommand implements Callable<Integer> {
       List<Row<SignedProposal>> rows =
           JsonLines.readRows(
               file, output, object -> Json.MAPPER.convertValue(object, SignedProposal.class));
+      long weightProposalCount =
+          rows.stream()
+              .filter(row -> row.value().proposal().types().contains(ProposalType.WEIGHT_CHANGE))
+              .count();
+      if (weightProposalCount > 1) {
+        output.printProgress(
+            "warning: %d separate proposals change weights, so some can apply without the others; signing their table again makes them one"
+                .formatted(weightProposalCount));
+      }
       return rows.size() == 1 && !submitOptions.hasReceiptDirectory()
           ? submitOptions.submitOne(session, rows.getFirst().value(), output)
           : submitOptions.submitAll(session, rows, output);

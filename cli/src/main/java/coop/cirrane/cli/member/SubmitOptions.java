@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
@@ -10,7 +11,7 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.io.IOException;
@@ -80,6 +81,13 @@ final class SubmitOptions {
       checkArgument(
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
+    ObjectNode report = runRows(session, rows, output);
+    output.printResult(report);
+    return RowRunner.getExitCode(report);
+  }
+
+  private ObjectNode runRows(ClientSession session, List<Row<SignedProposal>> rows, Output output)
+      throws IOException, InterruptedException {
     CirraneClient client = session.getClient();
     Duration timeout = session.getTimeout();
     if (isNoWait) {
@@ -89,18 +97,20 @@ final class SubmitOptions {
           .run(
               rows,
               signed -> client.submit(signed, timeout),
-              (_, row) -> row.put("status", "received"));
+              (_, results) -> results.forEach(row -> row.put("status", "received")));
     }
     return new RowRunner<SignedProposal, VerifiedReceipt>(
             output, RowRunner.MAX_STREAMED_COUNT, SignedProposal::proposal)
         .run(
             rows,
             signed -> client.propose(signed, timeout),
-            (receipt, row) -> {
-              row.put("status", Json.toName(receipt.outcome()))
-                  .put("ledger_index", receipt.entry().index());
-              if (!receipt.decision().reason().isEmpty()) {
-                row.put("message", receipt.decision().reason());
+            (receipt, results) -> {
+              for (ObjectNode row : results) {
+                row.put("status", Json.toName(receipt.outcome()))
+                    .put("ledger_index", receipt.entry().index());
+                if (!receipt.decision().reason().isEmpty()) {
+                  row.put("message", receipt.decision().reason());
+                }
               }
               if (receiptDirectory != null) {
                 Json.writeFile(
@@ -114,13 +124,14 @@ final class SubmitOptions {
   private static void checkDistinctKeys(List<Row<SignedProposal>> rows) {
     Set<List<String>> keys = new HashSet<>();
     for (Row<SignedProposal> row : rows) {
-      Proposal proposal = row.value().proposal();
-      checkArgument(
-          keys.add(List.of(proposal.type(), proposal.key())),
-          "line %s repeats the key %s of type %s; omit --no-wait, so that the rows take effect in file order",
-          row.lineNumber(),
-          proposal.key(),
-          proposal.type());
+      for (KeyChange change : row.value().proposal().changes()) {
+        checkArgument(
+            keys.add(List.of(change.type(), change.key())),
+            "line %s repeats the key %s of type %s; omit --no-wait, so that the rows take effect in file order",
+            row.lineNumber(),
+            change.key(),
+            change.type());
+      }
     }
   }
 }

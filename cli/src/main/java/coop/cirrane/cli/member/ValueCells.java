@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.core.json.Json;
@@ -12,8 +13,6 @@ import java.util.regex.Pattern;
 
 /** Converts the cells of a spreadsheet's value column to JSON text, and never guesses a number. */
 final class ValueCells {
-  private static final Pattern JSON_NUMBER =
-      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("-?(0|[1-9][0-9]*),[0-9]+");
   private static final Pattern THOUSANDS_OR_DECIMAL =
       Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -42,7 +41,7 @@ final class ValueCells {
       String cell = row.findText("value").orElse("");
       boolean isDecimalComma = DECIMAL_COMMA.matcher(cell).matches();
       hasDecimalComma |= isDecimalComma && !THOUSANDS_OR_DECIMAL.matcher(cell).matches();
-      if (isDecimalComma || JSON_NUMBER.matcher(cell).matches()) {
+      if (isDecimalComma || CsvLines.isJsonNumber(cell)) {
         typesWithNumbers.add(getTypeKey(row));
       }
     }
@@ -64,7 +63,7 @@ final class ValueCells {
         || cell.startsWith("[")
         || cell.startsWith("\"")
         || cell.equals("null")
-        || JSON_NUMBER.matcher(cell).matches()) {
+        || CsvLines.isJsonNumber(cell)) {
       return cell;
     }
     if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {

@@ -13,6 +13,7 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.ProvenEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -55,7 +56,7 @@ public final class WatchCommand implements Callable<Integer> {
     checkArgument(maxCount >= 1, "--count must be >= 1, got %s", maxCount);
     checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
     try (ClientSession session = new ClientSession(connection)) {
-      EntryQuery filter = filterOptions.toQuery(session.getGenesis());
+      EntryQuery filter = filterOptions.toQuery(session);
       long nextIndex =
           fromIndex != null ? fromIndex : session.call(CirraneClient::getHead).ledgerSize();
       output.printProgress("Watching from ledger index " + nextIndex);
@@ -70,7 +71,8 @@ public final class WatchCommand implements Callable<Integer> {
   private int followEntries(ClientSession session, EntryQuery filter, long firstIndex) {
     long startTimeNs = System.nanoTime();
     long nextIndex = firstIndex;
-    while (printedCount < maxCount && !output.getStdout().checkError()) {
+    long entryCount = 0;
+    while (entryCount < maxCount && !output.getStdout().checkError()) {
       Duration wait =
           duration == null
               ? POLL_WAIT
@@ -87,11 +89,12 @@ public final class WatchCommand implements Callable<Integer> {
                         EntryQuery.forRange(nextIndex, ApiLimits.MAX_PAGE_SIZE),
                         wait,
                         session.getTimeout().plus(wait)));
-        list.entries().stream()
-            .filter(filter::matches)
-            .limit(maxCount - printedCount)
-            .map(EntryFormat::describeEntry)
-            .forEach(this::printRow);
+        for (ProvenEntry item : list.entries()) {
+          if (entryCount < maxCount && filter.matches(item)) {
+            EntryFormat.listRows(item, filter).forEach(this::printRow);
+            entryCount++;
+          }
+        }
         nextIndex += list.entries().size();
       } catch (ApiException e) {
         output.printProgress("cirrane: " + e.getMessage() + "; continue with --from " + nextIndex);

@@ -28,6 +28,7 @@ import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,6 +82,9 @@ public final class VerifyCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Write the last verified snapshot, for use with --snapshot.")
   private @Nullable Path snapshotOutputFile;
+
+  @Option(names = "--votes", description = "For a receipt, also print each node's counted ballot.")
+  private boolean printsVotes;
 
   @Mixin private Output output;
 
@@ -159,18 +163,22 @@ public final class VerifyCommand implements Callable<Integer> {
         Receipts.replaceTransitions(
             receipt,
             selectTransitions(verifier, receipt.transitions(), receipt.openingHeader().epoch()));
-    result.setAll(Json.MAPPER.<ObjectNode>valueToTree(verifier.verify(shortened).toSummary()));
+    VerifiedReceipt verified = verifier.verify(shortened);
+    result.setAll(ReceiptFormat.describeDecision(genesis, verified));
+    if (printsVotes) {
+      result.set("votes", ReceiptFormat.listVotes(verified));
+    }
     checkGivenHead(verifier, receipt.head());
     return verifier;
   }
 
-  static ObjectNode describeConsistency(ConsistencyProof proof) {
+  public static ObjectNode describeConsistency(ConsistencyProof proof) {
     return describeHead(proof.newHead())
         .put("old_ledger_size", proof.oldHead().header().ledgerSize())
         .put("old_ledger_root", proof.oldHead().header().ledgerRoot().toHex());
   }
 
-  private static ObjectNode describeHead(Head head) {
+  public static ObjectNode describeHead(Head head) {
     BlockHeader header = head.header();
     return Output.createObject()
         .put("ledger_size", header.ledgerSize())

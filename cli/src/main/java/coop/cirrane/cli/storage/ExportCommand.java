@@ -3,17 +3,30 @@ package coop.cirrane.cli.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.PeriodOptions;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
+import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.Auditor;
+import coop.cirrane.node.audit.LedgerCopy;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
@@ -22,17 +35,20 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.Optional;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Writes audited entries to a file. */
+/** Writes audited or proved entries to a file. */
 @Command(
     name = "export",
-    description = "Audit a ledger and write it as CSV, JSON Lines or archive segments.")
+    description =
+        "Audit a ledger and write it as CSV, JSON Lines or archive segments. With --node and --since, --until or --ballots, only the selected entries are read, and each is proved against a head.")
 public final class ExportCommand implements Callable<Integer> {
   enum Format {
     CSV,
@@ -73,11 +89,23 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--type", paramLabel = "TYPE", description = "Write only proposals of this type.")
   private @Nullable String type;
 
+  @Option(names = "--key", paramLabel = "KEY", description = "Write only proposals for this key.")
+  private @Nullable String key;
+
   @Option(
       names = "--outcome",
       paramLabel = "OUTCOME",
       description = "Write only decisions with this outcome.")
   private @Nullable Outcome outcome;
+
+  @Mixin private PeriodOptions periodOptions;
+
+  @Option(
+      names = "--ballots",
+      description = "Add the nodes that voted yes, no or abstain, in time or late.")
+  private boolean hasBallots;
+
+  private long writtenCount;
 
   @Override
   public Integer call() throws IOException {
@@ -87,30 +115,62 @@ public final class ExportCommand implements Callable<Integer> {
         "expected 0 <= --from <= --to, got %s and %s",
         fromIndex,
         toIndex);
+    EntryQuery query =
+        new EntryQuery(
+            fromIndex,
+            1,
+            false,
+            memberId,
+            type,
+            key,
+            outcome,
+            periodOptions.toRange(),
+            false,
+            hasBallots);
     checkArgument(
         format != Format.SEGMENTS
-            || (fromIndex == 0
-                && toIndex == Long.MAX_VALUE
-                && memberId == null
-                && type == null
-                && outcome == null),
+            || (toIndex == Long.MAX_VALUE && query.equals(EntryQuery.forRange(0, 1))),
         "--format segments writes the whole ledger and takes no filter");
     checkArgument(!Files.exists(outputPath), "%s exists", outputPath);
     Path staging =
         Files.createTempDirectory(
             requireNonNull(outputPath.toAbsolutePath().getParent()), ".export");
     try {
+      Path stagedPath = staging.resolve("output");
+      if (source.findDataDirectory().isEmpty()
+          && (hasBallots || !query.period().equals(TimeRange.ALL))) {
+        HeadResponse head =
+            writeLines(
+                stagedPath,
+                query,
+                visitor -> source.visitEntries(genesis, query, toIndex, visitor));
+        publishFile(stagedPath);
+        output.printResult(
+            Output.createObject()
+                .put("valid", true)
+                .put("audited", false)
+                .put("entry_count", writtenCount)
+                .put("ledger_size", head.ledgerSize())
+                .put("ledger_root", head.ledgerRoot().toHex()));
+        return ExitCode.SUCCESS;
+      }
       return AuditCommand.runAudit(
           output,
           () -> {
-            Path stagedPath = staging.resolve("output");
             Auditor.Report report =
                 format == Format.SEGMENTS
                     ? writeSegments(genesis, stagedPath)
-                    : writeLines(genesis, stagedPath);
-            DurableFiles.sync(stagedPath);
-            Files.move(stagedPath, outputPath);
-            DurableFiles.syncParent(outputPath);
+                    : writeLines(
+                        stagedPath,
+                        query,
+                        visitor ->
+                            hasBallots
+                                ? visitCopy(genesis, staging, query, visitor)
+                                : source.auditAll(
+                                    genesis,
+                                    output,
+                                    (executed, _) -> visitBlock(executed, visitor)));
+            publishFile(stagedPath);
             return report;
           });
     } finally {
@@ -133,39 +193,87 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private Auditor.Report writeLines(Genesis genesis, Path file) throws IOException {
-    EntryFilter filter = new EntryFilter(null, memberId, type, null, outcome);
+  private void publishFile(Path stagedPath) throws IOException {
+    DurableFiles.sync(stagedPath);
+    Files.move(stagedPath, outputPath);
+    DurableFiles.syncParent(outputPath);
+  }
+
+  /** Passes entries to a visitor, each with its epoch, and returns what it has verified. */
+  @FunctionalInterface
+  private interface EntrySource<R> {
+    R visitEntries(BiConsumer<ProvenEntry, Epoch> visitor) throws IOException;
+  }
+
+  private <R> R writeLines(Path file, EntryQuery query, EntrySource<R> entries) throws IOException {
+    EntryFormatter formatter = new EntryFormatter(format == Format.CSV, query);
     try (Writer writer = Files.newBufferedWriter(file)) {
-      writer.write(format == Format.CSV ? EntryFormatter.CSV_HEADER : "");
-      return source.auditAll(
-          genesis,
-          output,
-          (executed, _) -> {
-            try {
-              writeEntries(executed, filter, writer);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
+      writer.write(formatter.formatHeader());
+      return entries.visitEntries(
+          (item, epoch) -> {
+            if (item.entry().index() >= fromIndex
+                && item.entry().index() < toIndex
+                && query.matches(item)) {
+              try {
+                writer.write(formatter.formatEntry(item, epoch.snapshot()));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              writtenCount++;
             }
           });
     }
   }
 
-  private void writeEntries(ExecutedBlock executed, EntryFilter filter, Writer writer)
-      throws IOException {
+  private static void visitBlock(ExecutedBlock executed, BiConsumer<ProvenEntry, Epoch> visitor) {
     Iterator<DecidedProposal> decisions = executed.decisions().iterator();
     for (Entry entry : executed.entries()) {
-      EntryDetails details =
-          new EntryDetails(
+      visitor.accept(
+          new ProvenEntry(
               entry,
-              entry.content() instanceof Entry.Decision
-                  ? Optional.of(decisions.next().proposal())
-                  : Optional.empty(),
-              Optional.empty());
-      if (entry.index() >= fromIndex && entry.index() < toIndex && filter.matches(details)) {
-        ObjectNode row =
-            EntryFormatter.createRow(details, executed.epoch().snapshot().totalWeight());
-        writer.write(format == Format.CSV ? EntryFormatter.formatCsvLine(row) : row + "\n");
+              entry.content() instanceof Entry.Decision ? decisions.next().proposal() : null,
+              null,
+              null),
+          executed.epoch());
+    }
+  }
+
+  /**
+   * Late ballots follow their entry in the chain, so the audit ends before the first is written.
+   */
+  private Auditor.Report visitCopy(
+      Genesis genesis, Path directory, EntryQuery query, BiConsumer<ProvenEntry, Epoch> visitor)
+      throws IOException {
+    try (LedgerCopy copy = new LedgerCopy(genesis, NativeSignatureScheme.INSTANCE, directory)) {
+      Auditor.Report report =
+          copy.auditBlocks(
+              source.findDataDirectory().orElseThrow(),
+              NativeSignatureScheme.INSTANCE,
+              new AuditProgress(output));
+      LedgerArchive archive = copy.getArchive();
+      EntryFilter filter = new EntryFilter(null, memberId, type, key, outcome);
+      long endIndex = Math.min(toIndex, archive.findFirstIndexAt(query.period().untilMs()));
+      OptionalLong nextIndex =
+          OptionalLong.of(Math.max(fromIndex, archive.findFirstIndexAt(query.period().sinceMs())));
+      while (nextIndex.isPresent()) {
+        EntryPage page =
+            archive.listEntries(filter, nextIndex.getAsLong(), endIndex, ApiLimits.MAX_PAGE_SIZE);
+        Map<Long, EntryBallots> ballotsByIndex =
+            archive.readBallots(Lists.transform(page.entries(), EntryDetails::entry));
+        for (EntryDetails details : page.entries()) {
+          Entry entry = details.entry();
+          visitor.accept(
+              new ProvenEntry(
+                  entry,
+                  details.proposal().orElse(null),
+                  null,
+                  null,
+                  ballotsByIndex.get(entry.index())),
+              archive.findEpoch(entry.epoch()).orElseThrow());
+        }
+        nextIndex = page.nextIndex();
       }
+      return report;
     }
   }
 }

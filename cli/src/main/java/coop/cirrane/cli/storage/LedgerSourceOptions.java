@@ -2,9 +2,16 @@ package coop.cirrane.cli.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
+import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -16,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -60,12 +68,29 @@ final class LedgerSourceOptions {
   }
 
   RemoteLedger connect(Genesis genesis) {
+    return new RemoteLedger(createContext(genesis), nodeUrls, timeout);
+  }
+
+  private ClientContext createContext(Genesis genesis) {
     checkArgument(!nodeUrls.isEmpty(), "this option requires --node");
-    return new RemoteLedger(
-        new ClientContext(
-            new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile),
-        nodeUrls,
-        timeout);
+    return new ClientContext(
+        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile);
+  }
+
+  Optional<Path> findDataDirectory() {
+    return Optional.ofNullable(dataDirectory);
+  }
+
+  /** Visits the nodes' matches before {@code endIndex}, up to the head that it returns. */
+  HeadResponse visitEntries(
+      Genesis genesis, EntryQuery query, long endIndex, BiConsumer<ProvenEntry, Epoch> visitor) {
+    try (ClientContext context = createContext(genesis);
+        CirraneClient client = new CirraneClient(context, nodeUrls)) {
+      HeadResponse head = ClientSession.await(client.getHead(timeout));
+      EntryPages.visitEntries(
+          client, query, Math.min(endIndex, head.ledgerSize()), timeout, visitor);
+      return head;
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import coop.cirrane.cli.table.TableSchema;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.Snapshot;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The nodes of a planned network, in the order of their source. */
@@ -99,6 +101,22 @@ public record WeightTable(List<Row> rows) {
         snapshot.nodes().stream()
             .map(node -> new Row(node.nodeId(), node.memberId(), node.weight(), node.region()))
             .toList());
+  }
+
+  /** Identifiers need no quoting, and start with no character that a spreadsheet evaluates. */
+  void write(Path file) throws IOException {
+    Files.writeString(
+        file,
+        rows.stream()
+            .map(
+                row ->
+                    String.join(
+                        ",",
+                        row.nodeId(),
+                        row.memberId(),
+                        String.valueOf(row.weight()),
+                        row.region()))
+            .collect(Collectors.joining("\r\n", "node_id,member_id,weight,region\r\n", "\r\n")));
   }
 
   public long computeTotalWeight() {

@@ -6,9 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
+import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,9 +24,68 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "weights", description = "Examines a weight table.")
+@Command(name = "weights", description = "Shows the current weights, or examines a weight table.")
 final class WeightsCommand {
   private static final int MAX_PRINTED_ID_COUNT = 3;
+
+  @Command(
+      name = "current",
+      description = "Shows the verified weights, thresholds and quotas in force.")
+  void printCurrentWeights(
+      @Mixin Output output,
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--output",
+              converter = OutputFileConverter.class,
+              paramLabel = "CSV",
+              description =
+                  "Save the table, for `weights analyze` or, once edited, `propose --file`.")
+          @Nullable Path outputFile)
+      throws IOException {
+    try (ClientSession session = new ClientSession(connection)) {
+      Epoch epoch = session.getCurrentEpoch();
+      Snapshot snapshot = epoch.snapshot();
+      WeightTable table = WeightTable.fromSnapshot(snapshot);
+      if (outputFile != null) {
+        table.write(outputFile);
+      }
+      ObjectNode result =
+          Output.createObject()
+              .put("epoch", epoch.number())
+              .put("total_weight", snapshot.totalWeight());
+      ArrayNode nodes = result.putArray("nodes");
+      table
+          .rows()
+          .forEach(
+              row ->
+                  nodes.add(
+                      Json.MAPPER
+                          .<ObjectNode>valueToTree(row)
+                          .put("percent", Concentration.computePercent(row.weight(), snapshot))));
+      ArrayNode members = result.putArray("members");
+      for (WeightAnalysis.Holder member :
+          new WeightAnalysis(table).getHolders(WeightAnalysis.Unit.MEMBER)) {
+        members
+            .addObject()
+            .put("member_id", member.id())
+            .put("weight", member.weight())
+            .put("percent", Concentration.computePercent(member.weight(), snapshot));
+      }
+      ArrayNode types = result.putArray("types");
+      epoch
+          .types()
+          .forEach(
+              type ->
+                  types.add(
+                      Json.MAPPER
+                          .<ObjectNode>valueToTree(type)
+                          .put("required_weight", epoch.getRequiredWeight(type))));
+      snapshot
+          .charter()
+          .ifPresent(charter -> result.set("quotas", Json.MAPPER.valueToTree(charter.quotas())));
+      output.printResult(result);
+    }
+  }
 
   @Command(
       name = "analyze",

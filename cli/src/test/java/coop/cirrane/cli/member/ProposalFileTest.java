@@ -68,10 +68,19 @@ class ProposalFileTest {
           type,key,value/T,a,O.15 => line 2: value "O.15"
           type,key,value/T,a,TBD => line 2: value "TBD"
           type,key,value/T,a,15 kWh => line 2: value "15 kWh"
+          type,key,value,effective/T,a,1,01/04/2027 => line 2: effective must be a date
+          type,key,value,effective/T,a,1,2027-04-01 00:00 => line 2: effective must be a date
+          type,key,value,rationale/T,a,0,15 => line 2: value "0" and the next cell "15"
+          type,key,value,expected_version/T,a,1,current => line 2: the expected version "current" needs a node
+          type,key,value,effective/W,a,1,2027-04-01 => line 2: a weight_change applies at the next epoch
+          type,key,value/W,a,1/W,a,2 => line 3: line 2 of the same proposal already sets
+          type,key,value,deadline/W,a,1,1d/W,b,2,2d => line 3: deadline differs from line 2
           type,key,value/T,a,- => line 2: value "-"
           """)
   void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
-    CommandResult result = signFile("a.csv", table.replace("/T", "\ntariff_parameter"));
+    CommandResult result =
+        signFile(
+            "a.csv", table.replace("/T", "\ntariff_parameter").replace("/W", "\nweight_change"));
     result.assertExitCode(2);
     assertTrue(result.stderr().contains(expectedMessage), result.stderr());
     assertFalse(Files.exists(directory.resolve("signed.jsonl")));

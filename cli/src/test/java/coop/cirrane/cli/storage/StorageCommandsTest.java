@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
@@ -16,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +60,82 @@ class StorageCommandsTest {
                 .toArray());
     assertEquals(expectedExitCode, result.exitCode(), result.toString());
     return Json.parse(result.stdout(), JsonNode.class);
+  }
+
+  @Test
+  void extractsProofsFromABackupWithoutChangingIt() throws IOException {
+    Path backup = directory.resolve("backup");
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    List<Object> source =
+        List.of("--data-dir", backup, "--cache-dir", directory.resolve("cache"), "--output");
+    Path oldReceipt = VECTORS.resolve("valid/receipt-rejected.json");
+    JsonNode expected = runCommand(0, "verify", oldReceipt);
+    Path receiptFile = directory.resolve("receipt.json");
+    Path headFile = directory.resolve("head.json");
+    Path proofFile = directory.resolve("consistency.json");
+    Map<Path, HashCode> hashesByFile = hashFiles(backup);
+
+    runCommand(0, "extract", "head", source, headFile);
+    runCommand(0, "extract", "receipt", expected.get("proposal_id").asText(), source, receiptFile);
+    runCommand(0, "extract", "consistency", oldReceipt, source, proofFile);
+    runCommand(
+        1,
+        "extract",
+        "receipt",
+        "00".repeat(32),
+        "--data-dir",
+        backup,
+        "--output",
+        directory.resolve("absent.json"));
+
+    assertEquals(expected, runCommand(0, "verify", receiptFile, "--head", headFile));
+    runCommand(0, "verify", oldReceipt, "--head", headFile, "--consistency", proofFile);
+    assertEquals(hashesByFile, hashFiles(backup));
+  }
+
+  private static Map<Path, HashCode> hashFiles(Path parent) throws IOException {
+    Map<Path, HashCode> hashesByFile = new HashMap<>();
+    for (Path file : MoreFiles.listFiles(parent)) {
+      hashesByFile.put(file, MoreFiles.asByteSource(file).hash(Hashing.sha256()));
+    }
+    return hashesByFile;
+  }
+
+  @Test
+  void exportsTheBallotsThatTheReceiptCounts() throws IOException {
+    JsonNode receipt =
+        runCommand(0, "verify", VECTORS.resolve("valid/receipt-at-threshold.json"), "--votes");
+    Path file = directory.resolve("entries.jsonl");
+    runCommand(
+        0,
+        "export",
+        "--data-dir",
+        data,
+        "--format",
+        "jsonl",
+        "--output",
+        file,
+        "--ballots",
+        "--key",
+        receipt.get("key").asText(),
+        "--since",
+        receipt.get("time").asText(),
+        "--from",
+        receipt.get("ledger_index"),
+        "--to",
+        receipt.get("ledger_index").asInt() + 1);
+
+    JsonNode row = Json.readFile(file, JsonNode.class);
+    for (String choice : List.of("yes", "no", "abstain")) {
+      assertEquals(
+          receipt
+              .get("votes")
+              .valueStream()
+              .filter(vote -> vote.get("choice").asText().equals(choice))
+              .map(vote -> vote.get("node_id"))
+              .toList(),
+          row.get(choice + "_nodes").valueStream().toList());
+    }
   }
 
   @Test
@@ -166,7 +247,7 @@ class StorageCommandsTest {
     JsonNode report =
         runCommand(0, "export", "--data-dir", data, "--format", "csv", "--output", csv);
     assertEquals(report.get("ledger_size").asInt() + 1, Files.readAllLines(csv).size());
-    assertTrue(Files.readString(csv).contains(",\"'=SUM(A1)\",\"'-1\","));
+    assertTrue(Files.readString(csv).contains(",\"'=SUM(A1)\",-1,"));
     assertTrue(Files.readString(csv).contains(",\"\"\"a,b\"\"\","));
 
     Path lines = directory.resolve("entries.jsonl");

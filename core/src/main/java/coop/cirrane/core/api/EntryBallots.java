@@ -1,10 +1,11 @@
 package coop.cirrane.core.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.entry.Entry;
-import com.google.common.collect.ImmutableList;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /**
  * The ballots on a decision. Both texts have one character per node index of the entry's epoch:
@@ -15,7 +16,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  */
 public record EntryBallots(String counted, String late) {
   private static final String CHARACTERS = "-yna";
-  private static final ImmutableList<Choice> CHOICES = ImmutableList.of(Choice.BLANK, Choice.YES, Choice.NO, Choice.ABSTAIN);
+  private static final ImmutableList<Choice> CHOICES =
+      ImmutableList.of(Choice.BLANK, Choice.YES, Choice.NO, Choice.ABSTAIN);
 
   public EntryBallots {
     checkArgument(counted.length() == late.length(), "counted and late must have the same length");
@@ -57,7 +59,9 @@ public record EntryBallots(String counted, String late) {
   /** Returns whether {@code decision} commits to the counted ballots. */
   public boolean matches(Entry.Decision decision) {
     return !counted.isEmpty()
-        && Entry.Decision.hashBallots(ChoiceVector.create(counted.length(), index -> isLate(index) ? Choice.BLANK : getChoice(index)))
+        && Entry.Decision.hashBallots(
+                ChoiceVector.create(
+                    counted.length(), index -> isLate(index) ? Choice.BLANK : getChoice(index)))
             .equals(decision.ballotsHash());
   }
 }

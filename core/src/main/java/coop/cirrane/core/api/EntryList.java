@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One page of entries in ledger order.
  *
- * @param nextIndex the {@code from} of the next page, or its {@code before} when paging backward; null at the end of
- *     the range, which a read barrier has confirmed where that is the end of the ledger
+ * @param nextIndex the {@code from} of the next page, or its {@code before} when paging backward;
+ *     null at the end of the range, which a read barrier has confirmed where that is the end of the
+ *     ledger
  * @param proof null if there are no entries
  */
 public record EntryList(
@@ -54,7 +55,8 @@ public record EntryList(
         "entry %s does not name its proposal or evidence",
         item.entry().index());
     check(
-        item.ballots() == null || (content instanceof Entry.Decision decision && item.ballots().matches(decision)),
+        item.ballots() == null
+            || (content instanceof Entry.Decision decision && item.ballots().matches(decision)),
         "the counted ballots do not give the ballots_hash of entry %s",
         item.entry().index());
   }

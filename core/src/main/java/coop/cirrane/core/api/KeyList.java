@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of keys, by type and then by the bytes of the key, after a read barrier. It has no proof.
+ * One page of keys, by type and then by the bytes of the key, after a read barrier. It has no
+ * proof.
  *
  * @param nextCursor the {@code from} of the next page; null at the end
  */
@@ -15,12 +16,18 @@ public record KeyList(List<Item> keys, @Nullable String nextCursor) {
    * @param inForce null if each version has an effective time that is still to come
    * @param latest the highest version, if it is not the one in force
    */
-  public record Item(String type, String key, @Nullable Version inForce, @Nullable Version latest) {}
+  public record Item(
+      String type, String key, @Nullable Version inForce, @Nullable Version latest) {}
 
   /**
    * One version of a key.
    *
    * @param changedMs the time of its entry; null if the node would have to load the entry for it
    */
-  public record Version(String value, long version, long ledgerIndex, @Nullable Long changedMs, @Nullable Long effectiveMs) {}
+  public record Version(
+      String value,
+      long version,
+      long ledgerIndex,
+      @Nullable Long changedMs,
+      @Nullable Long effectiveMs) {}
 }

@@ -21,7 +21,11 @@ public record ProvenEntry(
     @Nullable Evidence evidence,
     @Nullable List<Digest> inclusionPath,
     @Nullable EntryBallots ballots) {
-  public ProvenEntry(Entry entry, @Nullable SignedProposal proposal, @Nullable Evidence evidence, @Nullable List<Digest> inclusionPath) {
+  public ProvenEntry(
+      Entry entry,
+      @Nullable SignedProposal proposal,
+      @Nullable Evidence evidence,
+      @Nullable List<Digest> inclusionPath) {
     this(entry, proposal, evidence, inclusionPath, null);
   }
 }

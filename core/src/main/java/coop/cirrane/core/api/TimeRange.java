@@ -1,7 +1,8 @@
 package coop.cirrane.core.api;
 
-import java.time.Instant;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Instant;
 
 /** The times from {@code sinceMs} up to, but not including, {@code untilMs}. */
 public record TimeRange(long sinceMs, long untilMs) {

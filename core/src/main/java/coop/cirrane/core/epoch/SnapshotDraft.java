@@ -1,9 +1,10 @@
 package coop.cirrane.core.epoch;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** A mutable copy of a snapshot. Only the result of {@link #toSnapshot} must be valid. */
 public final class SnapshotDraft {

@@ -18,9 +18,9 @@ public record KeyChange(String type, String key, String value, long expectedVers
     return new KeyChange(type, key, value, version);
   }
 
-
   /** A null argument matches everything. */
   public boolean matches(@Nullable String expectedType, @Nullable String expectedKey) {
-    return (expectedType == null || expectedType.equals(type)) && (expectedKey == null || expectedKey.equals(key));
+    return (expectedType == null || expectedType.equals(type))
+        && (expectedKey == null || expectedKey.equals(key));
   }
 }

@@ -227,8 +227,7 @@ public final class Proposal implements Encodable {
   }
 
   public Optional<KeyChange> findChange(String type, String key) {
-    return changes().stream()
-        .filter(change -> change.matches(type, key)).findFirst();
+    return changes().stream().filter(change -> change.matches(type, key)).findFirst();
   }
 
   /** Returns whether one change has both {@code type} and {@code key}; null matches everything. */
@@ -294,7 +293,6 @@ public final class Proposal implements Encodable {
   public int keyByteCount() {
     return keyByteCount;
   }
-
 
   /** Returns the length of the value together with any further changes, rationale and time. */
   public int valueByteCount() {

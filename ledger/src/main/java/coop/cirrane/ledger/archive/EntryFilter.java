@@ -39,7 +39,7 @@ public record EntryFilter(
     Proposal proposal = details.proposal().map(SignedProposal::proposal).orElse(null);
     return (kind == null || kind == Kind.of(details.entry()))
         && (memberId == null || (proposal != null && memberId.equals(proposal.memberId())))
-&& ((type == null && key == null) || (proposal != null && proposal.hasChange(type, key)))
+        && ((type == null && key == null) || (proposal != null && proposal.hasChange(type, key)))
         && (outcome == null
             || (details.entry().content() instanceof Entry.Decision decision
                 && decision.outcome() == outcome));

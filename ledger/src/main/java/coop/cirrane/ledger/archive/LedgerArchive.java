@@ -1,8 +1,6 @@
 package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.api.EntryBallots;
-import coop.cirrane.ledger.table.KeyValue;
-import java.util.Map;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -11,10 +9,12 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 
 /**
  * Reads of the finalized ledger. Implementations are thread-safe. Entries are visible up to the
@@ -65,8 +65,8 @@ public interface LedgerArchive {
   EntryPage listEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount);
 
   /**
-   * Returns the last matching entries in [{@code fromIndex}, {@code endIndex}), in ledger order. The
-   * page's next index is the {@code endIndex} of the page before it.
+   * Returns the last matching entries in [{@code fromIndex}, {@code endIndex}), in ledger order.
+   * The page's next index is the {@code endIndex} of the page before it.
    */
   EntryPage listLastEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount);
 
@@ -77,7 +77,8 @@ public interface LedgerArchive {
   Optional<KeyValue> findLatestValue(String type, String key);
 
   /** Returns the highest versions of the keys with {@code prefix}, from {@code fromKey} on. */
-  SequencedMap<String, KeyValue> listLatestValues(String type, String prefix, String fromKey, int maxCount);
+  SequencedMap<String, KeyValue> listLatestValues(
+      String type, String prefix, String fromKey, int maxCount);
 
   /**
    * Returns the highest version up to the latest head whose time has come: one with an effective
@@ -86,7 +87,8 @@ public interface LedgerArchive {
    *
    * @param latest the result of {@link #findLatestValue}
    */
-  Optional<KeyValue> findValueInForce(String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs);
+  Optional<KeyValue> findValueInForce(
+      String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs);
 
   /** Returns all ballots that the chain holds for a decision, late ones included, by node index. */
   ChoiceVector readRecordedChoices(long ledgerIndex);

@@ -1,13 +1,12 @@
 package coop.cirrane.ledger.execution;
 
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
-import coop.cirrane.ledger.governance.Governance;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;

@@ -7,20 +7,16 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
 import coop.cirrane.ledger.state.Overlay;
-import coop.cirrane.ledger.governance.PendingChanges;
-import coop.cirrane.ledger.table.KeyValue;
-import coop.cirrane.ledger.table.KeyVersion;
-import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.terms.OpenProposals;
@@ -57,7 +53,8 @@ final class OutcomeEvaluator {
     this.timestampMs = timestampMs;
     this.expiryTimeMs = expiryTimeMs;
     pendingChanges = parent.copyPendingChanges();
-    applier = new ProposalApplier(overlay, pendingChanges, parent.epoch().isVersion1() ? 0 : timestampMs);
+    applier =
+        new ProposalApplier(overlay, pendingChanges, parent.epoch().isVersion1() ? 0 : timestampMs);
     for (ProposalType type : parent.epoch().types()) {
       requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
     }
@@ -147,7 +144,9 @@ final class OutcomeEvaluator {
       Outcome outcome,
       Digest ballotsHash) {
     ProposalApplier.Result application =
-        outcome == Outcome.PASSED ? applier.applyProposal(signed.proposal(), appender.getNextIndex()) : ProposalApplier.Result.NONE;
+        outcome == Outcome.PASSED
+            ? applier.applyProposal(signed.proposal(), appender.getNextIndex())
+            : ProposalApplier.Result.NONE;
     Tally tally = update.getTally();
     Entry entry =
         appender.appendEntry(
@@ -161,7 +160,8 @@ final class OutcomeEvaluator {
                 tally.getWeight(position, Choice.YES),
                 tally.getWeight(position, Choice.NO),
                 tally.getWeight(position, Choice.ABSTAIN),
-                application.keyVersion(), application.furtherKeyVersions()));
+                application.keyVersion(),
+                application.furtherKeyVersions()));
     Withdrawal withdrawal =
         outcome == Outcome.WITHDRAWN ? update.withdrawalsByPosition.get(position) : null;
     decisions.add(

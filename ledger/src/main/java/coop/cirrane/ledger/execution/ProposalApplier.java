@@ -1,17 +1,17 @@
 package coop.cirrane.ledger.execution;
 
-import java.util.Arrays;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
+import coop.cirrane.ledger.table.StateKeys;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import coop.cirrane.ledger.state.Overlay;
-import coop.cirrane.ledger.governance.PendingChanges;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.ledger.table.StateKeys;
 
 /**
  * Applies all changes of an approved proposal to one block's state, or none of them.
@@ -24,7 +24,8 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
    *
    * @param refusal empty if the proposal took effect
    */
-  record Result(String refusal, long keyVersion, List<Long> furtherKeyVersions, long previousIndex) {
+  record Result(
+      String refusal, long keyVersion, List<Long> furtherKeyVersions, long previousIndex) {
     static final Result NONE = new Result("", 0, List.of(), -1);
   }
 
@@ -38,7 +39,8 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
       Digest keyHash = Digest.hash(key);
       slots[index] = new Slot(key, keyHash, overlay.getVersion(key, keyHash));
     }
-    Optional<String> refusal = pendingChanges.applyChanges(changes, index -> slots[index].previous.version());
+    Optional<String> refusal =
+        pendingChanges.applyChanges(changes, index -> slots[index].previous.version());
     if (refusal.isPresent()) {
       return new Result(refusal.get(), 0, List.of(), -1);
     }
@@ -47,7 +49,9 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
       Slot slot = slots[index];
       long version = slot.previous.version() + 1;
       overlay.putVersion(slot.keyHash, new KeyVersion(version, ledgerIndex));
-      byte[] row = new KeyValue(changes.get(index).value(), version, ledgerIndex, changedMs, effectiveMs).encodeRow();
+      byte[] row =
+          new KeyValue(changes.get(index).value(), version, ledgerIndex, changedMs, effectiveMs)
+              .encodeRow();
       if (version == 1) {
         overlay.insertRow(slot.key, row);
       } else {
@@ -57,7 +61,9 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
     return new Result(
         "",
         slots[0].previous.version() + 1,
-        slots.length == 1 ? List.of() : Arrays.stream(slots).skip(1).map(slot -> slot.previous.version() + 1).toList(),
+        slots.length == 1
+            ? List.of()
+            : Arrays.stream(slots).skip(1).map(slot -> slot.previous.version() + 1).toList(),
         slots[0].previous.ledgerIndex());
   }
 }

@@ -27,7 +27,6 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
-import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.Optional;

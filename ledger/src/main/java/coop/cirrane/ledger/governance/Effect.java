@@ -1,8 +1,8 @@
 package coop.cirrane.ledger.governance;
 
-import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.epoch.SnapshotDraft;
+import coop.cirrane.crypto.SignatureScheme;
 
 /** The effect of a well-formed governance change. */
 @FunctionalInterface

@@ -1,16 +1,17 @@
 package coop.cirrane.ledger.governance;
 
-import java.util.ArrayList;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.Limits;
-import java.util.List;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.epoch.SnapshotDraft;
-import static com.google.common.base.Preconditions.checkArgument;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Turns the changes of the governance types into edits of the snapshot. docs/ledger.md gives their
@@ -34,7 +35,8 @@ public final class Governance {
    * Applies the governance changes among {@code changes} to {@code base}, in order. Throws {@link
    * IllegalArgumentException} if one does not apply, or if the final snapshot is invalid.
    */
-  public static Result applyChanges(Snapshot base, List<KeyChange> changes, int rulesVersion, SignatureScheme scheme) {
+  public static Result applyChanges(
+      Snapshot base, List<KeyChange> changes, int rulesVersion, SignatureScheme scheme) {
     SnapshotDraft draft = new SnapshotDraft(base);
     List<SnapshotChange> edits = new ArrayList<>();
     for (KeyChange change : changes) {

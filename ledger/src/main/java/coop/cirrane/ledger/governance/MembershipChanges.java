@@ -1,24 +1,25 @@
 package coop.cirrane.ledger.governance;
 
-import coop.cirrane.crypto.BlsPublicKey;
-import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.core.codec.Digest;
-import coop.cirrane.crypto.Ed25519PublicKey;
-import java.util.HexFormat;
-import com.google.common.collect.ImmutableSet;
-import com.fasterxml.jackson.databind.JsonNode;
-import coop.cirrane.core.Limits;
-import coop.cirrane.core.epoch.MemberInfo;
-import coop.cirrane.core.epoch.NodeInfo;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import coop.cirrane.core.epoch.RulesVersion;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import coop.cirrane.core.epoch.SnapshotChange;
 import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.ledger.governance.ValueFields.checkFields;
 import static coop.cirrane.ledger.governance.ValueFields.getText;
 import static coop.cirrane.ledger.governance.ValueFields.parseHex;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.crypto.BlsPublicKey;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import java.util.HexFormat;
+import java.util.Set;
 
 /** Parses the values of {@code membership_change}. */
 final class MembershipChanges {
@@ -159,5 +160,4 @@ final class MembershipChanges {
     checkArgument(value.path(name).isObject(), "field %s must be an object", name);
     return value.get(name);
   }
-
 }

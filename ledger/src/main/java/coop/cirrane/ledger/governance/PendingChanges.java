@@ -1,19 +1,20 @@
 package coop.cirrane.ledger.governance;
 
-import java.util.ArrayList;
-import coop.cirrane.core.epoch.EpochTransition;
-import coop.cirrane.core.proposal.KeyChange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.epoch.SnapshotChange;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot changes that have passed in an epoch, and the snapshot that they produce. It reads
@@ -36,14 +37,23 @@ public final class PendingChanges {
    *
    * @param getKeyVersion maps an index of {@code keyChanges} to the current version of its key
    */
-  public Optional<String> applyChanges(List<KeyChange> keyChanges, IntToLongFunction getKeyVersion) {
+  public Optional<String> applyChanges(
+      List<KeyChange> keyChanges, IntToLongFunction getKeyVersion) {
     boolean isGovernance = false;
     for (int index = 0; index < keyChanges.size(); index++) {
       KeyChange change = keyChanges.get(index);
       long keyVersion = getKeyVersion.applyAsLong(index);
-      if (change.expectedVersion() != Proposal.ANY_VERSION && change.expectedVersion() != keyVersion) {
-        String subject = keyChanges.size() == 1 ? "the key" : "the " + change.type() + " key " + change.key();
-        return Optional.of("expected_version is " + change.expectedVersion() + ", but " + subject + " has version " + keyVersion);
+      if (change.expectedVersion() != Proposal.ANY_VERSION
+          && change.expectedVersion() != keyVersion) {
+        String subject =
+            keyChanges.size() == 1 ? "the key" : "the " + change.type() + " key " + change.key();
+        return Optional.of(
+            "expected_version is "
+                + change.expectedVersion()
+                + ", but "
+                + subject
+                + " has version "
+                + keyVersion);
       }
       isGovernance |= ProposalType.isGovernance(change.type(), current.rulesVersion());
     }
@@ -52,7 +62,8 @@ public final class PendingChanges {
     }
     try {
       checkCapacity(1);
-      Governance.Result result = Governance.applyChanges(getSnapshot(), keyChanges, current.rulesVersion(), scheme);
+      Governance.Result result =
+          Governance.applyChanges(getSnapshot(), keyChanges, current.rulesVersion(), scheme);
       checkCapacity(result.edits().size());
       snapshot = result.snapshot();
       changes.addAll(result.edits());
@@ -63,7 +74,10 @@ public final class PendingChanges {
   }
 
   private void checkCapacity(int editCount) {
-    checkArgument(changes.size() + editCount <= EpochTransition.MAX_CHANGE_COUNT, "the next epoch already has %s changes", changes.size());
+    checkArgument(
+        changes.size() + editCount <= EpochTransition.MAX_CHANGE_COUNT,
+        "the next epoch already has %s changes",
+        changes.size());
   }
 
   public List<SnapshotChange> listChanges() {

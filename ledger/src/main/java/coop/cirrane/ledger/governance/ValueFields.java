@@ -1,13 +1,14 @@
 package coop.cirrane.ledger.governance;
 
-import java.util.function.Function;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.Set;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Reads the JSON value of a governance change strictly. */
 final class ValueFields {
@@ -58,7 +59,10 @@ final class ValueFields {
 
   static long getInteger(JsonNode object, String name) {
     JsonNode field = object.path(name);
-    checkArgument(field.isIntegralNumber() && field.canConvertToLong(), "value must have the integer field %s", name);
+    checkArgument(
+        field.isIntegralNumber() && field.canConvertToLong(),
+        "value must have the integer field %s",
+        name);
     return field.longValue();
   }
 }

@@ -1,6 +1,5 @@
 package coop.cirrane.ledger.state;
 
-import coop.cirrane.ledger.governance.PendingChanges;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Collections2;
@@ -15,7 +14,6 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.vote.Views;
@@ -24,6 +22,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.OpenProposal;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;

@@ -1,17 +1,15 @@
 package coop.cirrane.ledger.state;
 
-import coop.cirrane.core.proposal.KeyChange;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.FormatMethod;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.MemberInfo;
-import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.Governance;
 import java.util.Locale;
@@ -40,7 +38,12 @@ public final class ProposalRules {
       } catch (IllegalArgumentException e) {
         return proposal.changeCount() == 1
             ? reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage())
-            : reject(Rejection.Code.INVALID_VALUE, "%s %s: %s", change.type(), change.key(), e.getMessage());
+            : reject(
+                Rejection.Code.INVALID_VALUE,
+                "%s %s: %s",
+                change.type(),
+                change.key(),
+                e.getMessage());
       }
     }
     return Optional.empty();

@@ -1,17 +1,15 @@
 package coop.cirrane.ledger.table;
 
-import java.util.Arrays;
-import com.google.common.collect.Comparators;
-import java.util.LinkedHashMap;
-import java.nio.charset.StandardCharsets;
+import com.google.common.primitives.Bytes;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
-import coop.cirrane.core.proposal.Proposal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.SequencedMap;
-import com.google.common.primitives.Bytes;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 
 /**
  * The highest version of a key of one proposal type, and the entry that set it. That version is not
@@ -37,16 +35,20 @@ public record KeyValue(
   }
 
   /** Reads the keys with {@code prefix} from {@code fromKey} on, in the order of their bytes. */
-  public static SequencedMap<String, KeyValue> list(StateReader store, String type, String prefix, String fromKey, int maxCount) {
+  public static SequencedMap<String, KeyValue> list(
+      StateReader store, String type, String prefix, String fromKey, int maxCount) {
     int keyOffset = StateKeys.forValue(type, "").length;
     byte[] prefixKey = StateKeys.forValue(type, prefix);
+    byte[] cursorKey = StateKeys.forValue(type, fromKey);
     SequencedMap<String, KeyValue> values = new LinkedHashMap<>();
     StateTable.openActive(store)
         .scanState(
-            Comparators.max(prefixKey, StateKeys.forValue(type, fromKey), Arrays::compareUnsigned),
+            Arrays.compareUnsigned(cursorKey, prefixKey) > 0 ? cursorKey : prefixKey,
             Bytes.concat(prefixKey, new byte[] {(byte) 0xff}), // UTF-8 never holds this byte.
             (key, row) -> {
-              values.put(new String(key, keyOffset, key.length - keyOffset, StandardCharsets.UTF_8), ByteReader.decode(row, KeyValue::read));
+              values.put(
+                  new String(key, keyOffset, key.length - keyOffset, StandardCharsets.UTF_8),
+                  ByteReader.decode(row, KeyValue::read));
               return values.size() < maxCount;
             });
     return values;
@@ -73,7 +75,11 @@ public record KeyValue(
 
   /** Returns the row of this value. The times follow the value, if there are any. */
   public byte[] encodeRow() {
-    ByteWriter writer = new ByteWriter(4 * Long.BYTES + 3 + value.length()).writeLong(version).writeLong(ledgerIndex).writeString(value);
+    ByteWriter writer =
+        new ByteWriter(4 * Long.BYTES + 3 + value.length())
+            .writeLong(version)
+            .writeLong(ledgerIndex)
+            .writeString(value);
     if (changedMs > 0 || effectiveMs.isPresent()) {
       writer.writeLong(changedMs);
       effectiveMs.ifPresent(writer::writeLong);

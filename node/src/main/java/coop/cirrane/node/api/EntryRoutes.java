@@ -1,16 +1,15 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.api.EntryBallots;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import java.util.function.Supplier;
-import coop.cirrane.core.api.TimeRange;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
@@ -23,9 +22,11 @@ import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that list entries. */
@@ -65,13 +66,19 @@ final class EntryRoutes {
       throws InterruptedException {
     long fromIndex = request.getIndex("from", 0);
     long beforeIndex = request.getIndex("before", -1);
-    TimeRange period = new TimeRange(request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
+    TimeRange period =
+        new TimeRange(
+            request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
     int pageSize = request.getPageSize();
     long knownEpoch = request.getKnownEpoch();
     String ballotsText = request.findText("ballots").orElse("false");
-    checkArgument(ballotsText.matches("true|false"), "ballots must be true or false, got \"%s\"", ballotsText);
+    checkArgument(
+        ballotsText.matches("true|false"),
+        "ballots must be true or false, got \"%s\"",
+        ballotsText);
     boolean hasBallots = ballotsText.equals("true");
-    Supplier<EntryPage> search = () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
+    Supplier<EntryPage> search =
+        () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
     monitor.awaitEntry(fromIndex, request.getWaitMs());
     // The last page is read again after the barrier, so that a waiting request holds no entries.
     Optional<ApiResponse> innerPage =
@@ -82,19 +89,31 @@ final class EntryRoutes {
                 () ->
                     Optional.of(search.get())
                         .filter(page -> beforeIndex >= 0 || page.nextIndex().isPresent())
-                        .map(page -> ApiResponse.createJson(createList(page, knownEpoch, hasBallots))));
+                        .map(
+                            page ->
+                                ApiResponse.createJson(createList(page, knownEpoch, hasBallots))));
     if (innerPage.isPresent()) {
       return innerPage.get();
     }
     gateway.awaitBarrier();
-    return gateway.runQuery(request, () -> ApiResponse.createJson(createList(search.get(), knownEpoch, hasBallots)));
+    return gateway.runQuery(
+        request, () -> ApiResponse.createJson(createList(search.get(), knownEpoch, hasBallots)));
   }
 
-  /** A {@code beforeIndex} of -1 selects the first matches, and any other the last ones before it. */
-  private EntryPage searchPeriod(EntryFilter filter, TimeRange period, long fromIndex, long beforeIndex, int maxCount) {
+  /**
+   * A {@code beforeIndex} of -1 selects the first matches, and any other the last ones before it.
+   */
+  private EntryPage searchPeriod(
+      EntryFilter filter, TimeRange period, long fromIndex, long beforeIndex, int maxCount) {
     // The end comes first, so that an entry that commits meanwhile is outside the range.
-    long endIndex = period.untilMs() == Long.MAX_VALUE ? archive.getLedgerSize() : archive.findFirstIndexAt(period.untilMs());
-    long startIndex = period.sinceMs() == 0 ? fromIndex : Math.max(fromIndex, archive.findFirstIndexAt(period.sinceMs()));
+    long endIndex =
+        period.untilMs() == Long.MAX_VALUE
+            ? archive.getLedgerSize()
+            : archive.findFirstIndexAt(period.untilMs());
+    long startIndex =
+        period.sinceMs() == 0
+            ? fromIndex
+            : Math.max(fromIndex, archive.findFirstIndexAt(period.sinceMs()));
     if (startIndex >= endIndex) {
       return new EntryPage(List.of(), OptionalLong.empty());
     }
@@ -118,7 +137,8 @@ final class EntryRoutes {
       return new EntryList(List.of(), nextIndex, null);
     }
     Head head = archive.findLatestHead().orElseThrow();
-    Map<Long, EntryBallots> ballotsByIndex = hasBallots ? archive.readBallots(Lists.transform(entries, EntryDetails::entry)) : Map.of();
+    Map<Long, EntryBallots> ballotsByIndex =
+        hasBallots ? archive.readBallots(Lists.transform(entries, EntryDetails::entry)) : Map.of();
     List<ProvenEntry> proven = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       long ledgerIndex = entries.get(index).entry().index();
@@ -127,7 +147,8 @@ final class EntryRoutes {
       proven.add(
           toProvenEntry(
               entries.get(index),
-              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize()), ballotsByIndex.get(ledgerIndex)));
+              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize()),
+              ballotsByIndex.get(ledgerIndex)));
     }
     return new EntryList(
         proven,
@@ -142,7 +163,8 @@ final class EntryRoutes {
         details.entry(),
         details.proposal().orElse(null),
         details.evidence().orElse(null),
-inclusionPath, ballots);
+        inclusionPath,
+        ballots);
   }
 
   private ApiResponse streamEvents(ApiRequest request) {
@@ -190,7 +212,8 @@ inclusionPath, ballots);
       text.append("id: ")
           .append(details.entry().index())
           .append("\nevent: entry\ndata: ")
-          .append(new String(Json.toBytes(toProvenEntry(details, null, null)), StandardCharsets.UTF_8))
+          .append(
+              new String(Json.toBytes(toProvenEntry(details, null, null)), StandardCharsets.UTF_8))
           .append("\n\n");
     }
     nextIndex.accumulateAndGet(page.nextIndex().orElse(ledgerSize), Math::max);

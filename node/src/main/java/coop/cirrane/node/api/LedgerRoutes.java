@@ -1,17 +1,12 @@
 package coop.cirrane.node.api;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.base.Utf8;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MerklePath;
-import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.block.ChainSegment;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
@@ -19,7 +14,6 @@ import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;

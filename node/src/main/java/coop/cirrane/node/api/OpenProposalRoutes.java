@@ -1,8 +1,5 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.proposal.KeyChange;
-import coop.cirrane.ledger.governance.PendingChanges;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
@@ -22,6 +19,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -33,11 +31,11 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenProposal;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The routes that show proposals before their outcome: dry run, tally and the open list. */
@@ -71,7 +69,8 @@ final class OpenProposalRoutes {
     gateway.awaitBarrier();
     PreviewState preview = gateway.readState(state -> checkProposal(state, unsigned));
     // Reading the keys and checking new nodes' keys is too slow for the replica thread.
-    return gateway.runQuery(request, () -> ApiResponse.createJson(forecastEffect(preview, unsigned.proposal())));
+    return gateway.runQuery(
+        request, () -> ApiResponse.createJson(forecastEffect(preview, unsigned.proposal())));
   }
 
   private static PreviewState checkProposal(LedgerState state, SignedProposal unsigned) {
@@ -90,8 +89,13 @@ final class OpenProposalRoutes {
     long valueLength = 0;
     for (KeyChange change : changes) {
       Optional<KeyValue> current = archive.findLatestValue(change.type(), change.key());
-      String value = valueLength < ApiLimits.MAX_PAGE_VALUE_BYTES ? current.map(KeyValue::value).orElse(null) : null;
-      keys.add(new DryRunResult.Key(change.type(), change.key(), current.map(KeyValue::version).orElse(0L), value));
+      String value =
+          valueLength < ApiLimits.MAX_PAGE_VALUE_BYTES
+              ? current.map(KeyValue::value).orElse(null)
+              : null;
+      keys.add(
+          new DryRunResult.Key(
+              change.type(), change.key(), current.map(KeyValue::version).orElse(0L), value));
       valueLength += value == null ? 0 : value.length();
     }
     Epoch epoch = preview.epoch;
@@ -101,7 +105,10 @@ final class OpenProposalRoutes {
         epoch.snapshot().totalWeight(),
         keys.getFirst().currentVersion(),
         keys.getFirst().currentValue(),
-        preview.pendingChanges.applyChanges(changes, index -> keys.get(index).currentVersion()).orElse(null),
+        preview
+            .pendingChanges
+            .applyChanges(changes, index -> keys.get(index).currentVersion())
+            .orElse(null),
         keys.size() > 1 ? keys : null);
   }
 
@@ -111,7 +118,9 @@ final class OpenProposalRoutes {
     Optional<String> memberId = request.findText("member_id");
     String type = request.findText("type").orElse(null);
     String key = request.findText("key").orElse(null);
-    Predicate<Proposal> filter = proposal -> memberId.map(proposal.memberId()::equals).orElse(true) && proposal.hasChange(type, key);
+    Predicate<Proposal> filter =
+        proposal ->
+            memberId.map(proposal.memberId()::equals).orElse(true) && proposal.hasChange(type, key);
     gateway.awaitBarrier();
     return ApiResponse.createJson(
         gateway.readState(state -> readOpenPage(state, cursor, pageSize, filter)));

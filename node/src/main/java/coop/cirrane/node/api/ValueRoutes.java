@@ -1,25 +1,26 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.api.ApiException;
-import coop.cirrane.core.api.ApiLimits;
-import java.util.ArrayList;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.api.ErrorCode;
-import java.time.Instant;
-import coop.cirrane.core.api.KeyList;
-import coop.cirrane.ledger.table.KeyValue;
-import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.core.Limits;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import java.util.Optional;
-import coop.cirrane.core.epoch.ProposalType;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.ValueResponse;
-import static com.google.common.base.Preconditions.checkArgument;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.table.KeyValue;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The routes that return the values of keys. */
 final class ValueRoutes {
@@ -45,7 +46,8 @@ final class ValueRoutes {
     long knownEpoch = request.getKnownEpoch();
     gateway.awaitBarrier();
     gateway.readState(LedgerState::epoch).getType(type);
-    return gateway.runQuery(request, () -> ApiResponse.createJson(readValue(type, key, atMs, knownEpoch)));
+    return gateway.runQuery(
+        request, () -> ApiResponse.createJson(readValue(type, key, atMs, knownEpoch)));
   }
 
   /** {@code atMs} is {@link Long#MAX_VALUE} for the present. */
@@ -53,7 +55,11 @@ final class ValueRoutes {
     KeyValue latest =
         archive
             .findLatestValue(type, key)
-            .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "no passed " + type + " proposal has set the key \"" + key + "\""));
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        ErrorCode.NOT_FOUND,
+                        "no passed " + type + " proposal has set the key \"" + key + "\""));
     long timeMs = atMs == Long.MAX_VALUE ? System.currentTimeMillis() : atMs;
     KeyValue value =
         archive
@@ -62,26 +68,37 @@ final class ValueRoutes {
                 () ->
                     new ApiException(
                         ErrorCode.NOT_FOUND,
-                        "no version of the %s key \"%s\" is in force at %s; its history lists %d".formatted(type, key, Instant.ofEpochMilli(timeMs), latest.version())));
+                        "no version of the %s key \"%s\" is in force at %s; its history lists %d"
+                            .formatted(type, key, Instant.ofEpochMilli(timeMs), latest.version())));
     return new ValueResponse(
         value.value(),
         value.version(),
         value.ledgerIndex(),
-        archive.createReceipt(value.ledgerIndex(), archive.findLatestHead().orElseThrow(), knownEpoch));
+        archive.createReceipt(
+            value.ledgerIndex(), archive.findLatestHead().orElseThrow(), knownEpoch));
   }
 
   ApiResponse listKeys(ApiRequest request) throws InterruptedException {
     String prefix = checkKey("prefix", request.findText("prefix").orElse(""));
-    List<String> cursor = Splitter.on(CURSOR_SEPARATOR).limit(2).splitToList(request.findText("from").orElse(CURSOR_SEPARATOR));
+    List<String> cursor =
+        Splitter.on(CURSOR_SEPARATOR)
+            .limit(2)
+            .splitToList(request.findText("from").orElse(CURSOR_SEPARATOR));
     checkArgument(cursor.size() == 2, "from must be a next_cursor of this route");
     int pageSize = request.getPageSize();
     gateway.awaitBarrier();
     Epoch epoch = gateway.readState(LedgerState::epoch);
-    List<ProposalType> types = request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
-    return gateway.runQuery(request, () -> ApiResponse.createJson(readKeys(types, prefix, cursor.getFirst(), cursor.getLast(), pageSize)));
+    List<ProposalType> types =
+        request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                readKeys(types, prefix, cursor.getFirst(), cursor.getLast(), pageSize)));
   }
 
-  private KeyList readKeys(List<ProposalType> types, String prefix, String fromType, String fromKey, int pageSize) {
+  private KeyList readKeys(
+      List<ProposalType> types, String prefix, String fromType, String fromKey, int pageSize) {
     List<KeyList.Item> items = new ArrayList<>();
     long nowMs = System.currentTimeMillis();
     long valueLength = 0;
@@ -89,15 +106,27 @@ final class ValueRoutes {
       if (type.compareTo(fromType) < 0) {
         continue;
       }
-      for (Map.Entry<String, KeyValue> row : archive.listLatestValues(type, prefix, type.equals(fromType) ? fromKey : "", pageSize + 1 - items.size()).entrySet()) {
+      for (Map.Entry<String, KeyValue> row :
+          archive
+              .listLatestValues(
+                  type, prefix, type.equals(fromType) ? fromKey : "", pageSize + 1 - items.size())
+              .entrySet()) {
         if (items.size() == pageSize || valueLength >= ApiLimits.MAX_PAGE_VALUE_BYTES) {
           return new KeyList(items, type + CURSOR_SEPARATOR + row.getKey());
         }
         KeyValue latest = row.getValue();
-        Optional<KeyValue> inForce = archive.findValueInForce(type, row.getKey(), latest, Long.MAX_VALUE, nowMs);
+        Optional<KeyValue> inForce =
+            archive.findValueInForce(type, row.getKey(), latest, Long.MAX_VALUE, nowMs);
         boolean isLatestInForce = inForce.equals(Optional.of(latest));
-        items.add(new KeyList.Item(type, row.getKey(), inForce.map(ValueRoutes::toVersion).orElse(null), isLatestInForce ? null : toVersion(latest)));
-        valueLength += inForce.map(value -> value.value().length()).orElse(0) + (isLatestInForce ? 0 : latest.value().length());
+        items.add(
+            new KeyList.Item(
+                type,
+                row.getKey(),
+                inForce.map(ValueRoutes::toVersion).orElse(null),
+                isLatestInForce ? null : toVersion(latest)));
+        valueLength +=
+            inForce.map(value -> value.value().length()).orElse(0)
+                + (isLatestInForce ? 0 : latest.value().length());
       }
     }
     return new KeyList(items, null);
@@ -113,7 +142,11 @@ final class ValueRoutes {
   }
 
   private static String checkKey(String parameterName, String key) {
-    checkArgument(Utf8.encodedLength(key) <= Limits.MAX_KEY_BYTES, "%s must have at most %s bytes", parameterName, Limits.MAX_KEY_BYTES);
+    checkArgument(
+        Utf8.encodedLength(key) <= Limits.MAX_KEY_BYTES,
+        "%s must have at most %s bytes",
+        parameterName,
+        Limits.MAX_KEY_BYTES);
     return key;
   }
 }

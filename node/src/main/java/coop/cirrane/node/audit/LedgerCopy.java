@@ -1,21 +1,21 @@
 package coop.cirrane.node.audit;
 
-import coop.cirrane.ledger.archive.ArchivedBlock;
-import java.util.function.BiConsumer;
 import coop.cirrane.core.codec.ByteReader;
-import java.io.Closeable;
-import coop.cirrane.ledger.ExecutedBlock;
-import java.nio.file.Files;
 import coop.cirrane.core.epoch.Genesis;
-import java.io.IOException;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.storage.LedgerStorage;
-import org.jspecify.annotations.Nullable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.core.receipt.VerificationException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An indexed copy of the blocks of a backup, an archive or a data directory, which it only reads.
@@ -32,23 +32,28 @@ public final class LedgerCopy implements Closeable {
    * @param cacheDirectory keeps the copy, so that the next one adds only new blocks; null for a
    *     temporary directory
    */
-  public LedgerCopy(Genesis genesis, SignatureScheme scheme, @Nullable Path cacheDirectory) throws IOException {
-    Path directory = cacheDirectory == null ? Files.createTempDirectory("cirrane-copy") : cacheDirectory;
+  public LedgerCopy(Genesis genesis, SignatureScheme scheme, @Nullable Path cacheDirectory)
+      throws IOException {
+    Path directory =
+        cacheDirectory == null ? Files.createTempDirectory("cirrane-copy") : cacheDirectory;
     temporaryDirectory = cacheDirectory == null ? directory : null;
     storage = LedgerStorage.open(directory.resolve(SUBDIRECTORY), genesis, scheme, _ -> {});
   }
 
   /** Adds the blocks of {@code source} that the copy lacks. */
-  public void addBlocks(Path source, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted) throws IOException {
+  public void addBlocks(Path source, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+      throws IOException {
     Ledger ledger = storage.getLedger();
-    try (SegmentReader reader = new SegmentReader(source, ledger.getFinalizedState().height() + 1)) {
+    try (SegmentReader reader =
+        new SegmentReader(source, ledger.getFinalizedState().height() + 1)) {
       for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
         ArchivedBlock archived = ByteReader.decode(payload, ArchivedBlock::read);
         ExecutedBlock executed;
         try {
           executed = ledger.execute(ledger.getFinalizedState(), archived.block());
         } catch (InvalidBlockException e) {
-          throw new VerificationException("block " + archived.height() + " in " + source + " is invalid: " + e.getMessage());
+          throw new VerificationException(
+              "block " + archived.height() + " in " + source + " is invalid: " + e.getMessage());
         }
         ledger.commit(executed, archived.head());
         onExecuted.accept(executed, archived);
@@ -57,7 +62,9 @@ public final class LedgerCopy implements Closeable {
   }
 
   /** Adds all blocks of {@code source} to an empty copy, and checks their signatures too. */
-  public Auditor.Report auditBlocks(Path source, SignatureScheme scheme, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted) throws IOException {
+  public Auditor.Report auditBlocks(
+      Path source, SignatureScheme scheme, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+      throws IOException {
     try (Auditor auditor = Auditor.createInto(storage.getLedger(), scheme, onExecuted)) {
       auditor.addDirectory(source);
       return auditor.awaitChecks();

@@ -1,11 +1,10 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.proposal.KeyChange;
-import java.util.OptionalLong;
-import coop.cirrane.core.entry.Outcome;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Derives the index rows of consecutive blocks. Not thread-safe. */
@@ -88,11 +88,15 @@ final class BlockIndexer {
         IndexKeys.forTransition(transition.closingHead().header().epoch()), transition.encode());
   }
 
-  private static void addDatedVersions(long ledgerIndex, Proposal proposal, List<StateChange> rows) {
+  private static void addDatedVersions(
+      long ledgerIndex, Proposal proposal, List<StateChange> rows) {
     OptionalLong effectiveMs = proposal.effectiveMs();
     if (effectiveMs.isPresent()) {
       for (KeyChange change : proposal.changes()) {
-        rows.add(new StateChange.Put(IndexKeys.forDatedVersion(change.type(), change.key(), ledgerIndex), Longs.toByteArray(effectiveMs.getAsLong())));
+        rows.add(
+            new StateChange.Put(
+                IndexKeys.forDatedVersion(change.type(), change.key(), ledgerIndex),
+                Longs.toByteArray(effectiveMs.getAsLong())));
       }
     }
   }

@@ -1,13 +1,10 @@
 package coop.cirrane.node.storage;
 
-import java.util.stream.Collectors;
-import coop.cirrane.core.api.EntryBallots;
-import java.util.HashMap;
-import coop.cirrane.ledger.table.KeyValue;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
@@ -26,14 +23,17 @@ import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
@@ -119,13 +119,16 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public EntryPage listEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount) {
     checkPage(fromIndex, maxCount);
-    return new EntrySearch(store, filter, fromIndex, maxCount).findPage(Math.min(endIndex, getLedgerSize()));
+    return new EntrySearch(store, filter, fromIndex, maxCount)
+        .findPage(Math.min(endIndex, getLedgerSize()));
   }
 
   @Override
-  public EntryPage listLastEntries(EntryFilter filter, long fromIndex, long endIndex, int maxCount) {
+  public EntryPage listLastEntries(
+      EntryFilter filter, long fromIndex, long endIndex, int maxCount) {
     checkPage(fromIndex, maxCount);
-    return new ReverseEntrySearch(store, new EntryReader(store), filter, maxCount).findPage(fromIndex, Math.min(endIndex, getLedgerSize()));
+    return new ReverseEntrySearch(store, new EntryReader(store), filter, maxCount)
+        .findPage(fromIndex, Math.min(endIndex, getLedgerSize()));
   }
 
   @Override
@@ -139,13 +142,16 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public SequencedMap<String, KeyValue> listLatestValues(String type, String prefix, String fromKey, int maxCount) {
+  public SequencedMap<String, KeyValue> listLatestValues(
+      String type, String prefix, String fromKey, int maxCount) {
     return KeyValue.list(store, type, prefix, fromKey, maxCount);
   }
 
   @Override
-  public Optional<KeyValue> findValueInForce(String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
-    return new ValueHistory(store, type, key, getLedgerSize()).findInForce(latest, maxEntryTimeMs, maxEffectiveMs);
+  public Optional<KeyValue> findValueInForce(
+      String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
+    return new ValueHistory(store, type, key, getLedgerSize())
+        .findInForce(latest, maxEntryTimeMs, maxEffectiveMs);
   }
 
   @Override
@@ -169,7 +175,11 @@ final class DiskLedgerArchive implements LedgerArchive {
     Map<Digest, List<Entry>> entriesByBatch =
         entries.stream()
             .filter(entry -> entry.content() instanceof Entry.Decision)
-            .collect(Collectors.groupingBy(entry -> ((Entry.Decision) entry.content()).openingHash(), LinkedHashMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(
+                    entry -> ((Entry.Decision) entry.content()).openingHash(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     entriesByBatch.forEach(
         (openingHash, decisions) -> {
           var records = reader.readRecords(reader.getOpeningBlock(openingHash), Long.MAX_VALUE);
@@ -180,7 +190,8 @@ final class DiskLedgerArchive implements LedgerArchive {
                 entry.index(),
                 EntryBallots.create(
                     BallotColumn.count(snapshot, records, decision).choicesByNode(),
-                    BallotColumn.count(snapshot, records, decision.position(), Long.MAX_VALUE).choicesByNode()));
+                    BallotColumn.count(snapshot, records, decision.position(), Long.MAX_VALUE)
+                        .choicesByNode()));
           }
         });
     return ballotsByIndex;

@@ -75,7 +75,9 @@ final class EntryReader implements MerkleNodeSource {
     }
   }
 
-  /** Returns the first entry at or after {@code timeMs}, or {@code ledgerSize}. Times never fall. */
+  /**
+   * Returns the first entry at or after {@code timeMs}, or {@code ledgerSize}. Times never fall.
+   */
   long findFirstIndexAt(long timeMs, long ledgerSize) {
     long heldIndex = Math.min(ledgerSize, store.getManifest().getLastMissing().ledgerSize());
     long lowIndex = heldIndex;

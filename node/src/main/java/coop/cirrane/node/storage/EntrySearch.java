@@ -1,13 +1,9 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateReader;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -48,7 +44,8 @@ final class EntrySearch {
       }
     }
     return new EntryPage(
-        results.getMatches(), nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());
+        results.getMatches(),
+        nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());
   }
 
   /**

@@ -1,12 +1,12 @@
 package coop.cirrane.node.storage;
 
-import java.util.List;
 import com.google.common.hash.Hashing;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.archive.EntryFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ record EntryTags(long[] terms, long tag, long mask) {
   private static final long SEVERAL_CHANGES = forKindBits(3);
 
   private static final long DECISION = forKindBits(EntryFilter.Kind.DECISION.ordinal());
-  private static final long KEY_AND_TYPE_MASK = forFilter(new EntryFilter(null, null, "", "", null)).mask;
+  private static final long KEY_AND_TYPE_MASK =
+      forFilter(new EntryFilter(null, null, "", "", null)).mask;
 
   private static long forKindBits(long bits) {
     return bits << (Byte.SIZE * TAG_BYTES - 2);
@@ -38,7 +39,10 @@ record EntryTags(long[] terms, long tag, long mask) {
     if (proposal.changeCount() == 1) {
       return forDecision(entry, proposal.memberId(), proposal.type(), proposal.key());
     }
-    List<EntryTags> all = proposal.changes().stream().map(change -> forDecision(entry, proposal.memberId(), change.type(), change.key())).toList();
+    List<EntryTags> all =
+        proposal.changes().stream()
+            .map(change -> forDecision(entry, proposal.memberId(), change.type(), change.key()))
+            .toList();
     return new EntryTags(
         all.stream().flatMapToLong(tags -> Arrays.stream(tags.terms)).distinct().toArray(),
         all.getFirst().tag | SEVERAL_CHANGES,
@@ -46,7 +50,13 @@ record EntryTags(long[] terms, long tag, long mask) {
   }
 
   private static EntryTags forDecision(Entry entry, String memberId, String type, String key) {
-    return forFilter(new EntryFilter(EntryFilter.Kind.DECISION, memberId, type, key, ((Entry.Decision) entry.content()).outcome()));
+    return forFilter(
+        new EntryFilter(
+            EntryFilter.Kind.DECISION,
+            memberId,
+            type,
+            key,
+            ((Entry.Decision) entry.content()).outcome()));
   }
 
   static EntryTags forFilter(EntryFilter filter) {

@@ -1,9 +1,9 @@
 package coop.cirrane.node.storage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -40,19 +40,24 @@ final class ReverseEntrySearch {
         length = Math.min(2 * length, EntryTags.CHUNK_ENTRY_COUNT)) {
       long chunk = (nextEnd - 1) / EntryTags.CHUNK_ENTRY_COUNT;
       long chunkStart = Math.max(lowestIndex, chunk * EntryTags.CHUNK_ENTRY_COUNT);
-      nextEnd = isPosted(chunk) ? searchRange(Math.max(chunkStart, nextEnd - length), nextEnd) : chunkStart;
+      nextEnd =
+          isPosted(chunk)
+              ? searchRange(Math.max(chunkStart, nextEnd - length), nextEnd)
+              : chunkStart;
     }
     // The pruner may have deleted postings during the search.
     if (nextEnd < endIndex) {
       reader.checkHeld(nextEnd, endIndex);
     }
     return new EntryPage(
-        results.getMatches().reversed(), nextEnd > startIndex ? OptionalLong.of(nextEnd) : OptionalLong.empty());
+        results.getMatches().reversed(),
+        nextEnd > startIndex ? OptionalLong.of(nextEnd) : OptionalLong.empty());
   }
 
   private boolean isPosted(long chunk) {
     results.addCost(POSTING_COST);
-    return Arrays.stream(tags.terms()).allMatch(term -> store.getIndex().getState(IndexKeys.forPosting(term, chunk)) != null);
+    return Arrays.stream(tags.terms())
+        .allMatch(term -> store.getIndex().getState(IndexKeys.forPosting(term, chunk)) != null);
   }
 
   /** Returns the index from which the range has been searched. */
@@ -67,7 +72,9 @@ final class ReverseEntrySearch {
               long blockEndIndex = IndexKeys.readLastLong(key);
               EntriesRow row = new EntriesRow(value);
               long firstIndex = blockEndIndex - row.getEntryCount();
-              for (long index = Math.max(startIndex, firstIndex); index < Math.min(endIndex, blockEndIndex); index++) {
+              for (long index = Math.max(startIndex, firstIndex);
+                  index < Math.min(endIndex, blockEndIndex);
+                  index++) {
                 if (tags.matchesTag(row.getTag((int) (index - firstIndex)))) {
                   candidates.add(index);
                 }

@@ -1,14 +1,16 @@
 package coop.cirrane.node.storage;
 
 import coop.cirrane.core.api.ApiLimits;
-import java.util.ArrayList;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the matches of one page, and bounds its size and the work of finding it. */
 final class SearchResults {
-  /** A page ends after this much work. An index row costs 1, and a block read {@link #BLOCK_COST}. */
+  /**
+   * A page ends after this much work. An index row costs 1, and a block read {@link #BLOCK_COST}.
+   */
   private static final int MAX_COST = 200_000;
 
   private static final int BLOCK_COST = 200;
@@ -35,7 +37,8 @@ final class SearchResults {
     EntryDetails details = reader.getDetails(ledgerIndex);
     if (filter.matches(details)) {
       matches.add(details);
-      valueByteCount += details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
+      valueByteCount +=
+          details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
     }
   }
 

@@ -1,15 +1,15 @@
 package coop.cirrane.node.storage;
 
+import com.google.common.primitives.Longs;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.ledger.table.KeyValue;
-import com.google.common.primitives.Longs;
 import java.util.Optional;
 import java.util.OptionalLong;
-import coop.cirrane.core.proposal.Proposal;
 
 /**
  * Finds the version of a key that is in force at a time. Versions without an effective time come
@@ -36,7 +36,8 @@ final class ValueHistory {
     boolean isInForce =
         latest.effectiveMs().isPresent()
             ? latest.effectiveMs().getAsLong() <= maxEffectiveMs
-            : maxEntryTimeMs == Long.MAX_VALUE || (latest.changedMs() > 0 && latest.changedMs() <= maxEntryTimeMs);
+            : maxEntryTimeMs == Long.MAX_VALUE
+                || (latest.changedMs() > 0 && latest.changedMs() <= maxEntryTimeMs);
     if (isInForce && latest.ledgerIndex() < ledgerSize) {
       return Optional.of(latest);
     }
@@ -75,7 +76,8 @@ final class ValueHistory {
   private long findUndatedIndex(long startIndex, long endIndex) {
     for (OptionalLong nextIndex = OptionalLong.of(endIndex); nextIndex.isPresent(); ) {
       EntryPage page =
-          new ReverseEntrySearch(store, reader, EntryFilter.forKeyHistory(type, key), 1).findPage(startIndex, nextIndex.getAsLong());
+          new ReverseEntrySearch(store, reader, EntryFilter.forKeyHistory(type, key), 1)
+              .findPage(startIndex, nextIndex.getAsLong());
       for (EntryDetails details : page.entries()) {
         if (details.proposal().orElseThrow().proposal().effectiveMs().isEmpty()) {
           return details.entry().index();
@@ -92,7 +94,8 @@ final class ValueHistory {
     KeyChange change = proposal.findChange(type, key).orElseThrow();
     return new KeyValue(
         change.value(),
-        ((Entry.Decision) details.entry().content()).getKeyVersion(proposal.changes().indexOf(change)),
+        ((Entry.Decision) details.entry().content())
+            .getKeyVersion(proposal.changes().indexOf(change)),
         ledgerIndex,
         details.entry().timestampMs(),
         proposal.effectiveMs());

@@ -1,38 +1,41 @@
 package coop.cirrane.node.storage;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
-import java.io.IOException;
-import com.google.common.collect.ImmutableList;
-import coop.cirrane.core.proposal.KeyChange;
-import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.table.KeyValue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import coop.cirrane.core.entry.Outcome;
-import java.nio.file.Path;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.core.epoch.ProposalType;
 import java.util.Random;
-import coop.cirrane.core.proposal.SignedProposal;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import coop.cirrane.ledger.TestChain;
-import coop.cirrane.ledger.TestNetwork;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the indexed queries with a scan of a random ledger that spans three index chunks. */
 class ArchiveQueryTest {
-  private static final ImmutableList<String> TYPES = ImmutableList.of(ProposalType.DISPATCH_RULE, ProposalType.TARIFF_PARAMETER);
-  private static final ImmutableList<String> KEYS = ImmutableList.of("a", "ab", "abc", "b", "süd", "süd 2", "rare");
+  private static final ImmutableList<String> TYPES =
+      ImmutableList.of(ProposalType.DISPATCH_RULE, ProposalType.TARIFF_PARAMETER);
+  private static final ImmutableList<String> KEYS =
+      ImmutableList.of("a", "ab", "abc", "b", "süd", "süd 2", "rare");
   private static final int BLOCK_COUNT = 160;
 
   private static LedgerStorage storage;
@@ -51,7 +54,9 @@ class ArchiveQueryTest {
     for (int round = 0; round < BLOCK_COUNT; round++) {
       List<SignedProposal> proposals = new ArrayList<>();
       for (int count = round % 16 == 7 ? 3_500 : 0; count > 0; count--) {
-        proposals.add(chain.createProposal(ProposalType.DISPATCH_RULE, "filler-" + count, String.valueOf(round)));
+        proposals.add(
+            chain.createProposal(
+                ProposalType.DISPATCH_RULE, "filler-" + count, String.valueOf(round)));
       }
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         proposals.add(createRandomProposal(chain, random, round));
@@ -73,8 +78,13 @@ class ArchiveQueryTest {
       String key = round == 3 ? KEYS.getLast() : KEYS.get(random.nextInt(KEYS.size() - 1));
       changes.put(List.of(type, key), new KeyChange(type, key, String.valueOf(random.nextInt())));
     }
-    OptionalLong effectiveMs = random.nextBoolean() ? OptionalLong.of(chain.getTimeMs() + 10L * random.nextInt(-20, 40)) : OptionalLong.empty();
-    return chain.network().createProposal(List.copyOf(changes.values()), "", effectiveMs, chain.getTimeMs() + 60_000);
+    OptionalLong effectiveMs =
+        random.nextBoolean()
+            ? OptionalLong.of(chain.getTimeMs() + 10L * random.nextInt(-20, 40))
+            : OptionalLong.empty();
+    return chain
+        .network()
+        .createProposal(List.copyOf(changes.values()), "", effectiveMs, chain.getTimeMs() + 60_000);
   }
 
   @AfterAll
@@ -93,11 +103,23 @@ class ArchiveQueryTest {
   @Test
   void pagesInBothDirectionsGiveEachMatchOnce() {
     for (int trial = 0; trial < 60; trial++) {
-      EntryFilter filter = new EntryFilter(nextOrNull(List.of(EntryFilter.Kind.DECISION, EntryFilter.Kind.DECISION, EntryFilter.Kind.EPOCH_CHANGE)), null, nextOrNull(TYPES), nextOrNull(KEYS), nextOrNull(List.of(Outcome.PASSED, Outcome.REJECTED)));
+      EntryFilter filter =
+          new EntryFilter(
+              nextOrNull(
+                  List.of(
+                      EntryFilter.Kind.DECISION,
+                      EntryFilter.Kind.DECISION,
+                      EntryFilter.Kind.EPOCH_CHANGE)),
+              null,
+              nextOrNull(TYPES),
+              nextOrNull(KEYS),
+              nextOrNull(List.of(Outcome.PASSED, Outcome.REJECTED)));
       int fromIndex = random.nextBoolean() ? 0 : random.nextInt(ENTRIES.size());
-      int endIndex = random.nextBoolean() ? ENTRIES.size() : random.nextInt(fromIndex, ENTRIES.size());
+      int endIndex =
+          random.nextBoolean() ? ENTRIES.size() : random.nextInt(fromIndex, ENTRIES.size());
       int pageSize = filter.key() == null ? random.nextInt(500, 1_000) : random.nextInt(1, 9);
-      List<EntryDetails> expected = ENTRIES.subList(fromIndex, endIndex).stream().filter(filter::matches).toList();
+      List<EntryDetails> expected =
+          ENTRIES.subList(fromIndex, endIndex).stream().filter(filter::matches).toList();
 
       List<EntryDetails> forward = new ArrayList<>();
       for (OptionalLong next = OptionalLong.of(fromIndex); next.isPresent(); ) {
@@ -121,7 +143,9 @@ class ArchiveQueryTest {
   void findsTheFirstEntryOfATime() {
     for (int trial = 0; trial < 100; trial++) {
       long timeMs = nextTimeMs();
-      assertEquals(ENTRIES.stream().filter(details -> details.entry().timestampMs() < timeMs).count(), archive.findFirstIndexAt(timeMs));
+      assertEquals(
+          ENTRIES.stream().filter(details -> details.entry().timestampMs() < timeMs).count(),
+          archive.findFirstIndexAt(timeMs));
     }
   }
 
@@ -130,13 +154,18 @@ class ArchiveQueryTest {
     for (String type : TYPES) {
       for (String key : KEYS) {
         List<KeyValue> versions = listVersions(type, key);
-        assertEquals(versions.stream().reduce((_, last) -> last), archive.findLatestValue(type, key));
+        assertEquals(
+            versions.stream().reduce((_, last) -> last), archive.findLatestValue(type, key));
         for (int trial = 0; trial < 60 && !versions.isEmpty(); trial++) {
           long timeMs = nextTimeMs();
           long maxEntryTimeMs = trial % 4 == 0 ? Long.MAX_VALUE : timeMs;
           assertEquals(
               versions.reversed().stream()
-                  .filter(value -> value.effectiveMs().isPresent() ? value.effectiveMs().getAsLong() <= timeMs : value.changedMs() <= maxEntryTimeMs)
+                  .filter(
+                      value ->
+                          value.effectiveMs().isPresent()
+                              ? value.effectiveMs().getAsLong() <= timeMs
+                              : value.changedMs() <= maxEntryTimeMs)
                   .findFirst(),
               archive.findValueInForce(type, key, versions.getLast(), maxEntryTimeMs, timeMs));
         }
@@ -149,7 +178,13 @@ class ArchiveQueryTest {
     for (EntryDetails details : ENTRIES) {
       if (EntryFilter.forKeyHistory(type, key).matches(details)) {
         Proposal proposal = details.proposal().orElseThrow().proposal();
-        versions.add(new KeyValue(proposal.findChange(type, key).orElseThrow().value(), versions.size() + 1, details.entry().index(), details.entry().timestampMs(), proposal.effectiveMs()));
+        versions.add(
+            new KeyValue(
+                proposal.findChange(type, key).orElseThrow().value(),
+                versions.size() + 1,
+                details.entry().index(),
+                details.entry().timestampMs(),
+                proposal.effectiveMs()));
       }
     }
     return versions;
@@ -158,9 +193,13 @@ class ArchiveQueryTest {
   @Test
   void listsKeysByPrefix() {
     String type = ProposalType.DISPATCH_RULE;
-    assertEquals(List.of("a", "ab", "abc"), List.copyOf(archive.listLatestValues(type, "a", "", 10).keySet()));
+    assertEquals(
+        List.of("a", "ab", "abc"),
+        List.copyOf(archive.listLatestValues(type, "a", "", 10).keySet()));
     assertEquals(List.of("ab"), List.copyOf(archive.listLatestValues(type, "a", "aa", 1).keySet()));
-    assertEquals(List.of("süd", "süd 2"), List.copyOf(archive.listLatestValues(type, "sü", "b", 10).keySet()));
+    assertEquals(
+        List.of("süd", "süd 2"),
+        List.copyOf(archive.listLatestValues(type, "sü", "b", 10).keySet()));
     assertEquals(Map.of(), archive.listLatestValues(type, "a", "b", 10));
   }
 }

@@ -1,0 +1,48 @@
+package coop.cirrane.cli;
+
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.epoch.Epoch;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Reads all verified entries of a query from a node. */
+public final class EntryPages {
+  private EntryPages() {}
+
+  /**
+   * Passes each match before {@code endIndex} to {@code visitor}, with the epoch of its entry. The
+   * next page is in flight meanwhile, and {@code timeout} applies to each request.
+   */
+  public static void visitEntries(
+      CirraneClient client,
+      EntryQuery query,
+      long endIndex,
+      Duration timeout,
+      BiConsumer<ProvenEntry, Epoch> visitor) {
+    Epoch epoch = null;
+    CompletableFuture<EntryList> request =
+        client.listEntries(query.withRange(query.fromIndex(), ApiLimits.MAX_PAGE_SIZE), timeout);
+    while (request != null) {
+      EntryList page = ClientSession.await(request);
+      Long nextIndex = page.nextIndex();
+      request =
+          nextIndex == null || nextIndex >= endIndex
+              ? null
+              : client.listEntries(query.withRange(nextIndex, ApiLimits.MAX_PAGE_SIZE), timeout);
+      for (ProvenEntry item : page.entries()) {
+        if (item.entry().index() >= endIndex) {
+          return;
+        }
+        if (epoch == null || epoch.number() != item.entry().epoch()) {
+          epoch = ClientSession.await(client.getEpoch(item.entry().epoch(), timeout));
+        }
+        visitor.accept(item, epoch);
+      }
+    }
+  }
+}

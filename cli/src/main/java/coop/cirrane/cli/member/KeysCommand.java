@@ -1,0 +1,91 @@
+package coop.cirrane.cli.member;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Times;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.KeyList;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Lists keys with their values. */
+@Command(
+    name = "keys",
+    description =
+        "List the keys that start with a prefix, with the values in force. `value` proves one.")
+public final class KeysCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "Only keys of this type.")
+  private @Nullable String type;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Only keys that start with this text.")
+  private String prefix = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "CURSOR",
+      description = "The next_from of the previous run.")
+  private @Nullable String firstCursor;
+
+  @Option(
+      names = "--limit",
+      defaultValue = "100",
+      paramLabel = "N",
+      description = "Print at most N keys (default: ${DEFAULT-VALUE}).")
+  private int limit;
+
+  @Override
+  public Integer call() throws IOException {
+    PageOptions.checkLimit(limit);
+    try (ClientSession session = new ClientSession(connection)) {
+      ObjectNode report = Output.createObject();
+      ArrayNode rows = report.putArray("keys");
+      String cursor = firstCursor;
+      do {
+        int pageSize = Math.min(limit - rows.size(), ApiLimits.MAX_PAGE_SIZE);
+        KeyList page =
+            ClientSession.await(
+                session
+                    .getClient()
+                    .listKeys(type, prefix, cursor, pageSize, session.getRemainingTime()));
+        page.keys().forEach(item -> rows.add(describeKey(item)));
+        cursor = page.nextCursor();
+      } while (cursor != null && rows.size() < limit && PageOptions.hasTimeForPage(session));
+      output.printResult(report.put("next_from", cursor));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  private static ObjectNode describeKey(KeyList.Item item) {
+    KeyList.Version inForce = item.inForce();
+    ObjectNode row =
+        Output.createObject()
+            .put("type", item.type())
+            .put("key", item.key())
+            .put("version", inForce == null ? null : inForce.version())
+            .put("ledger_index", inForce == null ? null : inForce.ledgerIndex())
+            .put("value", inForce == null ? null : inForce.value());
+    KeyList.Version latest = item.latest();
+    if (latest != null) {
+      row.put("latest_version", latest.version())
+          .put(
+              "latest_effective",
+              latest.effectiveMs() == null ? null : Times.formatTime(latest.effectiveMs()))
+          .put("latest_value", latest.value());
+    }
+    return row;
+  }
+}

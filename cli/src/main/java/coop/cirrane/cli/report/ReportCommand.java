@@ -1,0 +1,233 @@
+package coop.cirrane.cli.report;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.EntryPages;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Times;
+import coop.cirrane.cli.member.FilterOptions;
+import coop.cirrane.cli.table.CsvLines;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.TimeRange;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Reports a period's decisions and how each member voted. */
+@Command(
+    name = "report",
+    description =
+        "Report a period's decisions, and each member's participation and dissent. --timeout limits each request.")
+public final class ReportCommand implements Callable<Integer> {
+  private static final int MAX_LISTED_COUNT = 100_000;
+  private static final int DEFAULT_TEXT_COUNT = 1_000;
+  private static final ImmutableList<String> DECISION_COLUMNS =
+      ImmutableList.of(
+          "ledger_index",
+          "time",
+          "outcome",
+          "proposal_id",
+          "member_id",
+          "yes_weight",
+          "no_weight",
+          "abstain_weight",
+          "required_weight",
+          "total_weight",
+          "dissenters",
+          "effective",
+          "change_count",
+          "type",
+          "key",
+          "value",
+          "rationale");
+
+  /** What a CSV report holds. */
+  enum Section {
+    MEMBERS,
+    DECISIONS
+  }
+
+  @Mixin private Output output;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private FilterOptions filterOptions;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "TIME",
+      description = "The start: an ISO 8601 time, or a date in UTC.")
+  private String startText;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TIME",
+      description = "The end: a time, which is excluded, or a date, which is included.")
+  private String endText;
+
+  @Option(
+      names = "--csv",
+      paramLabel = "SECTION",
+      description = "Print members or decisions as CSV.")
+  private @Nullable Section csvSection;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description =
+          "List at most N decisions (default: 1000, or 100000 with --json). The counts and CSV cover all.")
+  private @Nullable Integer limit;
+
+  private final Participation participation = new Participation();
+  private final Map<String, Long> countsByOutcome = new TreeMap<>();
+  private final ArrayNode decisions = Output.createArray();
+  private final CsvLines decisionLines = new CsvLines(DECISION_COLUMNS);
+  private int maxListedCount;
+  private long decisionCount;
+
+  @Override
+  public Integer call() throws IOException {
+    TimeRange period =
+        new TimeRange(Times.parseStartMs("--from", startText), Times.parseEndMs("--to", endText));
+    checkArgument(csvSection == null || !output.isJson(), "--csv excludes --json");
+    maxListedCount =
+        Objects.requireNonNullElse(limit, output.isJson() ? MAX_LISTED_COUNT : DEFAULT_TEXT_COUNT);
+    checkArgument(
+        maxListedCount >= 0 && maxListedCount <= MAX_LISTED_COUNT,
+        "--limit must be in 0..%s, got %s",
+        MAX_LISTED_COUNT,
+        limit);
+    try (ClientSession session = new ClientSession(connection)) {
+      EntryQuery query = filterOptions.toQuery(session).withPeriod(period).withBallots();
+      // A period that reaches into the future ends at this head, however fast the ledger grows.
+      long ledgerSize = session.call(CirraneClient::getHead).ledgerSize();
+      if (csvSection == Section.DECISIONS) {
+        output.getStdout().print(decisionLines.formatHeader());
+      }
+      EntryPages.visitEntries(
+          session.getClient(),
+          query,
+          ledgerSize,
+          session.getTimeout(),
+          (item, epoch) -> addEntry(item, epoch, query));
+      if (decisionCount == 0) {
+        participation.addMembers(session.getCurrentEpoch().snapshot());
+      }
+    }
+    if (csvSection == null) {
+      printReport(period);
+    } else if (csvSection == Section.MEMBERS) {
+      CsvLines lines = new CsvLines(Participation.COLUMNS);
+      output.getStdout().print(lines.formatHeader());
+      participation.listRows().forEach(row -> output.getStdout().print(lines.formatRow(row)));
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private void addEntry(ProvenEntry item, Epoch epoch, EntryQuery query) {
+    if (!(item.entry().content() instanceof Entry.Decision decision)) {
+      return;
+    }
+    Proposal proposal = requireNonNull(item.proposal()).proposal();
+    List<String> dissenterIds =
+        participation.addDecision(
+            proposal.memberId(),
+            decision.outcome(),
+            requireNonNull(item.ballots()),
+            epoch.snapshot());
+    countsByOutcome.merge(Json.toName(decision.outcome()), 1L, Long::sum);
+    decisionCount++;
+    if (csvSection == null ? decisions.size() == maxListedCount : csvSection != Section.DECISIONS) {
+      return;
+    }
+    ObjectNode row =
+        Output.createObject()
+            .put("ledger_index", item.entry().index())
+            .put("time", Times.formatTime(item.entry().timestampMs()))
+            .put("outcome", Json.toName(decision.outcome()))
+            .put("proposal_id", decision.proposalId().toHex())
+            .put("member_id", proposal.memberId())
+            .put("yes_weight", decision.yesWeight())
+            .put("no_weight", decision.noWeight())
+            .put("abstain_weight", decision.abstainWeight())
+            .put("required_weight", epoch.getRequiredWeight(proposal))
+            .put("total_weight", epoch.snapshot().totalWeight())
+            .put("dissenters", String.join(" ", dissenterIds))
+            .put("effective", Times.formatTime(proposal.effectiveMs()))
+            .put("change_count", proposal.changeCount());
+    String rationale = Strings.emptyToNull(proposal.rationale());
+    if (csvSection == Section.DECISIONS) {
+      proposal.changes().stream()
+          .filter(query::matchesChange)
+          .forEach(
+              change ->
+                  printCsvLine(
+                      decisionLines.formatRow(putChange(row, change).put("rationale", rationale))));
+      return;
+    }
+    if (proposal.changeCount() == 1) {
+      putChange(row, proposal.changes().getFirst());
+    } else if (output.isJson()) {
+      ArrayNode changes = row.putNull("type").putNull("key").putNull("value").putArray("changes");
+      proposal.changes().forEach(change -> putChange(changes.addObject(), change));
+    } else {
+      row.put("type", String.join(" ", proposal.types()))
+          .put("key", "(" + proposal.changeCount() + " keys)")
+          .putNull("value");
+    }
+    row.put("rationale", rationale);
+    if (output.isJson()) {
+      row.set("dissenters", Json.MAPPER.valueToTree(dissenterIds));
+    } else {
+      row.remove(
+          List.of("proposal_id", "no_weight", "abstain_weight", "total_weight", "change_count"));
+    }
+    decisions.add(row);
+  }
+
+  /** The line can reach a terminal, so a member's text is escaped as in a table. */
+  private void printCsvLine(String line) {
+    output.getStdout().print(Output.escapeControlCharacters(line.stripTrailing()) + "\r\n");
+  }
+
+  @CanIgnoreReturnValue
+  private static ObjectNode putChange(ObjectNode row, KeyChange change) {
+    return row.put("type", change.type()).put("key", change.key()).put("value", change.value());
+  }
+
+  private void printReport(TimeRange period) {
+    ObjectNode report =
+        Output.createObject()
+            .put("from", Times.formatTime(period.sinceMs()))
+            .put("to", Times.formatTime(period.untilMs()))
+            .put("decision_count", decisionCount)
+            .put("unlisted_decision_count", decisionCount - decisions.size());
+    countsByOutcome.forEach(report.putObject("outcomes")::put);
+    report.set("decisions", decisions);
+    report.set("members", participation.listRows());
+    output.printResult(report);
+  }
+}
