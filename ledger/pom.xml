@@ -54,4 +54,15 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>mutate-ledger</id>
+      <properties>
+        <mutation.skip>false</mutation.skip>
+        <targetClasses>coop.cirrane.ledger.tally.Tally*,coop.cirrane.ledger.execution.OutcomeEvaluator,coop.cirrane.ledger.execution.BallotInputs</targetClasses>
+        <targetTests>coop.cirrane.ledger.*Test</targetTests>
+      </properties>
+    </profile>
+  </profiles>
 </project>
