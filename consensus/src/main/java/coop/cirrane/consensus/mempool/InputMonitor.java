@@ -3,12 +3,12 @@ package coop.cirrane.consensus.mempool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.WeightedSampler;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;

@@ -272,7 +272,7 @@ public final class Proposer {
           isSigning = false;
           PendingBlock pending =
               PendingBlock.createOwn(
-                  new SignedBlock(block, result.ed25519().orElseThrow()), executed, true);
+                  new SignedBlock(block, result.ed25519().orElseThrow()), executed);
           lastProposal = pending;
           onProposed.accept(pending);
         },

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;

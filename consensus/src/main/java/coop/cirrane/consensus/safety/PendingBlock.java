@@ -41,12 +41,11 @@ public final class PendingBlock {
     return pending;
   }
 
-  /** Requires a block that this node built, with the result of building it. */
-  public static PendingBlock createOwn(
-      SignedBlock signed, ExecutedBlock executed, boolean hasValidSignatures) {
+  /** Requires a block that this node built, from inputs that it has verified. */
+  public static PendingBlock createOwn(SignedBlock signed, ExecutedBlock executed) {
     PendingBlock pending = new PendingBlock(signed);
     pending.executed = executed;
-    pending.hasValidSignatures = hasValidSignatures;
+    pending.hasValidSignatures = true;
     return pending;
   }
 

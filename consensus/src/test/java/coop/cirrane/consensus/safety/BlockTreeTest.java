@@ -108,12 +108,11 @@ class BlockTreeTest {
   void anOwnBlockIsExecutedButNotDurable() {
     ExecutedBlock executed = fixture.buildBlock(0);
     SignedBlock signed = fixture.signBlock(executed.block());
-    PendingBlock own = PendingBlock.createOwn(signed, executed, false);
+    PendingBlock own = PendingBlock.createOwn(signed, executed);
 
     assertSame(executed, own.getExecuted());
     assertFalse(own.isDurable());
-    assertFalse(own.hasValidSignatures());
-    assertTrue(PendingBlock.createOwn(signed, executed, true).hasValidSignatures());
+    assertTrue(own.hasValidSignatures());
   }
 
   @Test

@@ -80,7 +80,7 @@ final class ProposalIntake implements AutoCloseable {
   private final Subscriptions subscriptions;
   private final ApiMetrics metrics;
   private final FairLimiter<Flow> queuedBytes = new FairLimiter<>(MAX_QUEUED_BYTES);
-  private final FairQueue<Flow, Submission> queue = new FairQueue<>(TURN_SIZE);
+  private final BlockingFairQueue<Flow, Submission> queue = new BlockingFairQueue<>(TURN_SIZE);
   private final Map<String, Overload> overloadsByMember = new ConcurrentHashMap<>();
   private final Thread thread =
       Thread.ofPlatform().name("api-intake").daemon().unstarted(this::processQueue);

@@ -20,7 +20,7 @@ final class QueryExecutor implements AutoCloseable {
 
   private record Query(Runnable task, long arrivalTimeNs) {}
 
-  private final FairQueue<InetAddress, Query> queue = new FairQueue<>(1);
+  private final BlockingFairQueue<InetAddress, Query> queue = new BlockingFairQueue<>(1);
 
   @SuppressWarnings("ThreadPriorityCheck") // The launcher maps priorities to nice values.
   private final ExecutorService threads =

@@ -30,7 +30,7 @@ class FairnessTest {
 
   @Test
   void servesALateFlowAfterOneTurnOfAFloodingFlow() throws InterruptedException {
-    FairQueue<String, Integer> queue = new FairQueue<>(2);
+    BlockingFairQueue<String, Integer> queue = new BlockingFairQueue<>(2);
     IntStream.range(0, 1_000).forEach(item -> queue.add("flooding", item));
     queue.add("late", -1);
     assertEquals(List.of(List.of(0, 1), List.of(-1), List.of(2, 3)), queue.takeTurns(5));

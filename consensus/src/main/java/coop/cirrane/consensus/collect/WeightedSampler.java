@@ -1,4 +1,4 @@
-package coop.cirrane.consensus.protocol;
+package coop.cirrane.consensus.collect;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
