@@ -58,6 +58,7 @@ public final class Main {
           .put("restore", "storage.RestoreCommand")
           .put("policy", "policy.PolicyCommand")
           .put("node", "node.NodeCommand")
+          .put("recover", "node.RecoverCommand")
           .put("signer", "node.SignerCommand")
           .put("ceremony", "ceremony.CeremonyCommand")
           .put("membership", "ceremony.MembershipCommand")

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus;
 
-import com.google.common.collect.ImmutableList;
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.SheetPool;
 import coop.cirrane.consensus.dissemination.Disseminator;
@@ -8,7 +7,6 @@ import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
-import coop.cirrane.consensus.evidence.SheetClaims;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.InputMonitor;
@@ -43,7 +41,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -54,7 +51,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -62,8 +58,6 @@ import java.util.stream.IntStream;
  * {@link StepLoop} takes every action that the state allows: execute, vote, commit, propose.
  */
 final class EpochInstance {
-  private static final int RECOVERY_CLAIM_COUNT = 1;
-
   /** What an epoch passes to the next one. */
   record CarriedState(Map<Digest, Choice> choices, long nullifiedWindowCount) {
     static CarriedState createInitial() {
@@ -78,7 +72,6 @@ final class EpochInstance {
   private final BallotCaster ballotCaster;
   private final Pacemaker pacemaker;
   private final Voter voter;
-  private final SheetClaims sheetClaims;
   final ClaimExchange claimExchange;
   private final SubmissionRouter submissions;
   private final SharedComponents shared;
@@ -103,11 +96,10 @@ final class EpochInstance {
   private boolean isAdvanceScheduled;
   private long nullifiedWindowCount;
 
-  /** {@code getAggregatorIds} returns the current and upcoming leaders of the newest epoch. */
   EpochInstance(
       EpochContext context,
       SharedComponents shared,
-      Supplier<List<String>> getAggregatorIds,
+      ClaimExchange.Services claimServices,
       CarriedState carried) {
     this.context = context;
     this.shared = shared;
@@ -116,14 +108,6 @@ final class EpochInstance {
     nullifiedWindowCount = carried.nullifiedWindowCount();
     LedgerState finalized = context.replica.getFinalizedState();
     certificates = new CertificateStore(finalized.view());
-    detector =
-        new EquivocationDetector(
-            context,
-            shared.retentionClock,
-            evidence ->
-                outbox
-                    .addEvidence(evidence)
-                    .ifPresent(rejection -> context.log(rejection.message())));
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
     pacemaker = new Pacemaker(context, certificates, shared.viewTimeout);
     availability = new Availability(context, certificates, shared.clockProbe);
@@ -142,9 +126,9 @@ final class EpochInstance {
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, tree);
-    sheetClaims = new SheetClaims(context, detector, shared.retentionClock);
     claimExchange =
-        new ClaimExchange(context, certificates, detector, sheetClaims, getAggregatorIds);
+        new ClaimExchange(context, certificates, hash -> tree.find(hash) != null, claimServices);
+    detector = claimExchange.detector;
     ballotCaster =
         new BallotCaster(context, certificates, tree, leaderRoute, recovery, carried.choices());
     proposer =
@@ -199,6 +183,7 @@ final class EpochInstance {
 
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
+    claimExchange.restoreClaims();
     recovery.onEpochStarted(context, certificates, tree, submissions);
     if (recovery.isComplete()) {
       enableSigning(0);
@@ -240,14 +225,14 @@ final class EpochInstance {
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> addCertificates(senderIndex, batch.certificates());
       case Message.SheetVote sheet -> {
-        sheetClaims.onSheet(senderIndex, sheet);
+        claimExchange.onSheet(senderIndex, sheet);
         if (!leaderRoute.onSheet(senderIndex, sheet)) {
           sheetPool.onSheet(senderIndex, sheet);
           proposeSoon();
         }
       }
       case Message.SheetBundle bundle -> {
-        sheetClaims.onBundle(bundle);
+        claimExchange.onBundle(bundle);
         sheetPool.onBundle(bundle);
         proposeSoon();
       }
@@ -308,6 +293,7 @@ final class EpochInstance {
       return;
     }
     collector.onVote(senderIndex, vote);
+    recovery.onVote(senderIndex, statement);
     if (statement.kind() == VoteKind.NULLIFY) {
       pacemaker.onNullifyVote(senderIndex, statement.window());
       monitor.nullifyIfDue();
@@ -372,7 +358,7 @@ final class EpochInstance {
 
   void signDueVotes() {
     voter.signDueVotes();
-    if (voter.isEnabled()) {
+    if (isSigningEnabled()) {
       ballotCaster.castBallots();
     }
   }
@@ -493,19 +479,21 @@ final class EpochInstance {
   }
 
   Message answerRecovery(int senderIndex, Message.RecoveryQuery query) {
+    if (senderIndex >= 0 && query.epoch() == context.getEpochNumber()) {
+      recovery.onQuery(senderIndex, query);
+    }
     return new Message.RecoveryReply(
         context.getEpochNumber(),
         query.nonce(),
         isVoting(),
+        recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
         certificates.getHighestCertificates(),
-        ImmutableList.<SignedClaim>builder()
-            .addAll(detector.findNewestVotes(senderIndex, RECOVERY_CLAIM_COUNT))
-            .addAll(sheetClaims.findSheets(senderIndex))
-            .build());
+        claimExchange.findClaims(senderIndex));
   }
 
+  /** A forced node votes before this holds. */
   boolean isSigningEnabled() {
-    return voter.isEnabled();
+    return voter.isEnabled() && recovery.isComplete();
   }
 
   long getLowestUnsignedView() {

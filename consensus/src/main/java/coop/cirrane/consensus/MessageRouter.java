@@ -133,10 +133,10 @@ final class MessageRouter {
     }
   }
 
-  void onEpochClosed(EpochInstance instance) {
-    long epochNumber = instance.context.getEpochNumber();
+  void onEpochClosed(ClaimExchange claimExchange) {
+    long epochNumber = claimExchange.context.getEpochNumber();
     closedEpochs.put(
-        epochNumber, new ClosedEpoch(instance.claimExchange, shared.retentionClock.getTimeMs()));
+        epochNumber, new ClosedEpoch(claimExchange, shared.retentionClock.getTimeMs()));
     closedEpochs.headMap(epochNumber - MAX_CLOSED_EPOCH_COUNT, true).clear();
   }
 

@@ -13,6 +13,7 @@ import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
+import coop.cirrane.consensus.recovery.RecoveryStatus;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.evidence.Evidence;
@@ -96,9 +97,30 @@ public final class Replica {
     }
   }
 
-  /** Ends this node's window, if it leads, so that a shutdown costs no timeout. */
+  /**
+   * Ends this node's window, if it leads, and writes its held claims, so that a shutdown costs no
+   * timeout and hides no offense.
+   */
   public void yieldLeadership() {
-    getLoop().runStep(getLoop().getInstance()::yieldLeadership);
+    getLoop().runStep(getLoop()::prepareShutdown);
+  }
+
+  /** Returns what this node waits for, while it is recovering. */
+  public Optional<RecoveryStatus> findRecoveryStatus() {
+    return getLoop().getShared().recovery.findStatus();
+  }
+
+  /**
+   * Takes the operator's consent to vote without a journal, if at most {@code toleratedPercent} of
+   * the weight lies. Returns the reason for a refusal.
+   */
+  public Optional<String> forceRecovery(int toleratedPercent) {
+    return getLoop().computeInStep(() -> getLoop().getShared().recovery.force(toleratedPercent));
+  }
+
+  /** Lets a node without a journal take part in a ledger's first block, until a wall time. */
+  public void allowFirstStart(long untilMs) {
+    getLoop().runStep(() -> getLoop().getShared().recovery.allowFirstStart(untilMs));
   }
 
   public ReplicaStatus getStatus() {

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
@@ -29,6 +30,7 @@ final class SharedComponents {
   final ForkDetector forkDetector;
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();
+  final ClaimLog claimLog;
 
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
@@ -36,6 +38,7 @@ final class SharedComponents {
     this.replica = replica;
     outbox = new Outbox(replica);
     recovery = new Recovery(replica, journalRecords);
+    claimLog = new ClaimLog(replica, retentionClock);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());

@@ -3,15 +3,18 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.epoch.Epoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +32,7 @@ final class StepLoop {
   private final Committer committer;
   private final MessageRouter router;
   private final Pruner pruner;
+  private final ClaimExchange.Services claimServices;
   private final List<SignedBlock> storedBlocks;
   private EpochInstance instance;
 
@@ -45,6 +49,16 @@ final class StepLoop {
     committer = new Committer(shared);
     router = new MessageRouter(shared, committer);
     pruner = new Pruner(replica);
+    claimServices =
+        new ClaimExchange.Services(
+            shared.retentionClock,
+            shared.claimLog,
+            evidence ->
+                shared
+                    .outbox
+                    .addEvidence(evidence)
+                    .ifPresent(rejection -> replica.listener().onEvent(rejection.message())),
+            () -> getInstance().getUpcomingLeaderIds());
     instance = createInstance(EpochInstance.CarriedState.createInitial());
   }
 
@@ -56,6 +70,7 @@ final class StepLoop {
           maintenanceMs =
               tickMs - replica.host().getRandom().nextLong(Tuning.MAINTENANCE_INTERVAL_MS);
           startInstance();
+          restoreClosedEpochs();
           replica.host().schedule(0, this::tick);
         });
   }
@@ -109,7 +124,7 @@ final class StepLoop {
       advanceEpoch();
     }
     if (!instance.context.isOpen()) {
-      router.onEpochClosed(instance);
+      router.onEpochClosed(instance.claimExchange);
       instance = createInstance(instance.exportCarriedState());
       startInstance();
     } else if (isAdvanceDue) {
@@ -132,13 +147,38 @@ final class StepLoop {
   }
 
   private EpochInstance createInstance(EpochInstance.CarriedState carried) {
-    EpochContext context =
-        new EpochContext(
-            replica,
-            replica.getFinalizedState().epoch(),
-            shared.delays,
-            message -> router.routeMessage(instance, replica.identity().nodeId(), message));
-    return new EpochInstance(context, shared, () -> instance.getUpcomingLeaderIds(), carried);
+    EpochContext context = createContext(replica.getFinalizedState().epoch());
+    return new EpochInstance(context, shared, claimServices, carried);
+  }
+
+  private EpochContext createContext(Epoch epoch) {
+    return new EpochContext(
+        replica,
+        epoch,
+        shared.delays,
+        message -> router.routeMessage(instance, replica.identity().nodeId(), message));
+  }
+
+  /** Goes on comparing the claims that earlier processes held in epochs that have closed. */
+  private void restoreClosedEpochs() {
+    for (long epochNumber : shared.claimLog.listStoredEpochs()) {
+      if (epochNumber < instance.context.getEpochNumber()) {
+        EpochContext context = createContext(replica.ledger().findEpoch(epochNumber).orElseThrow());
+        context.close();
+        long lastView = replica.ledger().findClosingHead(epochNumber).orElseThrow().header().view();
+        ClaimExchange exchange =
+            new ClaimExchange(context, new CertificateStore(lastView), _ -> false, claimServices);
+        exchange.restoreClaims();
+        router.onEpochClosed(exchange);
+      }
+    }
+  }
+
+  /** Hands over the window and writes the held claims, before the process stops. */
+  void prepareShutdown() {
+    instance.yieldLeadership();
+    instance.claimExchange.logBallots();
+    shared.claimLog.flush();
   }
 
   private void startInstance() {
@@ -193,6 +233,7 @@ final class StepLoop {
       instance.runMaintenance();
       pruner.prune(instance);
       router.runMaintenance();
+      shared.claimLog.flush();
     }
     instance.tick();
   }

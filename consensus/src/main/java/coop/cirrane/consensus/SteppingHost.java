@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -56,6 +57,16 @@ record SteppingHost(Host host, Consumer<Runnable> runStep) implements Host {
   @Override
   public void pruneBlocks(EpochView floor) {
     host.pruneBlocks(floor);
+  }
+
+  @Override
+  public List<byte[]> takeStoredClaims() {
+    return host.takeStoredClaims();
+  }
+
+  @Override
+  public void appendClaims(ClaimChunk chunk) {
+    host.appendClaims(chunk);
   }
 
   @Override

@@ -25,6 +25,7 @@ import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.policy.BallotRoutes;
@@ -135,6 +136,7 @@ public final class CirraneNode implements AutoCloseable {
                 transport,
                 signer,
                 blockLog,
+                resources.add(new ClaimFiles(directory.getClaimDirectory())),
                 storage::sync,
                 meterRegistry,
                 this::fail));

@@ -52,6 +52,11 @@ record ReplicaEventHandler(
   }
 
   @Override
+  public void onRecoveryDelayed(String description) {
+    LOG.warn("still recovering. {}", description);
+  }
+
+  @Override
   public void onFork(EpochCertificate first, EpochCertificate second) {
     byte[] report = Json.toBytes(ForkReport.create(first, second));
     // The log keeps the certificates even if the disk is full.

@@ -26,7 +26,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin that calls an operator route on every node that {@code --node} names, concurrently. */
-final class OperatorOptions {
+public final class OperatorOptions {
   @Mixin private ConnectionOptions connection;
 
   @Option(
@@ -39,9 +39,9 @@ final class OperatorOptions {
   private List<Path> tokenFiles;
 
   /** The answers and the errors, each in the order of the nodes. */
-  record Responses(List<JsonNode> answers, Map<URI, ApiError> errors) {
+  public record Responses(List<JsonNode> answers, Map<URI, ApiError> errors) {
     /** Returns a result object that lists the nodes that failed, if any did. */
-    ObjectNode createResult() {
+    public ObjectNode createResult() {
       ObjectNode result = Output.createObject();
       errors.forEach(
           (url, error) ->
@@ -54,7 +54,7 @@ final class OperatorOptions {
     }
 
     /** Returns {@code codeWithoutErrors} if every node answered. */
-    int getExitCode(int codeWithoutErrors) {
+    public int getExitCode(int codeWithoutErrors) {
       if (errors.isEmpty()) {
         return codeWithoutErrors;
       }
@@ -65,7 +65,7 @@ final class OperatorOptions {
   }
 
   /** Uses POST if there is a {@code body}. One node's failure does not affect the others. */
-  Responses callAllNodes(String target, @Nullable JsonNode body) throws IOException {
+  public Responses callAllNodes(String target, @Nullable JsonNode body) throws IOException {
     List<URI> nodeUrls = connection.getNodeUrls();
     nodeUrls.forEach(
         url -> Urls.checkConfidential("--node receives the operator token, so it", url));

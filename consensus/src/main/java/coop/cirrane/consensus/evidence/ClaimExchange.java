@@ -1,13 +1,17 @@
 package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.evidence.BallotClaims.Source;
+import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
-import coop.cirrane.core.evidence.SignedClaim.OfSheet;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
@@ -19,15 +23,18 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Brings together the halves of an offense that different nodes hold. A holder passes votes that
- * disagree with the chain to the current and upcoming leaders, which send them to all nodes.
- * Unrecorded sheets are too many to broadcast. They go to the leaders of the epoch's first windows,
- * on which all holders agree whenever they send.
+ * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
+ * A holder passes votes that disagree with the chain to the current and upcoming leaders, which
+ * send them to all nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of
+ * the epoch's first windows, on which all holders agree whenever they send.
  *
  * <p>It outlives its epoch by the retention period, with the leaders of later epochs as its
  * aggregators.
@@ -35,7 +42,7 @@ import java.util.stream.IntStream;
 public final class ClaimExchange {
   private static final long FORWARD_INTERVAL_MS = 10_000;
 
-  /** Each of these costs a pairing check, so both are per sweep. */
+  /** Each of these costs a pairing check, so all are per maintenance run. */
   private static final int MAX_FORWARDED_VOTE_COUNT = 8;
 
   private static final int MAX_FORWARDED_NULLIFY_COUNT = 2;
@@ -46,133 +53,230 @@ public final class ClaimExchange {
   /** Each is drawn by weight, so all are faulty in fewer than one of 3^12 epochs. */
   private static final int FIXED_AGGREGATOR_COUNT = 12;
 
+  /**
+   * What the exchanges of all epochs share.
+   *
+   * @param getAggregatorIds returns the current and upcoming leaders of the newest epoch
+   */
+  public record Services(
+      RetentionClock clock,
+      ClaimLog log,
+      Consumer<Evidence> onEvidence,
+      Supplier<List<String>> getAggregatorIds) {}
+
   /** A vote of a window that this node, which may be lagging, has not nearly reached. */
-  private record EarlyVote(long window, Runnable onWindowReached) {}
+  private record EarlyVote(OfVote vote, boolean isForwarded) {}
 
   public final EpochContext context;
+  public final EquivocationDetector detector;
   private final CertificateStore certificates;
-  private final EquivocationDetector detector;
-  private final SheetClaims sheetClaims;
+  private final Services services;
+  private final BallotClaims ballotClaims;
   private final List<SignedClaim> claimsToBroadcast = new ArrayList<>();
-  private final Supplier<List<String>> getAggregatorIds;
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
   private final int[] checkedCountsBySender;
   private int checkedClaimCount;
 
+  /** {@code isPendingBlock} tells whether this node holds an uncommitted block with a hash. */
   public ClaimExchange(
       EpochContext context,
       CertificateStore certificates,
-      EquivocationDetector detector,
-      SheetClaims sheetClaims,
-      Supplier<List<String>> getAggregatorIds) {
+      Predicate<Digest> isPendingBlock,
+      Services services) {
     this.context = context;
     this.certificates = certificates;
-    this.detector = detector;
-    this.sheetClaims = sheetClaims;
-    this.getAggregatorIds = getAggregatorIds;
+    this.services = services;
+    OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), this::onEvidence);
+    detector = new EquivocationDetector(context, services.clock, reporter, services.log);
+    ballotClaims =
+        new BallotClaims(context, reporter, services.clock, services.log, isPendingBlock);
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
+  /** Takes back the claims that earlier processes of this node held in this epoch. */
+  public void restoreClaims() {
+    for (ClaimRecord stored : services.log.takeStoredRecords(context.getEpochNumber())) {
+      switch (stored) {
+        case ClaimRecord.UnverifiedVote vote ->
+            detector.holdVote(
+                vote.signerIndex(),
+                new OfVote(
+                    vote.statement(), context.toAttestation(vote.signerIndex(), vote.signature())));
+        case ClaimRecord.VerifiedVote(long _, OfVote vote) -> {
+          int[] signers = vote.attestation().streamSigners().limit(2).toArray();
+          if (signers.length == 1) {
+            detector.holdVote(signers[0], vote);
+          } else {
+            detector.holdCertificate(vote);
+          }
+        }
+        case ClaimRecord.Commit commit -> detector.onCommitted(commit);
+        case ClaimRecord.Ballots held ->
+            ballotClaims.addBallots(held.ballots(), Source.CLAIM_LOG, false);
+        case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
+      }
+    }
+  }
+
+  private void onEvidence(Evidence evidence) {
+    services.log.addRecord(new ClaimRecord.Offense(context.getEpochNumber(), evidence));
+    services.log.requestSync();
+    services.onEvidence.accept(evidence);
+  }
+
   /** Keeps a vote for evidence, and returns whether it is near enough to count. */
-  public boolean holdVote(int senderIndex, Message.Vote vote) {
-    Statement statement = vote.statement();
+  public boolean holdVote(int senderIndex, Message.Vote message) {
+    Statement statement = message.statement();
     if (statement.kind() == VoteKind.PROPOSE
-        || deferIfEarly(senderIndex, statement, () -> addVote(senderIndex, vote))
         || (statement.window() < certificates.getCurrentWindow() - 1
             && !detector.isRetained(statement.window()))) {
       return false;
     }
-    addVote(senderIndex, vote);
+    OfVote vote = new OfVote(statement, context.toAttestation(senderIndex, message.signature()));
+    if (isEarly(vote)) {
+      deferVote(senderIndex, new EarlyVote(vote, false));
+      return false;
+    }
+    detector.addVote(senderIndex, vote);
     return true;
   }
 
-  private void addVote(int senderIndex, Message.Vote vote) {
-    detector.addVote(
-        senderIndex,
-        new OfVote(vote.statement(), context.toAttestation(senderIndex, vote.signature())));
-  }
-
-  private boolean deferIfEarly(int senderIndex, Statement statement, Runnable onWindowReached) {
-    if (!isEarly(statement.window())) {
-      return false;
-    }
+  private void deferVote(int senderIndex, EarlyVote early) {
     Deque<EarlyVote> votes =
         earlyVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
+    // Later votes can displace these before their window is reached.
+    votes.stream()
+        .filter(earlier -> !earlier.isForwarded && !early.isForwarded)
+        .filter(earlier -> earlier.vote.statement().conflictsWith(early.vote.statement()))
+        .findFirst()
+        .ifPresent(earlier -> detector.reportConflict(earlier.vote, early.vote));
     if (votes.size() == MAX_EARLY_VOTES_PER_SENDER) {
       votes.removeFirst();
     }
-    votes.add(new EarlyVote(statement.window(), onWindowReached));
-    return true;
+    votes.add(early);
   }
 
-  private boolean isEarly(long window) {
-    return window > certificates.getCurrentWindow() + 1;
+  private boolean isEarly(OfVote vote) {
+    return vote.statement().window() > certificates.getCurrentWindow() + 1;
   }
 
   private void releaseEarlyVotes() {
-    List<EarlyVote> dueVotes = new ArrayList<>();
-    for (Deque<EarlyVote> votes : earlyVotesBySender.values()) {
-      votes.removeIf(vote -> !isEarly(vote.window()) && dueVotes.add(vote));
-    }
+    earlyVotesBySender.forEach(
+        (senderIndex, votes) -> {
+          for (EarlyVote early : votes.stream().filter(held -> !isEarly(held.vote)).toList()) {
+            votes.remove(early);
+            if (early.isForwarded) {
+              onClaims(senderIndex, List.of(early.vote));
+            } else {
+              detector.addVote(senderIndex, early.vote);
+            }
+          }
+        });
     earlyVotesBySender.values().removeIf(Deque::isEmpty);
-    dueVotes.forEach(vote -> vote.onWindowReached().run());
+  }
+
+  public void onSheet(int senderIndex, Message.SheetVote vote) {
+    holdSheet(
+        vote.sheet(),
+        new Attestation.Single(senderIndex, vote.ed25519Signature()),
+        Source.SIGNER_OR_RELAY);
+  }
+
+  public void onBundle(Message.SheetBundle bundle) {
+    for (Message.SheetBundle.Item item : bundle.items()) {
+      holdSheet(
+          new Sheet(bundle.openingHash(), item.choices()),
+          new Attestation.Single(item.signerIndex(), item.ed25519Signature()),
+          Source.SIGNER_OR_RELAY);
+    }
+  }
+
+  private void holdSheet(Sheet sheet, Attestation.Single single, Source source) {
+    ballotClaims.addBallots(new SignedBallots.OfSheet(sheet, single), source, false);
   }
 
   public void onCommitted(Block block) {
-    detector.onCommitted(block);
-    sheetClaims.onCommitted(block);
+    ClaimRecord.Commit commit =
+        new ClaimRecord.Commit(
+            context.getEpochNumber(), block.view(), block.hash(), block.header().closesEpoch());
+    services.log.addRecord(commit);
+    detector.onCommitted(commit);
+    ballotClaims.onCommitted(block);
   }
 
   /** Takes what can be evidence from a message that arrives after the epoch has closed. */
   public void onLateMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.SheetVote sheet -> sheetClaims.onSheet(senderIndex, sheet);
-      case Message.SheetBundle bundle -> sheetClaims.onBundle(bundle);
+      case Message.SheetVote sheet -> onSheet(senderIndex, sheet);
+      case Message.SheetBundle bundle -> onBundle(bundle);
       case Message.Claims claims -> onClaims(senderIndex, claims.claims());
       default -> {}
     }
   }
 
   public void onClaims(int senderIndex, List<SignedClaim> claims) {
-    boolean isAggregator =
-        streamAggregators().anyMatch(nodeIndex -> nodeIndex == context.selfIndex);
-
     for (SignedClaim claim : claims) {
       int[] signers = claim.attestation().streamSigners().limit(2).toArray();
       if (signers.length != 1 || !claim.attestation().fitsNodeCount(context.getNodeCount())) {
         context.ignoreNode(senderIndex, "a forwarded claim does not have one signer");
         return;
       }
-      boolean isValid = true;
-      if (claim instanceof OfSheet sheet
-          && sheet.attestation() instanceof Attestation.Single single) {
-        sheetClaims.onForwardedSheet(senderIndex, sheet.sheet(), single);
-      } else if (claim instanceof OfVote vote
-          && detector.isNew(signers[0], vote.statement())
-          && !deferIfEarly(
-              senderIndex, vote.statement(), () -> onClaims(senderIndex, List.of(vote)))) {
-        boolean isProposal =
-            vote.statement().kind() == VoteKind.PROPOSE
-                && vote.attestation() instanceof Attestation.Single;
-        boolean isKept =
-            (isAggregator || isProposal)
-                && checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
-                && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT;
-        if (isKept || detector.hasConflict(signers[0], vote.statement())) {
-          isValid = detector.verify(vote).isPresent();
-          if (isValid && detector.addVote(signers[0], vote) && isAggregator && isKept) {
-            claimsToBroadcast.add(vote);
-          }
-          checkedCountsBySender[senderIndex]++;
-          checkedClaimCount++;
-        }
-      }
-      if (!isValid) {
+      if (claim instanceof SignedClaim.OfSheet(Sheet sheet, Attestation.Single single)) {
+        holdSheet(
+            sheet,
+            single,
+            senderIndex == signers[0] ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
+      } else if (claim instanceof OfVote vote && !onForwardedVote(senderIndex, signers[0], vote)) {
         context.ignoreNode(senderIndex, "invalid signature on a forwarded claim");
         return;
       }
     }
+  }
+
+  /** Returns false if the vote was checked and is invalid. */
+  private boolean onForwardedVote(int senderIndex, int signerIndex, OfVote vote) {
+    if (!detector.isNew(signerIndex, vote.statement())) {
+      return true;
+    }
+    if (isEarly(vote)) {
+      deferVote(senderIndex, new EarlyVote(vote, true));
+      return true;
+    }
+    boolean isAggregator = isAggregator();
+    boolean isProposal =
+        vote.statement().kind() == VoteKind.PROPOSE
+            && vote.attestation() instanceof Attestation.Single;
+    boolean isKept =
+        (isAggregator || isProposal)
+            && checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
+            && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT;
+    if (!isKept && !detector.provesNewOffense(signerIndex, vote)) {
+      return true;
+    }
+    checkedCountsBySender[senderIndex]++;
+    checkedClaimCount++;
+    if (!vote.verify(context.replica.scheme(), context.epoch)) {
+      return false;
+    }
+    if (detector.addVote(signerIndex, vote) && isAggregator && isKept) {
+      claimsToBroadcast.add(vote);
+    }
+    return true;
+  }
+
+  /** Returns verified signatures of one node, for its recovery. They fit into one message. */
+  public List<SignedClaim> findClaims(int signerIndex) {
+    return Stream.<SignedClaim>concat(
+            detector.findHighestVotes(signerIndex).stream(),
+            ballotClaims.streamVerifiedBallots(signerIndex).map(ballots -> ballots.toClaim(0)))
+        .limit(Message.MAX_CLAIM_COUNT)
+        .toList();
+  }
+
+  /** Passes the ballots that have arrived since the last maintenance run to the claim log. */
+  public void logBallots() {
+    ballotClaims.logBallots();
   }
 
   public void runMaintenance() {
@@ -182,48 +286,67 @@ public final class ClaimExchange {
     detector.prune(certificates.getCurrentWindow());
     List<SignedClaim> votes = takeDueVotes();
     send(streamAggregators().filter(nodeIndex -> nodeIndex != context.selfIndex), votes);
-    if (streamAggregators().anyMatch(nodeIndex -> nodeIndex == context.selfIndex)) {
+    if (isAggregator()) {
       claimsToBroadcast.addAll(0, votes);
     }
     send(context.streamPeers(), claimsToBroadcast.stream().limit(Message.MAX_CLAIM_COUNT).toList());
     claimsToBroadcast.clear();
-    sheetClaims.sweep();
-    for (List<SignedClaim> sheets :
-        Lists.partition(sheetClaims.takeDueSheets(FORWARD_INTERVAL_MS), Message.MAX_CLAIM_COUNT)) {
-      // A fixed aggregator that has restarted no longer serves a closed epoch.
+    ballotClaims.runMaintenance();
+    List<SignedBallots> dueBallots = ballotClaims.takeDueBallots(FORWARD_INTERVAL_MS);
+    for (List<SignedBallots> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
+      // A fixed aggregator serves a closed epoch only for the retention period.
       send(
           IntStream.concat(
               context.isOpen() ? IntStream.empty() : streamAggregators(),
               IntStream.range(0, FIXED_AGGREGATOR_COUNT).map(context.schedule::getLeader)),
-          sheets);
+          chunk.stream().<SignedClaim>map(ballots -> ballots.toClaim(0)).toList());
+    }
+    if (!votes.isEmpty() || !dueBallots.isEmpty()) {
+      services.log.requestSync();
     }
   }
 
   /**
-   * Nullify votes go last, since an honest node that timed out alone also disagrees with the chain.
+   * Signers take turns, so that none can bury another's vote. A signer's votes for blocks that
+   * nobody proposed go last, since they are what it would bury its own under.
    */
   private List<SignedClaim> takeDueVotes() {
     long nowMs = context.getNowMs();
-    List<EquivocationDetector.HeldVote> dueVotes =
+    Map<Integer, List<HeldVote>> dueVotesBySigner =
         detector.listDissentingVotes(certificates).stream()
             .filter(held -> nowMs - held.forwardedMs >= FORWARD_INTERVAL_MS)
             .sorted(
-                Comparator.<EquivocationDetector.HeldVote>comparingLong(held -> held.forwardedMs)
-                    .thenComparing(held -> held.claim.statement().kind()))
-            .limit(MAX_FORWARDED_VOTE_COUNT)
-            .collect(Collectors.toCollection(ArrayList::new));
-    // Lone timeouts are most common under overload, when their checks would add to it.
-    dueVotes.removeAll(
-        dueVotes.stream()
-            .filter(held -> held.claim.statement().kind() == VoteKind.NULLIFY)
-            .skip(MAX_FORWARDED_NULLIFY_COUNT)
-            .toList());
-    dueVotes.forEach(held -> held.forwardedMs = nowMs);
-    return dueVotes.stream().flatMap(held -> detector.verify(held.claim).stream()).toList();
+                Comparator.<HeldVote>comparingLong(held -> held.forwardedMs)
+                    // An honest node that timed out alone also disagrees with the chain.
+                    .thenComparing(held -> held.statement.kind() == VoteKind.NULLIFY)
+                    .thenComparing(held -> !detector.isAboutProposedBlock(held.statement)))
+            .collect(
+                Collectors.groupingBy(
+                    held -> held.signerIndex, LinkedHashMap::new, Collectors.toList()));
+    List<SignedClaim> claims = new ArrayList<>();
+    int voteCount = 0;
+    int nullifyCount = 0;
+    for (HeldVote held : RoundRobin.interleave(dueVotesBySigner.values())) {
+      // Lone timeouts are most common under overload, when their checks would add to it.
+      if (held.statement.kind() == VoteKind.NULLIFY
+          && nullifyCount++ >= MAX_FORWARDED_NULLIFY_COUNT) {
+        continue;
+      }
+      if (voteCount++ == MAX_FORWARDED_VOTE_COUNT) {
+        break;
+      }
+      held.forwardedMs = nowMs;
+      detector.findVerifiedVote(held.signerIndex, held.statement).ifPresent(claims::add);
+    }
+    return claims;
+  }
+
+  private boolean isAggregator() {
+    return streamAggregators().anyMatch(nodeIndex -> nodeIndex == context.selfIndex);
   }
 
   private IntStream streamAggregators() {
-    return getAggregatorIds.get().stream()
+    return services.getAggregatorIds.get().stream()
         .mapToInt(context.epoch.snapshot()::indexOf)
         .filter(nodeIndex -> nodeIndex >= 0);
   }

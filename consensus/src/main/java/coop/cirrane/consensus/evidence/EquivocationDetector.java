@@ -2,16 +2,12 @@ package coop.cirrane.consensus.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.epoch.NodeSet;
-import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.evidence.OffenseKind;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
@@ -21,8 +17,6 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,24 +26,26 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Holds the votes and certificates that this node has seen recently, and turns conflicting pairs
- * into evidence. Votes are held unverified, and checked only when they conflict or are passed on.
+ * into evidence. A vote from its signer has an uncompressed signature, and is checked only when it
+ * conflicts or is passed on. Every other form that is held has been verified.
  */
 public final class EquivocationDetector {
-  /** Two statements of each kind in each view of a window. */
-  private static final int MAX_VOTES_PER_SIGNER = 2 * 3 * Views.WINDOW_LENGTH;
+  /** Two statements of one kind and view prove an offense, so a third adds nothing. */
+  private static final int MAX_RIVAL_COUNT = 2;
 
-  /** A vote with the time at which it was last passed on. */
+  /** Names a held vote, with the time at which it was last passed on. */
   static final class HeldVote {
-    final OfVote claim;
+    final int signerIndex;
+    final Statement statement;
     long forwardedMs = ReplicaContext.NEVER_MS;
 
-    HeldVote(OfVote claim) {
-      this.claim = claim;
+    HeldVote(int signerIndex, Statement statement) {
+      this.signerIndex = signerIndex;
+      this.statement = statement;
     }
   }
 
@@ -75,61 +71,101 @@ public final class EquivocationDetector {
 
   private final EpochContext context;
   private final RetentionClock clock;
-  private final Consumer<Evidence> onEvidence;
+  private final OffenseReporter reporter;
+  private final ClaimLog log;
   private final NavigableMap<Long, WindowClaims> windows = new TreeMap<>();
-  private final Map<OffenseKind, BitSet> provenOffenders = new EnumMap<>(OffenseKind.class);
 
   private long boundaryView = Views.MAX_VIEW;
 
-  public EquivocationDetector(
-      EpochContext context, RetentionClock clock, Consumer<Evidence> onEvidence) {
+  EquivocationDetector(
+      EpochContext context, RetentionClock clock, OffenseReporter reporter, ClaimLog log) {
     this.context = context;
     this.clock = clock;
-    this.onEvidence = onEvidence;
+    this.reporter = reporter;
+    this.log = log;
   }
 
   /** Holds a vote that its signer sent, or a verified one. Returns whether it is new. */
   public boolean addVote(int signerIndex, OfVote vote) {
+    boolean isNew = holdVote(signerIndex, vote);
+    if (isNew) {
+      long epochNumber = context.getEpochNumber();
+      log.addRecord(
+          findUnverifiedSignature(vote)
+              .<ClaimRecord>map(
+                  signature ->
+                      new ClaimRecord.UnverifiedVote(
+                          epochNumber, signerIndex, vote.statement(), signature))
+              .orElseGet(() -> new ClaimRecord.VerifiedVote(epochNumber, vote)));
+    }
+    return isNew;
+  }
+
+  /** Like {@link #addVote}, for a vote that is in the log already. */
+  @CanIgnoreReturnValue
+  boolean holdVote(int signerIndex, OfVote vote) {
     Statement statement = vote.statement();
     // A vote does not extend the retention, or a faulty node could keep every window in memory.
     WindowClaims window =
         windows.containsKey(statement.window())
             ? requireNonNull(windows.get(statement.window()))
             : getWindow(statement.window());
-    if (!isNew(signerIndex, statement)) {
-      return false;
-    }
-    streamConflictingClaims(signerIndex, statement).forEach(other -> reportConflict(other, vote));
     SignerVotes held =
         window.votesBySigner.computeIfAbsent(
             signerIndex, _ -> new SignerVotes(context, signerIndex));
-    if (held.size() >= MAX_VOTES_PER_SIGNER) {
+    // An invalid copy must not keep the valid one out.
+    if (held.findVote(statement)
+        .filter(earlier -> earlier.equals(vote) || verifyHeldVote(earlier).isPresent())
+        .isPresent()) {
       return false;
     }
-    if (statement.kind() == VoteKind.PROPOSE) {
+    List<OfVote> conflicting = streamConflictingClaims(signerIndex, statement).toList();
+    boolean isKept = held.countRivals(statement) < MAX_RIVAL_COUNT;
+    if (isKept) {
+      held.putVote(
+          window.votedStatements.computeIfAbsent(statement, _ -> statement), vote.attestation());
+      window.unconfirmedVotes.add(new HeldVote(signerIndex, statement));
+    }
+    if (isKept && statement.kind() == VoteKind.PROPOSE) {
       window
           .proposalsByView
           .computeIfAbsent(statement.view(), _ -> new HashSet<>())
           .add(statement.blockHash());
     }
-    held.addVote(
-        window.votedStatements.computeIfAbsent(statement, _ -> statement), vote.attestation());
-    return window.unconfirmedVotes.add(new HeldVote(vote));
+    conflicting.forEach(other -> reportConflict(other, vote));
+    return isKept;
   }
 
   boolean isRetained(long window) {
     return windows.containsKey(window);
   }
 
+  /** Returns whether this node lacks a verified vote of the signer for {@code statement}. */
   boolean isNew(int signerIndex, Statement statement) {
-    WindowClaims window = windows.get(statement.window());
-    SignerVotes held = window == null ? null : window.votesBySigner.get(signerIndex);
-    return held == null || !held.containsStatement(statement);
+    return findVote(signerIndex, statement)
+        .filter(vote -> findUnverifiedSignature(vote).isEmpty())
+        .isEmpty();
   }
 
-  /** Returns whether a valid vote for {@code statement} would prove an offense. */
-  boolean hasConflict(int signerIndex, Statement statement) {
-    return streamConflictingClaims(signerIndex, statement).findAny().isPresent();
+  private Optional<SignerVotes> findSignerVotes(int signerIndex, long window) {
+    return Optional.ofNullable(windows.get(window))
+        .map(found -> found.votesBySigner.get(signerIndex));
+  }
+
+  private Optional<OfVote> findVote(int signerIndex, Statement statement) {
+    return findSignerVotes(signerIndex, statement.window())
+        .flatMap(held -> held.findVote(statement));
+  }
+
+  /** Returns the held vote in its encodable form, if its signature is valid. */
+  Optional<OfVote> findVerifiedVote(int signerIndex, Statement statement) {
+    return findVote(signerIndex, statement).flatMap(this::verifyHeldVote);
+  }
+
+  /** Returns whether {@code vote}, if it is valid, proves an offense that is not proved yet. */
+  boolean provesNewOffense(int signerIndex, OfVote vote) {
+    return streamConflictingClaims(signerIndex, vote.statement())
+        .anyMatch(other -> reporter.isNewOffense(other, vote));
   }
 
   private Stream<OfVote> streamConflictingClaims(int signerIndex, Statement statement) {
@@ -147,85 +183,99 @@ public final class EquivocationDetector {
                         && certificate.attestation().hasSigner(signerIndex)));
   }
 
+  /** Requires a verified certificate. */
   public void addCertificate(Certificate certificate) {
-    WindowClaims window = getWindow(certificate.statement().window());
     OfVote claim = OfVote.fromCertificate(certificate);
-    window.certificates.values().forEach(other -> compare(other, claim));
-    if (window.votedStatements.keySet().stream().anyMatch(claim.statement()::conflictsWith)) {
+    log.addRecord(new ClaimRecord.VerifiedVote(context.getEpochNumber(), claim));
+    holdCertificate(claim);
+  }
+
+  void holdCertificate(OfVote claim) {
+    Statement statement = claim.statement();
+    WindowClaims window = getWindow(statement.window());
+    window.certificates.values().stream()
+        .filter(other -> other.statement().conflictsWith(statement))
+        .forEach(other -> reportConflict(other, claim));
+    if (window.votedStatements.keySet().stream().anyMatch(statement::conflictsWith)) {
       window.votesBySigner.values().stream()
-          .flatMap(held -> held.streamConflictingVotes(claim.statement()))
+          .flatMap(held -> held.streamConflictingVotes(statement))
+          .toList()
           .forEach(vote -> reportConflict(vote, claim));
     }
-    window.certificates.put(certificate.statement(), claim);
-    if (certificate.kind() == VoteKind.FINALIZE) {
-      window.lastFinalView = Math.max(window.lastFinalView, certificate.view());
+    window.certificates.put(statement, claim);
+    if (statement.kind() == VoteKind.FINALIZE) {
+      window.lastFinalView = Math.max(window.lastFinalView, statement.view());
     }
   }
 
-  public void onCommitted(Block block) {
-    if (block.header().closesEpoch()) {
-      boundaryView = block.view();
+  void onCommitted(ClaimRecord.Commit commit) {
+    if (commit.closesEpoch()) {
+      boundaryView = commit.view();
     }
-    WindowClaims window = getWindow(Views.getWindow(block.view()));
-    window.committedHashesByView.put(block.view(), block.hash());
-    window.lastFinalView = Math.max(window.lastFinalView, block.view());
+    WindowClaims window = getWindow(Views.getWindow(commit.view()));
+    window.committedHashesByView.put(commit.view(), commit.blockHash());
+    window.lastFinalView = Math.max(window.lastFinalView, commit.view());
   }
 
-  private void compare(OfVote first, OfVote second) {
-    if (first.statement().conflictsWith(second.statement())) {
-      reportConflict(first, second);
+  /** Verifies two conflicting votes and reports them, if they name an offender that is new. */
+  void reportConflict(OfVote first, OfVote second) {
+    if (reporter.isNewOffense(first, second)) {
+      verifyHeldVote(first)
+          .ifPresent(
+              verifiedFirst ->
+                  verifyHeldVote(second)
+                      .ifPresent(
+                          verifiedSecond -> reporter.reportOffense(verifiedFirst, verifiedSecond)));
     }
-  }
-
-  /** Verifies two conflicting claims and reports them, if they name an offender that is new. */
-  void reportConflict(SignedClaim first, SignedClaim second) {
-    BitSet proven =
-        provenOffenders.computeIfAbsent(first.findOffense(second).orElseThrow(), _ -> new BitSet());
-    int[] offenders =
-        first.attestation().streamSigners().filter(second.attestation()::hasSigner).toArray();
-    if (Arrays.stream(offenders).allMatch(proven::get)) {
-      return;
-    }
-    verify(first)
-        .ifPresent(
-            verifiedFirst ->
-                verify(second)
-                    .ifPresent(
-                        verifiedSecond -> {
-                          Arrays.stream(offenders).forEach(proven::set);
-                          onEvidence.accept(
-                              Evidence.create(
-                                  context.getEpochNumber(), verifiedFirst, verifiedSecond));
-                        }));
   }
 
   /**
-   * Returns the claim in its encodable form if its signature is valid. Only a vote that came from
-   * its own signer can be invalid here.
+   * Returns the vote in its encodable form if its signature is valid. The held copy is replaced or
+   * dropped, so that none is verified twice. An ignored node's earlier votes still count against
+   * it.
    */
-  public Optional<SignedClaim> verify(SignedClaim claim) {
-    SignatureScheme scheme = context.replica.scheme();
-    Optional<SignedClaim> verified = Optional.of(claim);
-    if (claim.attestation()
-            instanceof Attestation.Aggregate(NodeSet signers, BlsSignature signature)
-        && !signature.isCompressed()) {
-      int signerIndex = signers.stream().findFirst().orElseThrow();
-      if (context.isIgnored(signerIndex)) {
-        return Optional.empty();
-      }
-      verified =
-          scheme
-              .aggregate(List.of(signature))
-              .map(
-                  compressed ->
-                      claim.withAttestation(new Attestation.Aggregate(signers, compressed)))
-              .filter(compressed -> compressed.verify(scheme, context.epoch));
-      if (verified.isEmpty()) {
-        context.ignoreNode(signerIndex, "invalid signature on a conflicting vote");
-      }
-      return verified;
+  private Optional<OfVote> verifyHeldVote(OfVote vote) {
+    BlsSignature signature = findUnverifiedSignature(vote).orElse(null);
+    if (signature == null) {
+      return Optional.of(vote);
     }
-    return verified.filter(compressed -> compressed.verify(scheme, context.epoch));
+    int signerIndex = vote.attestation().streamSigners().findFirst().orElseThrow();
+    Statement statement = vote.statement();
+    SignatureScheme scheme = context.replica.scheme();
+    Optional<OfVote> verified =
+        scheme
+            .aggregate(List.of(signature))
+            .map(
+                compressed -> new OfVote(statement, context.toAttestation(signerIndex, compressed)))
+            .filter(compressed -> compressed.verify(scheme, context.epoch));
+    findSignerVotes(signerIndex, statement.window())
+        .filter(held -> held.findVote(statement).equals(Optional.of(vote)))
+        .ifPresent(
+            held ->
+                verified.ifPresentOrElse(
+                    valid -> held.putVote(statement, valid.attestation()),
+                    () -> held.removeVote(statement)));
+    if (verified.isEmpty()) {
+      context.ignoreNode(signerIndex, "invalid signature on a held vote");
+    }
+    return verified;
+  }
+
+  private static Optional<BlsSignature> findUnverifiedSignature(OfVote vote) {
+    return vote.attestation() instanceof Attestation.Aggregate aggregate
+            && !aggregate.signature().isCompressed()
+        ? Optional.of(aggregate.signature())
+        : Optional.empty();
+  }
+
+  /** Returns whether the statement names a block that its leader has proposed. */
+  boolean isAboutProposedBlock(Statement statement) {
+    WindowClaims window = windows.get(statement.window());
+    return window != null
+        && window
+            .proposalsByView
+            .getOrDefault(statement.view(), Set.of())
+            .contains(statement.blockHash());
   }
 
   /**
@@ -238,18 +288,17 @@ public final class EquivocationDetector {
     for (WindowClaims window : windows.values()) {
       window.unconfirmedVotes.removeIf(
           held ->
-              held.claim
-                  .statement()
+              held.statement
                   .blockHash()
-                  .equals(window.committedHashesByView.get(held.claim.statement().view())));
+                  .equals(window.committedHashesByView.get(held.statement.view())));
       for (HeldVote held : window.unconfirmedVotes) {
-        long view = held.claim.statement().view();
+        long view = held.statement.view();
         // An idle cluster commits nothing above the views that it skipped last.
         boolean isSettled =
             !context.isOpen()
                 || view <= committedView
                 || (view > notarizedView && view < certificates.getCurrentView());
-        if (isSettled && isDissenting(held.claim.statement(), window)) {
+        if (isSettled && isDissenting(held.statement, window)) {
           dissentingVotes.add(held);
         }
       }
@@ -273,13 +322,20 @@ public final class EquivocationDetector {
     return !Set.of(statement.blockHash()).equals(window.proposalsByView.get(statement.view()));
   }
 
-  /** Returns the highest-view votes of one node that this node holds, verified. */
-  public List<SignedClaim> findNewestVotes(int signerIndex, int maxCount) {
-    return windows.descendingMap().values().stream()
-        .flatMap(window -> Stream.ofNullable(window.votesBySigner.get(signerIndex)))
-        .flatMap(SignerVotes::streamNewestFirst)
-        .limit(maxCount)
-        .flatMap(vote -> verify(vote).stream())
+  /**
+   * Returns one node's highest vote of each kind, verified. A node signs each kind in ascending
+   * order of views, so a journal that holds these holds every vote that this node has seen.
+   */
+  List<OfVote> findHighestVotes(int signerIndex) {
+    return Arrays.stream(VoteKind.values())
+        .flatMap(
+            kind ->
+                windows.descendingKeySet().stream()
+                    .flatMap(window -> findSignerVotes(signerIndex, window).stream())
+                    .flatMap(held -> held.findHighestVote(kind).stream())
+                    .findFirst()
+                    .flatMap(this::verifyHeldVote)
+                    .stream())
         .toList();
   }
 

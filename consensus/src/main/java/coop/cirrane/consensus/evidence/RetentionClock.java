@@ -1,8 +1,8 @@
 package coop.cirrane.consensus.evidence;
 
 /**
- * Measures how long a node has held a possible half of an offense. It stands still while the node
- * is paused, recovering or without a quorum, because the half may then be unable to leave.
+ * Measures how long a node has held a claim that may become evidence. It stands still while the
+ * node is paused, recovering or without a quorum, because the claim may then be unable to leave.
  */
 public final class RetentionClock {
   private static final long RETENTION_MS = 30_000;

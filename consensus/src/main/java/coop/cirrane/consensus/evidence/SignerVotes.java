@@ -4,11 +4,14 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,28 +33,55 @@ final class SignerVotes {
     this.signerIndex = signerIndex;
   }
 
-  int size() {
+  private int size() {
     return statements.size();
   }
 
-  boolean containsStatement(Statement statement) {
-    return statements.contains(statement);
+  Optional<OfVote> findVote(Statement statement) {
+    int index = statements.indexOf(statement);
+    return index < 0 ? Optional.empty() : Optional.of(getVote(index));
   }
 
-  /** Requires that {@code attestation} has this signer and no other. */
-  void addVote(Statement statement, Attestation attestation) {
+  /** Returns how many votes of the kind and view of {@code statement} are held. */
+  int countRivals(Statement statement) {
+    int count = 0;
+    for (Statement held : statements) {
+      count += held.view() == statement.view() && held.kind() == statement.kind() ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Adds or replaces a vote. Requires that {@code attestation} has this signer and no other. */
+  void putVote(Statement statement, Attestation attestation) {
     byte[] signature =
         switch (attestation) {
           case Attestation.Single single -> single.signature().toBytes();
           case Attestation.Aggregate aggregate -> aggregate.signature().toBytes();
         };
-    int offset = size() * SLOT_BYTES;
+    int index = statements.indexOf(statement);
+    if (index < 0) {
+      index = size();
+      statements.add(statement);
+    }
+    int offset = index * SLOT_BYTES;
     if (offset == slots.length) {
       slots = Arrays.copyOf(slots, 2 * slots.length);
     }
     slots[offset] = (byte) signature.length;
     System.arraycopy(signature, 0, slots, offset + 1, signature.length);
-    statements.add(statement);
+  }
+
+  void removeVote(Statement statement) {
+    int index = statements.indexOf(statement);
+    if (index >= 0) {
+      statements.remove(index);
+      System.arraycopy(
+          slots,
+          (index + 1) * SLOT_BYTES,
+          slots,
+          index * SLOT_BYTES,
+          (size() - index) * SLOT_BYTES);
+    }
   }
 
   Stream<OfVote> streamConflictingVotes(Statement statement) {
@@ -60,8 +90,12 @@ final class SignerVotes {
         .mapToObj(this::getVote);
   }
 
-  Stream<OfVote> streamNewestFirst() {
-    return IntStream.range(0, size()).mapToObj(age -> getVote(size() - 1 - age));
+  /** Returns the vote of {@code kind} with the highest view. */
+  Optional<OfVote> findHighestVote(VoteKind kind) {
+    return statements.stream()
+        .filter(statement -> statement.kind() == kind)
+        .max(Comparator.comparingLong(Statement::view))
+        .flatMap(this::findVote);
   }
 
   private OfVote getVote(int index) {

@@ -41,6 +41,12 @@ public interface Host {
   /** Allows the deletion of the blocks before {@code floor} that {@link #storeBlock} wrote. */
   void pruneBlocks(EpochView floor);
 
+  /** Returns the bytes that earlier processes passed to {@link #appendClaims}, oldest first. */
+  List<byte[]> takeStoredClaims();
+
+  /** Appends to the log of held claims, which may lose its unsynced writes. */
+  void appendClaims(ClaimChunk chunk);
+
   /** Makes all earlier ledger commits durable. */
   void syncLedger(Runnable onDurable);
 }

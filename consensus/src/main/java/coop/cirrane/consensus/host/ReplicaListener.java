@@ -26,6 +26,9 @@ public interface ReplicaListener {
   /** Describes a recovery step, a nullified window or an invalid peer message, for the log. */
   default void onEvent(String description) {}
 
+  /** Says every 30 s what a recovery that has not completed in time waits for. */
+  default void onRecoveryDelayed(String description) {}
+
   /**
    * The replica saw two finalizations that are not on one chain, and has stopped. The host must
    * keep both durably and serve nothing more.

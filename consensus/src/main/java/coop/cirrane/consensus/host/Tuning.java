@@ -103,7 +103,23 @@ public final class Tuning {
   /** A node that was slow declines for this long, since it may be slow only while it leads. */
   public static final long SLOW_STATE_MS = 10_000;
 
+  // Recovery. Safety against a rolled-back journal depends on answers within the stall timeout.
+
+  /** The time between two queries of a started node. */
+  public static final long RECOVERY_ROUND_MS = 500;
+
+  /** The stall timeout: the rounds without a commit that show that the cluster needs the node. */
+  public static final int RECOVERY_STALL_ROUND_COUNT = 8;
+
+  /** Within these rounds, a reachable honest node has returned a ballot or has had it recorded. */
+  public static final int RECOVERY_DISCOVERY_ROUND_COUNT = 12;
+
+  public static final long REJOIN_INTERVAL_MS = 1_000;
+
   static {
+    checkState(
+        RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,
+        "a repeated rejoin record must have time to commit");
     checkState(
         MEMBER_PROPOSALS_IN_FLIGHT >= 6 * MEMBER_PROPOSALS_PER_BLOCK,
         "the limit in flight must cover the blocks between a submission and its commit");

@@ -67,12 +67,13 @@ public sealed interface Message extends Encodable {
       case 10 -> new ChainResponse(epoch, reader.readOptional(ChainSegment::read));
       case 11 -> new BarrierQuery(epoch, reader.readLong());
       case 12 -> new BarrierReply(epoch, reader.readLong(), reader.readOptional(Certificate::read));
-      case 13 -> new RecoveryQuery(epoch, reader.readLong());
+      case 13 -> new RecoveryQuery(epoch, reader.readLong(), reader.readBoolean());
       case 14 ->
           new RecoveryReply(
               epoch,
               reader.readLong(),
               reader.readBoolean(),
+              reader.readLong(),
               readCertificates(reader),
               readClaims(reader));
       case 15 -> new Claims(epoch, readClaims(reader));
@@ -359,23 +360,29 @@ public sealed interface Message extends Encodable {
   }
 
   /** Asks any node what the sender may have signed before its restart. */
-  record RecoveryQuery(long epoch, long nonce) implements Message {
+  record RecoveryQuery(long epoch, long nonce, boolean isReady) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(13).writeLong(epoch).writeLong(nonce);
+      writer.writeByte(13).writeLong(epoch).writeLong(nonce).writeBoolean(isReady);
     }
   }
 
   /**
    * The sender's highest certificates, and the newest signatures of the asking node that it holds.
+   *
+   * @param highestWindow the highest window in which the sender may have voted, or {@link
+   *     #NO_JOURNAL}
    */
   record RecoveryReply(
       long epoch,
       long nonce,
       boolean isReady,
+      long highestWindow,
       List<Certificate> certificates,
       List<SignedClaim> claims)
       implements Message {
+    public static final long NO_JOURNAL = -1;
+
     @Override
     public void write(ByteWriter writer) {
       writer
@@ -383,12 +390,13 @@ public sealed interface Message extends Encodable {
           .writeLong(epoch)
           .writeLong(nonce)
           .writeBoolean(isReady)
+          .writeLong(highestWindow)
           .writeList(certificates)
           .writeList(claims);
     }
   }
 
-  /** Signed claims that disagree with the chain, passed on so that they meet their other halves. */
+  /** Signed claims that disagree with the chain, passed on so that they meet conflicting ones. */
   record Claims(long epoch, List<SignedClaim> claims) implements Message {
     @Override
     public void write(ByteWriter writer) {

@@ -1,97 +1,70 @@
 package coop.cirrane.consensus.recovery;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.recovery.RecoveryState.Complete;
+import coop.cirrane.consensus.recovery.RecoveryState.ForcePending;
+import coop.cirrane.consensus.recovery.RecoveryState.Forced;
+import coop.cirrane.consensus.recovery.RecoveryState.Querying;
+import coop.cirrane.consensus.recovery.RecoveryState.Rejoined;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
-import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.LedgerState;
-import java.util.BitSet;
-import java.util.LinkedHashSet;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a started node may sign again. Any disk may have been rolled back, so the node
- * prefers to rejoin: once a finalization covers its fresh nonce, it cannot have signed beyond that
- * finalization's window. Only if the cluster cannot progress without it does it trust its journal,
- * and then only if a commit quorum has exposed no signature that the journal lacks.
+ * Takes a started node through the states of {@link RecoveryState}, by {@link RestartRules}. Any
+ * disk may have been rolled back, so the node prefers to rejoin, and trusts its journal only if the
+ * cluster cannot progress without it.
+ *
+ * <p>A method that returns a view tells the caller to enable voting from that view on.
  */
 public final class Recovery {
-  private static final long QUERY_INTERVAL_MS = 500;
-  private static final long REJOIN_INTERVAL_MS = 1_000;
+  /** A recovery that outlasts the stall timeout logs what it waits for, and then periodically. */
+  private static final int FIRST_LOGGED_ROUND = 12;
 
-  /** How long the rest of the nodes get to answer after a quorum has. */
-  private static final long ANSWER_GRACE_MS = 500;
+  private static final int LOGGED_ROUND_PERIOD = 60;
 
-  /** The time without a commit that shows that the cluster needs this node. */
-  private static final long STALL_MS = 4_000;
-
-  private static final int MAX_NONCE_COUNT = 64;
-
-  /** The parts of the current epoch that recovery uses. */
-  private record EpochParts(
-      EpochContext context,
-      CertificateStore certificates,
-      BlockTree tree,
-      SubmissionRouter submissions,
-      ExposedSheets exposedSheets) {}
+  /** What recovery keeps for an epoch in which this node has a vote and has not recovered. */
+  private record Attempt(
+      EpochParts parts, PeerAnswers answers, JournalAudit audit, RejoinSubmitter rejoins) {}
 
   private final ReplicaContext replica;
-
+  private RecoveryState state = new Querying();
   private SigningHistory history;
+  private @Nullable Attempt attempt;
 
-  /** The view of the first finalization that covers a nonce of this start. */
-  private @Nullable EpochView rejoinView;
+  /** Present while {@link #history} is that of a new key, and the signer has no journal yet. */
+  private OptionalLong firstStartUntilMs = OptionalLong.empty();
 
-  private boolean isComplete;
-  private final LinkedHashSet<Digest> nonces = new LinkedHashSet<>();
-  private boolean isRejoinCommitted;
-  private long rejoinMs;
-  private long commitMs;
-
-  private long queryNonce;
-  private long queryMs;
-  private long quorumAnsweredMs;
-  private final BitSet answeredNodes = new BitSet();
-  private final BitSet readyNodes = new BitSet();
-
-  private @Nullable EpochParts parts;
+  /** The last view whose batch an earlier process may have voted on. */
+  private long lastEarlierView = Views.BASE_VIEW;
 
   public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
-
     this.replica = replica;
-
     history = new SigningHistory(journalRecords);
   }
 
   public boolean isComplete() {
-    return isComplete;
+    return state instanceof Complete;
   }
 
   /** Returns what this node signed before it started. */
@@ -101,19 +74,66 @@ public final class Recovery {
 
   /** Returns the choices that this node is known to have signed before it started. */
   public ChoiceVector getSignedChoices(Batch batch) {
-    ChoiceVector blank = ChoiceVector.createBlank(batch.size());
-    ChoiceVector exposed =
-        getExposedSheets().getChoicesByBatch().getOrDefault(batch.openingHash(), blank);
-    return history
-        .findChoices(batch.openingHash())
-        .orElse(blank)
-        .fillBlanks(exposed.size() == batch.size() ? exposed : blank);
+    return attempt != null
+        ? attempt.audit.getSignedChoices(batch)
+        : history
+            .findChoices(batch.openingHash())
+            .orElseGet(() -> ChoiceVector.createBlank(batch.size()));
   }
 
   /** Returns whether a new choice could still contradict one that a peer has yet to expose. */
   public boolean isAwaitingSheets(Batch batch) {
-    return getExposedSheets().mayBeIncomplete(batch)
+    return attempt != null
+        && batch.openingHeader().view() <= lastEarlierView
+        && attempt.answers.isAnswerOutstanding()
         && getSignedChoices(batch).countBallots() < batch.size();
+  }
+
+  /** Returns the value of {@link Message.RecoveryReply#highestWindow} for this node. */
+  public long getHighestWindow(long epochNumber, long currentWindow) {
+    return history.isUsable()
+        ? Math.max(currentWindow, history.getHighestWindow(epochNumber))
+        : Message.RecoveryReply.NO_JOURNAL;
+  }
+
+  public Optional<RecoveryStatus> findStatus() {
+    return attempt == null || isComplete()
+        ? Optional.empty()
+        : Optional.of(
+            RecoveryStatus.create(state, attempt.parts, attempt.answers, history.isUsable()));
+  }
+
+  /**
+   * Treats a missing journal as that of a key that has never signed, until the wall time {@code
+   * untilMs}, and for as long as the ledger has no notarized block.
+   */
+  public void allowFirstStart(long untilMs) {
+    if (history.toRecords().isEmpty() && state instanceof Querying) {
+      firstStartUntilMs = OptionalLong.of(untilMs);
+      history = new SigningHistory(JournalRecord.NEW_JOURNAL);
+      endFirstStartIfOver();
+    }
+  }
+
+  /** Takes the operator's consent to a forced recovery. Returns the reason for a refusal. */
+  public Optional<String> force(int toleratedPercent) {
+    RecoveryStatus status = findStatus().orElse(null);
+    if (status == null) {
+      return Optional.of("this node is not recovering");
+    }
+    if (status.maxToleratedPercent() < 0) {
+      return Optional.of(
+          "a forced recovery needs a node without a usable journal, a stalled ledger, and voting"
+              + " nodes that intersect every commit quorum. "
+              + status.description());
+    }
+    if (toleratedPercent < 0 || toleratedPercent > status.maxToleratedPercent()) {
+      return Optional.of(
+          "tolerated_percent must be in 0..%s, got %s"
+              .formatted(status.maxToleratedPercent(), toleratedPercent));
+    }
+    state = new ForcePending(toleratedPercent);
+    return Optional.empty();
   }
 
   public void onEpochStarted(
@@ -121,266 +141,200 @@ public final class Recovery {
       CertificateStore certificates,
       BlockTree tree,
       SubmissionRouter submissions) {
-    parts = new EpochParts(context, certificates, tree, submissions, new ExposedSheets(context));
-    if (isComplete) {
-      getExposedSheets().endDiscovery();
-      return;
+    if (state instanceof Forced forced) {
+      // An earlier process may have entered this epoch too.
+      state = new ForcePending(forced.toleratedPercent());
     }
-    nonces.clear();
-    answeredNodes.clear();
-    readyNodes.clear();
-
-    queryNonce = context.nextRandomLong();
-    queryMs = ReplicaContext.NEVER_MS;
-    rejoinMs = ReplicaContext.NEVER_MS;
-    quorumAnsweredMs = Long.MAX_VALUE;
-    commitMs = replica.getNowMs();
-    if (isActive()) {
-      replica.getFinalizedState().getBatches().forEach(this::checkBatch);
-      certificates.getHighestCertificates().forEach(this::checkCertificate);
+    attempt = null;
+    if (!isComplete() && context.selfIndex >= 0) {
+      EpochParts parts = new EpochParts(context, certificates, tree, submissions);
+      attempt =
+          new Attempt(
+              parts,
+              new PeerAnswers(context),
+              new JournalAudit(parts, this::getHistory),
+              new RejoinSubmitter(parts));
+      attempt.audit.checkStoredState();
     }
   }
 
   /** Must be called before the block's epoch is closed. */
   public void onCommitted(ExecutedBlock executed, Optional<Head> head) {
-    if (!isActive()) {
+    if (attempt == null || isComplete()) {
       return;
     }
-    commitMs = replica.getNowMs();
-    Block block = executed.block();
-    int selfIndex = getContext().selfIndex;
-    if (block.header().leaderIndex() == selfIndex) {
-      checkStatement(new Statement(VoteKind.PROPOSE, block.view(), block.hash()));
-    }
-    block
-        .getBody()
-        .ballots()
-        .forEach(
-            ballots ->
-                executed.state().findBatch(ballots.openingHash()).ifPresent(this::checkBatch));
-    isRejoinCommitted |=
-        block.getBody().rejoins().stream()
-            .anyMatch(rejoin -> rejoin.nodeIndex() == selfIndex && nonces.contains(rejoin.nonce()));
-    if (isRejoinCommitted && rejoinView == null && head.isPresent()) {
-      rejoinView = head.get().header().epochView();
-      rejoinMs = replica.getNowMs();
+    endFirstStartIfOver();
+    attempt.answers.onCommitted();
+    attempt.audit.checkBlock(executed);
+    attempt.rejoins.onCommitted(executed.block());
+    if (attempt.rejoins.isCommitted() && head.isPresent() && !(state instanceof Rejoined)) {
+      state = new Rejoined(head.get().header().epochView());
     }
   }
 
   /** Requires a verified certificate of the current epoch. */
   public void checkCertificate(Certificate certificate) {
-    if (isActive() && certificate.signers().contains(getContext().selfIndex)) {
-      checkStatement(certificate.statement());
+    if (attempt != null && !isComplete()) {
+      attempt.audit.checkCertificate(certificate);
+    }
+  }
+
+  /** Requires a vote of the current epoch. */
+  public void onVote(int senderIndex, Statement statement) {
+    if (state instanceof Forced forced) {
+      forced.nullifier().onVote(senderIndex, statement);
+    }
+  }
+
+  /** Requires a query of the current epoch, from one of its nodes. */
+  public void onQuery(int senderIndex, Message.RecoveryQuery query) {
+    if (attempt != null) {
+      attempt.answers.onQuery(senderIndex, query);
     }
   }
 
   /**
-   * Requires a reply of the current epoch. Returns whether it counts, in which case the caller adds
-   * its certificates.
+   * Requires a reply of the current epoch. Returns whether the caller must add its certificates.
    */
   public boolean onReply(int senderIndex, Message.RecoveryReply reply) {
-    if (!isQuerying() || reply.nonce() != queryNonce) {
+    if (attempt == null || !isQuerying(attempt) || !attempt.answers.isAnswerToOwnQuery(reply)) {
       return false;
     }
-    EpochContext context = getContext();
-    for (SignedClaim claim :
-        Iterables.concat(
-            reply.claims(),
-            Lists.transform(reply.certificates(), SignedClaim.OfVote::fromCertificate))) {
-      if (claim instanceof SignedClaim.OfVote vote
-          && isActive()
-          && vote.attestation().hasSigner(context.selfIndex)
-          && isMissing(vote.statement())) {
-        if (!vote.verify(replica.scheme(), context.epoch)) {
-          context.ignoreNode(senderIndex, "invalid signature in a recovery reply");
-          return false;
-        }
-        checkStatement(vote.statement());
-      } else if (claim instanceof SignedClaim.OfSheet signed
-          && signed.attestation().hasSigner(context.selfIndex)
-          && !history.contains(signed.sheet())
-          && signed.verify(replica.scheme(), context.epoch)) {
-        getExposedSheets().add(signed.sheet());
-      }
+    if (!isComplete() && !attempt.audit.checkVotes(reply)) {
+      attempt.parts.context().ignoreNode(senderIndex, "invalid signature in a recovery reply");
+      return false;
     }
-
-    answeredNodes.set(senderIndex);
-    readyNodes.set(senderIndex, reply.isReady());
-    if (answeredNodes.cardinality() == context.getNodeCount()) {
-      getExposedSheets().endDiscovery();
-    }
+    attempt.audit.checkSheets(reply);
+    attempt.answers.addAnswer(senderIndex, reply);
     return true;
   }
 
-  /** Returns the first signable view if this call completes the recovery. */
   public OptionalLong tick() {
-    if (!isQuerying()) {
+    Attempt current = attempt;
+    if (current == null || !isQuerying(current)) {
       return OptionalLong.empty();
     }
-    EpochContext context = getContext();
-    long nowMs = replica.getNowMs();
-    if (nowMs - queryMs >= QUERY_INTERVAL_MS) {
-      queryMs = nowMs;
-      context.send(
-          context.schedule.streamNodesByWeight().filter(index -> !readyNodes.get(index)),
-          new Message.RecoveryQuery(context.getEpochNumber(), queryNonce));
+    if (current.answers.startRoundIfDue(isComplete())) {
+      onRoundStarted(current);
     }
-    if (isComplete) {
-      return OptionalLong.empty();
+    OptionalLong firstView =
+        switch (state) {
+          case Querying _ -> resumeIfAllowed(current);
+          case ForcePending pending -> forceIfAllowed(current, pending.toleratedPercent());
+          case Forced _, Rejoined _, Complete _ -> OptionalLong.empty();
+        };
+    // After the record is final, another one makes a leader end the window.
+    if (!isComplete()
+        && current.answers.hasQuorumAnswered()
+        && (!(state instanceof Querying)
+            || !RestartRules.isStallProved(
+                current.parts.getQuorum(), current.answers.getWeights()))) {
+      current.rejoins.submitIfDue();
     }
-    if (sumWeight(answeredNodes) >= context.epoch.getCommitQuorum()) {
-      quorumAnsweredMs = Math.min(quorumAnsweredMs, nowMs);
-    }
-    checkExposedSheets();
-    if (isNeededByCluster() && history.isUsable() && isCaughtUp()) {
-      return complete(
-          0,
-          "resuming from the signing journal, because the cluster cannot progress without this node");
-    } else if (sumWeight(readyNodes) >= context.epoch.getCommitQuorum()
-        && !getParts().certificates().isLagging()
-        && nowMs - rejoinMs >= REJOIN_INTERVAL_MS) {
-      submitRejoin();
-    }
-    return OptionalLong.empty();
+    return firstView;
   }
 
-  /** Completes a rejoin once its window has ended, and then returns the first signable view. */
+  /** Completes a rejoin once its window has ended. */
   public OptionalLong onWindowChanged() {
-    if (!isActive() || rejoinView == null) {
+    if (attempt == null || !(state instanceof Rejoined(EpochView rejoinView))) {
       return OptionalLong.empty();
     }
-    EpochContext context = getContext();
-    EpochView floor = new EpochView(rejoinView.epoch(), rejoinView.view() + 1);
-    EpochView nextWindow =
-        new EpochView(
-            rejoinView.epoch(), Views.getFirstView(Views.getWindow(rejoinView.view()) + 1));
-    if (new EpochView(context.getEpochNumber(), getParts().certificates().getCurrentView())
-        .isBefore(nextWindow)) {
+    long epochNumber = attempt.parts.context().getEpochNumber();
+    EpochView firstView = RestartRules.computeFirstViewAfterRejoin(rejoinView);
+    if (new EpochView(epochNumber, attempt.parts.certificates().getCurrentView())
+        .isBefore(firstView)) {
       return OptionalLong.empty();
     }
-    checkExposedSheets();
+    attempt.audit.checkExposedSheets();
     if (!history.isUsable()) {
-      replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
-      history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
+      startJournal(RestartRules.computeRejoinFloor(rejoinView));
     }
-    return complete(
-        nextWindow.epoch() == context.getEpochNumber() ? nextWindow.view() : 0,
-        "rejoined at " + nextWindow);
+    complete(attempt, "rejoined at " + firstView);
+    return OptionalLong.of(firstView.epoch() == epochNumber ? firstView.view() : 0);
   }
 
-  private OptionalLong complete(long firstView, String description) {
-    isComplete = true;
-    getExposedSheets()
-        .onRecovered(
-            Math.max(
-                getParts().certificates().getNotarizedView(),
-                getParts().tree().getTipState().view()));
-    getContext().log(description);
+  private boolean isQuerying(Attempt current) {
+    return !isComplete() || current.answers.isAnswerOutstanding();
+  }
+
+  private void onRoundStarted(Attempt current) {
+    if (state instanceof Forced forced) {
+      forced.nullifier().nullifyIfWitnessed();
+    }
+    if (current.answers.getRoundCount() % LOGGED_ROUND_PERIOD == FIRST_LOGGED_ROUND) {
+      findStatus().ifPresent(status -> replica.listener().onRecoveryDelayed(status.description()));
+    }
+  }
+
+  private OptionalLong resumeIfAllowed(Attempt current) {
+    endFirstStartIfOver();
+    current.audit.checkExposedSheets();
+    if (!RestartRules.mayResume(
+        current.parts.getQuorum(),
+        current.answers.getWeights(),
+        history.isUsable(),
+        current.parts.isCaughtUp(),
+        current.answers.isStalled())) {
+      return OptionalLong.empty();
+    }
+    if (firstStartUntilMs.isPresent()) {
+      firstStartUntilMs = OptionalLong.empty();
+      startJournal(EpochView.FIRST);
+      complete(current, "starting a new signing journal, because the ledger is new");
+    } else {
+      complete(
+          current,
+          "resuming from the signing journal, because the cluster cannot progress without this node");
+    }
+    return OptionalLong.of(0);
+  }
+
+  private OptionalLong forceIfAllowed(Attempt current, int toleratedPercent) {
+    EpochParts parts = current.parts;
+    long window = parts.certificates().getCurrentWindow();
+    long toleratedWeight =
+        LongMath.divide(
+            parts.getQuorum().totalWeight() * toleratedPercent, 100, RoundingMode.CEILING);
+    if (!current.answers.isStalled()
+        || !RestartRules.isWitnessSet(
+            parts.getQuorum(), current.answers.getWitnessWeight(window), toleratedWeight)) {
+      return OptionalLong.empty();
+    }
+    long firstView =
+        RestartRules.computeFirstForcedView(current.answers.getHighestWitnessWindow(window));
+    EpochContext context = parts.context();
+    EpochView floor =
+        new EpochView(context.getEpochNumber(), parts.certificates().getCommittedView() + 1);
+    replica.host().sign(new SigningRequest.ForceVoting(floor), _ -> {});
+    state = new Forced(toleratedPercent, new ForcedNullifier(parts, toleratedWeight, firstView));
+    context.log(
+        "the operator forces a recovery that tolerates lying weight %s; voting from window %s"
+            .formatted(toleratedWeight, Views.getWindow(firstView)));
     return OptionalLong.of(firstView);
   }
 
-  private boolean isNeededByCluster() {
-    Epoch epoch = getContext().epoch;
-    long nowMs = replica.getNowMs();
-    if (nowMs < quorumAnsweredMs) {
-      return false;
-    }
-    long readyWeight = sumWeight(readyNodes);
-    long recoveringWeight = sumWeight(answeredNodes) - readyWeight;
-    long waitMs = nowMs - Math.max(quorumAnsweredMs, commitMs);
-    return epoch.snapshot().totalWeight() - recoveringWeight < epoch.getCommitQuorum()
-        || waitMs >= (readyWeight < epoch.getCommitQuorum() ? ANSWER_GRACE_MS : STALL_MS);
-  }
-
-  private boolean isCaughtUp() {
-    CertificateStore certificates = getParts().certificates();
-    return certificates.getFinalizedView() == certificates.getCommittedView();
-  }
-
-  /** A repeated record goes to all nodes, so that they replace a leader that ignores it. */
-  private void submitRejoin() {
-    EpochContext context = getContext();
-    boolean isRepeated = !nonces.isEmpty() && rejoinView == null;
-    Digest nonce =
-        new Digest(
-            context.nextRandomLong(),
-            context.nextRandomLong(),
-            context.nextRandomLong(),
-            context.nextRandomLong());
-    rejoinMs = replica.getNowMs();
-    nonces.add(nonce);
-    if (nonces.size() > MAX_NONCE_COUNT) {
-      nonces.removeFirst();
-    }
-    context.sign(
-        new SigningRequest.SignRejoin(context.epoch.id(), nonce),
-        result -> {
-          Rejoin rejoin = new Rejoin(context.selfIndex, nonce, result.ed25519().orElseThrow());
-          getParts().submissions().submitRejoin(rejoin, isRepeated);
-        });
-  }
-
-  /** The journal may have pruned an exposed sheet, unless its batch shows otherwise. */
-  private void checkExposedSheets() {
-    LedgerState tip = getParts().tree().getTipState();
-    getExposedSheets()
-        .getChoicesByBatch()
-        .forEach(
-            (openingHash, choices) ->
-                tip.findBatch(openingHash).ifPresent(batch -> checkChoices(batch, choices)));
-  }
-
-  private void checkBatch(Batch batch) {
-    checkChoices(batch, batch.getRecordedChoices(getContext().selfIndex));
-  }
-
-  private void checkChoices(Batch batch, ChoiceVector signedChoices) {
-    if (signedChoices.countBallots() > 0
-        && history.covers(batch.openingHeader().epochView(), batch.openingHash())
-        && !history.contains(new Sheet(batch.openingHash(), signedChoices))) {
-      markStale("a sheet for the batch of view " + batch.openingHeader().view());
+  private void endFirstStartIfOver() {
+    if (firstStartUntilMs.isPresent()
+        && (replica.host().getWallTimeMs() > firstStartUntilMs.getAsLong()
+            || replica.getFinalizedState().height() > 0
+            || (attempt != null
+                && attempt.parts.certificates().findHighestNotarization().isPresent()))) {
+      firstStartUntilMs = OptionalLong.empty();
+      history = new SigningHistory(List.of());
     }
   }
 
-  private void checkStatement(Statement statement) {
-    if (isMissing(statement)) {
-      markStale(statement.kind() + " at view " + statement.view());
-    }
+  private void startJournal(EpochView floor) {
+    replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
+    history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
   }
 
-  private boolean isMissing(Statement statement) {
-    long epochNumber = getContext().getEpochNumber();
-    return history.covers(new EpochView(epochNumber, statement.view()))
-        && !history.contains(epochNumber, statement);
-  }
-
-  private void markStale(String missingSignature) {
-    getContext().log("the signing journal is stale: it lacks " + missingSignature);
-    history.add(new JournalRecord.Stale());
-    replica.host().sign(new SigningRequest.MarkStale(), _ -> {});
-  }
-
-  private boolean isActive() {
-    return !isComplete && getContext().selfIndex >= 0;
-  }
-
-  private boolean isQuerying() {
-    return getContext().selfIndex >= 0 && (!isComplete || getExposedSheets().isDiscovering());
-  }
-
-  private ExposedSheets getExposedSheets() {
-    return getParts().exposedSheets();
-  }
-
-  private long sumWeight(BitSet nodes) {
-    return nodes.stream().mapToLong(getContext()::getWeight).sum();
-  }
-
-  private EpochContext getContext() {
-    return getParts().context();
-  }
-
-  private EpochParts getParts() {
-    return requireNonNull(parts, "no epoch has started");
+  private void complete(Attempt current, String description) {
+    state = new Complete();
+    lastEarlierView =
+        Math.max(
+            current.parts.certificates().getNotarizedView(),
+            current.parts.tree().getTipState().view());
+    current.parts.context().log(description);
   }
 }

@@ -57,6 +57,7 @@ public final class Signer {
                 signEd25519(Rejoin.toSignedBytes(rejoin.epochId(), rejoin.nonce()));
             case RaiseFloor raise -> raiseFloor(raise);
             case MarkStale _ -> markStale();
+            case SigningRequest.ForceVoting force -> forceVoting(force);
           });
     }
     if (!unsyncedRecords.isEmpty()) {
@@ -105,6 +106,13 @@ public final class Signer {
 
   private SigningResult raiseFloor(RaiseFloor request) {
     history.raiseFloor(request.floor(), Set.copyOf(request.retainedOpeningHashes()));
+    journal.replace(history.toRecords());
+    unsyncedRecords.clear();
+    return DONE;
+  }
+
+  private SigningResult forceVoting(SigningRequest.ForceVoting request) {
+    history.forceVoting(request.floor());
     journal.replace(history.toRecords());
     unsyncedRecords.clear();
     return DONE;

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class SigningHistory {
   private @Nullable EpochView floor;
   private boolean isStale;
+
+  /** Whether votes are allowed although the journal is stale. No record holds it. */
+  private boolean isVotingForced;
+
   private final NavigableMap<EpochView, List<SignedVote>> votes = new TreeMap<>();
   private final Map<Digest, SignedSheet> sheets = new LinkedHashMap<>();
 
@@ -52,8 +56,9 @@ public final class SigningHistory {
   /** Returns why the node must not sign {@code vote}, if there is a reason. */
   Optional<String> check(SignedVote vote) {
     Statement statement = vote.statement();
-    if (!covers(vote.epochView())
-        && !(statement.kind() == VoteKind.NULLIFY && isAtOrAboveFloor(vote.epochView()))) {
+    EpochView firstAffectedView =
+        statement.kind() == VoteKind.NULLIFY ? vote.epochView() : vote.epochView().toWindowStart();
+    if (floor == null || firstAffectedView.isBefore(floor) || (isStale && !isVotingForced)) {
       return Optional.of("the journal does not cover " + vote.epochView());
     }
     if (statement.kind() == VoteKind.FINALIZE
@@ -87,11 +92,7 @@ public final class SigningHistory {
    * vote, and a restarted cluster may need the vote to leave the window again.
    */
   public boolean covers(EpochView epochView) {
-    return isAtOrAboveFloor(epochView.toWindowStart());
-  }
-
-  private boolean isAtOrAboveFloor(EpochView epochView) {
-    return floor != null && !isStale && !epochView.isBefore(floor);
+    return floor != null && !isStale && !epochView.toWindowStart().isBefore(floor);
   }
 
   /** Returns whether the journal holds all of the node's ballots for a batch. */
@@ -115,6 +116,15 @@ public final class SigningHistory {
 
   public Optional<ChoiceVector> findChoices(Digest openingHash) {
     return Optional.ofNullable(sheets.get(openingHash)).map(signed -> signed.sheet().choices());
+  }
+
+  /** Returns the highest window of {@code epoch} in which the node may have signed a vote. */
+  public long getHighestWindow(long epoch) {
+    EpochView last = votes.lowerKey(new EpochView(epoch + 1, 0));
+    return Views.getWindow(
+        Math.max(
+            findLastUncoveredView(epoch).orElse(0),
+            last != null && last.epoch() == epoch ? last.view() : 0));
   }
 
   /** Returns the votes of one epoch, ordered by view. */
@@ -159,6 +169,13 @@ public final class SigningHistory {
                     && (isStale || !retainedOpeningHashes.contains(signed.sheet().openingHash())));
     floor = newFloor;
     isStale = false;
+    isVotingForced = false;
+  }
+
+  void forceVoting(EpochView requestedFloor) {
+    raiseFloor(requestedFloor, Set.of());
+    isStale = true;
+    isVotingForced = true;
   }
 
   /** Returns records that rebuild this history. */

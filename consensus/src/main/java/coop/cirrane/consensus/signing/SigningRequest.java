@@ -18,7 +18,7 @@ public sealed interface SigningRequest extends Encodable {
   int MAX_RETAINED_BATCH_COUNT = 1 << 20;
 
   static SigningRequest read(ByteReader reader) {
-    return switch (reader.readTag(5)) {
+    return switch (reader.readTag(6)) {
       case 0 ->
           new SignVote(
               EpochId.read(reader), Statement.read(reader), reader.readOptional(Certificate::read));
@@ -28,7 +28,8 @@ public sealed interface SigningRequest extends Encodable {
       case 3 ->
           new RaiseFloor(
               EpochView.read(reader), reader.readList(MAX_RETAINED_BATCH_COUNT, Digest::read));
-      default -> new MarkStale();
+      case 4 -> new MarkStale();
+      default -> new ForceVoting(EpochView.read(reader));
     };
   }
 
@@ -76,6 +77,18 @@ public sealed interface SigningRequest extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(4);
+    }
+  }
+
+  /**
+   * Lets a missing or stale journal take votes from {@code floor} on, until the next {@link
+   * RaiseFloor} or restart. The journal stays stale, so it takes no ballot and no later process
+   * resumes from it.
+   */
+  record ForceVoting(EpochView floor) implements SigningRequest {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(5).write(floor);
     }
   }
 }

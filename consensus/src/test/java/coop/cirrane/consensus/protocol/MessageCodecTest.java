@@ -86,7 +86,8 @@ class MessageCodecTest {
               new SignSheet(epochId, values.nextHeader(values.nextDigest()), values.nextChoices(9)),
               new SignRejoin(epochId, values.nextDigest()),
               new RaiseFloor(createEpochView(values), values.nextList(0, 3, values::nextDigest)),
-              new MarkStale());
+              new MarkStale(),
+              new SigningRequest.ForceVoting(EpochView.FIRST));
         },
         SigningRequest::read);
   }
@@ -154,8 +155,8 @@ class MessageCodecTest {
         new ChainResponse(epoch, Optional.of(values.nextSegment()).filter(_ -> isPresent)),
         new BarrierQuery(epoch, number),
         new BarrierReply(epoch, number, certificates.stream().findFirst()),
-        new RecoveryQuery(epoch, number),
-        new RecoveryReply(epoch, number, isPresent, certificates, claims),
+        new RecoveryQuery(epoch, number, isPresent),
+        new RecoveryReply(epoch, number, isPresent, number, certificates, claims),
         new Claims(epoch, claims));
   }
 

@@ -98,6 +98,39 @@ class SignerTest {
   }
 
   @Test
+  void forcedVotingAllowsNoBallotAndEndsWithARestart() {
+    SignerFixture wiped = new SignerFixture(List.of());
+    wiped.process(new SigningRequest.ForceVoting(new EpochView(0, 5)));
+
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NULLIFY, 4, 0)));
+    assertTrue(wiped.isAccepted(createVote(0, VoteKind.NULLIFY, 5, 0)));
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 6, 1)));
+    assertTrue(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 2)));
+    assertFalse(wiped.isAccepted(createSheet(0, 64, "yyy")));
+    wiped.restart();
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 65, 1)));
+    wiped.process(new SigningRequest.ForceVoting(new EpochView(0, 5)));
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 2)));
+    wiped.process(new SigningRequest.RaiseFloor(new EpochView(0, 70), List.of()));
+    wiped.process(new SigningRequest.MarkStale());
+    assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 96, 1)));
+  }
+
+  @Test
+  void theHighestWindowFollowsTheFloorAndTheVotesOfOneEpoch() {
+    SignerFixture rejoined =
+        new SignerFixture(List.of(new JournalRecord.Floor(new EpochView(1, 70))));
+    assertEquals(2, new SigningHistory(rejoined.records).getHighestWindow(1));
+    rejoined.process(createVote(1, VoteKind.NULLIFY, 128, 0));
+    rejoined.process(createVote(2, VoteKind.NULLIFY, 320, 0));
+    SigningHistory history = new SigningHistory(rejoined.records);
+    assertEquals(
+        List.of(0L, 4L, 10L, 0L),
+        Lists.transform(List.of(0, 1, 2, 3), epoch -> history.getHighestWindow(epoch)));
+  }
+
+  @Test
   void oneGroupSharesOneSyncAndIsCheckedAgainstItself() {
     List<SigningResult> results =
         fixture.signer.process(

@@ -3,6 +3,7 @@ package coop.cirrane.faults.byzantine;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -28,6 +29,7 @@ import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.runtime.NodeHost;
 import coop.cirrane.node.runtime.ReplicaThread;
@@ -104,6 +106,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             transport,
             signer,
             blockLog,
+            new ClaimFiles(directory.getClaimDirectory()),
             storage::sync,
             new SimpleMeterRegistry(),
             failure::complete);
@@ -241,6 +244,16 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
   @Override
   public void pruneBlocks(EpochView floor) {
     host.pruneBlocks(floor);
+  }
+
+  @Override
+  public List<byte[]> takeStoredClaims() {
+    return host.takeStoredClaims();
+  }
+
+  @Override
+  public void appendClaims(ClaimChunk chunk) {
+    host.appendClaims(chunk);
   }
 
   @Override

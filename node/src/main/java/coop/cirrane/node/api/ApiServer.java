@@ -105,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
     new EntryRoutes(node.archive(), gateway, monitor).register(router);
     new OpenProposalRoutes(node.archive(), gateway).register(router);
     new StatusRoute(node, gateway, monitor).register(router);
+    new RecoveryRoutes(node.nodeId(), gateway).register(router);
     new DiagnosticRoutes(node, monitor, connectionTotals).register(router);
   }
 

@@ -44,6 +44,10 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("blocks");
   }
 
+  public Path getClaimDirectory() {
+    return root.resolve("claims");
+  }
+
   public Path getForkFile() {
     return root.resolve("fork.json");
   }

@@ -40,6 +40,11 @@ public final class ListenerList implements ReplicaListener {
   }
 
   @Override
+  public void onRecoveryDelayed(String description) {
+    listeners.forEach(listener -> listener.onRecoveryDelayed(description));
+  }
+
+  @Override
   public void onFork(EpochCertificate first, EpochCertificate second) {
     listeners.forEach(listener -> listener.onFork(first, second));
   }

@@ -1,6 +1,7 @@
 package coop.cirrane.node.runtime;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -8,6 +9,7 @@ import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +39,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private final ReplicaThread replicaThread;
   private final PeerTransport transport;
+  private final ClaimFiles claimFiles;
   private final Consumer<Throwable> onFailure;
   private final SecureRandom random = new SecureRandom();
   private final long startTimeNs = System.nanoTime();
@@ -54,6 +57,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private final BatchThread<SigningTask> signerThread;
   private final BatchThread<BlockLogTask> blockLogThread;
+  private final BatchThread<ClaimChunk> claimLogThread;
   private final BatchThread<Runnable> ledgerSyncThread;
   private final List<SigningTask> unsubmittedSigningTasks = new ArrayList<>();
 
@@ -63,14 +67,25 @@ public final class NodeHost implements Host, AutoCloseable {
       PeerTransport transport,
       SigningService signer,
       BlockLog blockLog,
+      ClaimFiles claimFiles,
       Runnable syncLedger,
       MeterRegistry registry,
       Consumer<Throwable> onFailure) {
     this.replicaThread = replicaThread;
     this.transport = transport;
+    this.claimFiles = claimFiles;
     this.onFailure = onFailure;
     signerThread = startThread("signer", registry, tasks -> signAll(signer, tasks));
     blockLogThread = startThread("block_log", registry, tasks -> updateBlockLog(blockLog, tasks));
+    claimLogThread =
+        startThread(
+            "claim_log",
+            registry,
+            chunks -> {
+              for (ClaimChunk chunk : chunks) {
+                claimFiles.append(chunk);
+              }
+            });
     ledgerSyncThread =
         startThread(
             "ledger_sync",
@@ -185,6 +200,16 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
+  public List<byte[]> takeStoredClaims() {
+    return claimFiles.takeStoredChunks();
+  }
+
+  @Override
+  public void appendClaims(ClaimChunk chunk) {
+    claimLogThread.submit(List.of(chunk));
+  }
+
+  @Override
   public void syncLedger(Runnable onDurable) {
     ledgerSyncThread.submit(List.of(onDurable));
   }
@@ -195,6 +220,7 @@ public final class NodeHost implements Host, AutoCloseable {
     workers.close();
     signerThread.close();
     blockLogThread.close();
+    claimLogThread.close();
     ledgerSyncThread.close();
   }
 }

@@ -116,6 +116,8 @@ class OpenApiTest {
       call(200, target, null);
     }
     call(404, "/v1/epochs/5", null);
+    call(200, "/v1/operator/recovery", null);
+    call(400, "/v1/operator/recovery", Map.of("tolerated_percent", 10));
     call(
         200, "/v1/operator/ballots", Map.of("vote", "abstain", "proposal_ids", List.of(open.id())));
     call(

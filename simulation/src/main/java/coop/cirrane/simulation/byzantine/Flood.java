@@ -116,7 +116,7 @@ public enum Flood {
       case QUERIES ->
           switch (adversary.drawInt(4)) {
             case 0 -> new BarrierQuery(epochNumber, process.getRandom().nextLong());
-            case 1 -> new RecoveryQuery(epochNumber, process.getRandom().nextLong());
+            case 1 -> new RecoveryQuery(epochNumber, process.getRandom().nextLong(), false);
             case 2 -> new Message.CertificateRequest(epochNumber, adversary.drawInt(64));
             default -> new ChainRequest(epochNumber, adversary.drawInt(64));
           };

@@ -33,6 +33,7 @@ public final class LyingResponder implements Behavior {
               drawEpoch(adversary, query),
               query.nonce(),
               adversary.drawBoolean(),
+              adversary.drawInt(100) - 1,
               drawCertificate(adversary).stream().toList(),
               claims));
     } else {

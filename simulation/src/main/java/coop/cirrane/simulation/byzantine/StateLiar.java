@@ -17,7 +17,13 @@ public final class StateLiar implements Behavior {
         peerIds,
         switch (message) {
           case RecoveryReply reply ->
-              new RecoveryReply(reply.epoch(), reply.nonce(), false, List.of(), List.of());
+              new RecoveryReply(
+                  reply.epoch(),
+                  reply.nonce(),
+                  false,
+                  RecoveryReply.NO_JOURNAL,
+                  List.of(),
+                  List.of());
           case BarrierReply reply ->
               new BarrierReply(reply.epoch(), reply.nonce(), Optional.empty());
           case Status status -> new Status(status.epoch(), 0, List.of(), status.proposal());

@@ -55,7 +55,12 @@ public final class Twin implements Behavior {
           process,
           peerId,
           new RecoveryReply(
-              reply.epoch(), reply.nonce(), reply.isReady(), reply.certificates(), List.of()));
+              reply.epoch(),
+              reply.nonce(),
+              reply.isReady(),
+              reply.highestWindow(),
+              reply.certificates(),
+              List.of()));
     } else if (isOwnPeer(process, peerId) || process.getRandom().nextInt(4) != 0) {
       Behavior.super.receive(process, peerId, message);
     }

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningJournal;
 import coop.cirrane.core.block.SignedBlock;
@@ -20,6 +21,9 @@ public final class SimulatedDisk implements SigningJournal {
   private List<JournalRecord> journalRecords = new ArrayList<>();
   private final Map<Digest, SignedBlock> blocks = new LinkedHashMap<>();
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
+  private final List<byte[]> claimChunks = new ArrayList<>();
+  private int previousClaimChunkCount;
+  private int syncedClaimChunkCount;
   private int syncedRecordCount;
   private long writeCount;
 
@@ -90,6 +94,22 @@ public final class SimulatedDisk implements SigningJournal {
     blocks.values().removeIf(block -> block.block().header().epochView().isBefore(floor));
   }
 
+  List<byte[]> loadClaims() {
+    return List.copyOf(claimChunks);
+  }
+
+  void appendClaims(ClaimChunk chunk) {
+    if (chunk.startsGeneration()) {
+      claimChunks.subList(0, previousClaimChunkCount).clear();
+      syncedClaimChunkCount = Math.max(0, syncedClaimChunkCount - previousClaimChunkCount);
+      previousClaimChunkCount = claimChunks.size();
+    }
+    claimChunks.add(chunk.bytes());
+    if (chunk.needsSync()) {
+      syncedClaimChunkCount = claimChunks.size();
+    }
+  }
+
   void countLedgerWrite() {
     writeCount++;
   }
@@ -106,6 +126,8 @@ public final class SimulatedDisk implements SigningJournal {
   /** Keeps a prefix of the unsynced commits, as a write-ahead log does. */
   void dropUnsyncedWrites(int survivingCommitCount) {
     journalRecords.subList(syncedRecordCount, journalRecords.size()).clear();
+    claimChunks.subList(syncedClaimChunkCount, claimChunks.size()).clear();
+    previousClaimChunkCount = Math.min(previousClaimChunkCount, syncedClaimChunkCount);
     store = store.copyAfterPowerLoss(survivingCommitCount);
   }
 

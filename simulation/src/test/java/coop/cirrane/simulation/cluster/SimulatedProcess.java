@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -318,6 +319,16 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   @Override
   public void pruneBlocks(EpochView floor) {
     disk.pruneBlocks(floor);
+  }
+
+  @Override
+  public List<byte[]> takeStoredClaims() {
+    return disk.loadClaims();
+  }
+
+  @Override
+  public void appendClaims(ClaimChunk chunk) {
+    disk.appendClaims(chunk);
   }
 
   @Override

@@ -48,7 +48,7 @@ final class Rollback {
   }
 
   void onQuery(RecoveryQuery newQuery, long nowMs) {
-    if (!newQuery.equals(query)) {
+    if (query == null || newQuery.nonce() != query.nonce()) {
       queryMs = nowMs;
       exposedSheets.clear(); // Another process or epoch has started.
     }
@@ -57,7 +57,7 @@ final class Rollback {
 
   /** Requires a reply of an honest node, in the epoch of the rolled-back node. */
   void onReply(RecoveryReply reply, int nodeIndex, SimulatedNode node, long nowMs) {
-    if (!new RecoveryQuery(reply.epoch(), reply.nonce()).equals(query)) {
+    if (query == null || reply.epoch() != query.epoch() || reply.nonce() != query.nonce()) {
       return;
     }
     for (SignedClaim claim :

@@ -1,0 +1,65 @@
+package coop.cirrane.cli.node;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.cli.policy.OperatorOptions;
+import coop.cirrane.node.api.RecoveryRoutes;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The operator's side of a forced recovery. docs/recovery.md is the runbook. */
+@Command(
+    name = "recover",
+    description = "Show what a recovering node waits for, or force it to vote without its journal.",
+    footer =
+        "%nForce a node only if a third of the weight has lost its journals. See docs/recovery.md.")
+public final class RecoverCommand implements Callable<Integer> {
+  private static final String WARNING =
+      "A forced recovery can fork the ledger if more than the tolerated share of the weight lies"
+          + " or was rolled back. A forced node may contradict a lost vote, and be accused of it.";
+
+  @Mixin private Output output;
+  @Mixin private OperatorOptions operator;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable Consent consent;
+
+  private static final class Consent {
+    @Option(names = "--force", required = true, description = "Vote without a journal.")
+    private boolean isForced;
+
+    @Option(
+        names = "--tolerate",
+        required = true,
+        paramLabel = "PERCENT",
+        description = "The share of the total weight that may lie: 0 to max_tolerated_percent.")
+    private int toleratedPercent;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    OperatorOptions.Responses responses =
+        operator.callAllNodes(
+            RecoveryRoutes.PATH,
+            consent != null && consent.isForced
+                ? Output.createObject().put("tolerated_percent", consent.toleratedPercent)
+                : null);
+    ObjectNode result = responses.createResult();
+    ObjectNode nodes = result.putObject("nodes");
+    for (JsonNode answer : responses.answers()) {
+      nodes.set(answer.path("node_id").asText(), answer);
+      if (answer.has("max_tolerated_percent")) {
+        result.put("warning", WARNING);
+      }
+    }
+    output.printResult(result);
+    return responses.getExitCode(ExitCode.SUCCESS);
+  }
+}

@@ -1,0 +1,375 @@
+package coop.cirrane.consensus.evidence;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import coop.cirrane.consensus.evidence.HeldBallots.Part;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.ledger.Batch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Holds the ballots that this node has received, until a final block records them or the retention
+ * period ends, and reports those that conflict with each other or with the chain.
+ *
+ * <p>Each signer has two budgets in bytes: one for ballots that can still count, and one for all
+ * others, so that padding displaces only padding. An arrival is compared before any limit applies,
+ * and a full budget gives up its newest item. See journal/held-claims.md.
+ */
+final class BallotClaims {
+  /** Each budget of a signer. An honest node has far less in flight. */
+  private static final long MIN_BUDGET_BYTES = 48 << 10;
+
+  /** Divided by weight, for ballots that can count. */
+  private static final long SHARED_BUDGET_BYTES = 16 << 20;
+
+  /** An open epoch usually records a ballot sooner. */
+  private static final long FORWARD_AFTER_MS = 3_000;
+
+  /** Both limits are per maintenance run. */
+  private static final int MAX_FORWARDED_BYTES = 256 << 10;
+
+  private static final int MAX_READ_BATCH_COUNT = 4;
+
+  /** The node from which ballots came. */
+  enum Source {
+    SIGNER_OR_RELAY,
+    /** It forwards them again itself, so this node does not. */
+    OTHER_HOLDER,
+    /** An earlier process of this node. */
+    CLAIM_LOG
+  }
+
+  private record SignerBudgets(BallotBudget countable, BallotBudget other) {
+    Stream<HeldBallots> streamItems() {
+      return Stream.concat(countable.getItems().stream(), other.getItems().stream());
+    }
+  }
+
+  private final EpochContext context;
+  private final OffenseReporter reporter;
+  private final RetentionClock clock;
+  private final ClaimLog log;
+  private final Predicate<Digest> isPendingBlock;
+  private final RecordedSheets recordedSheets;
+  private final Map<Integer, SignerBudgets> budgetsBySigner = new LinkedHashMap<>();
+
+  /** The unrecorded parts, by batch and signer. */
+  private final Map<Digest, ListMultimap<Integer, Part>> partsByBatch = new HashMap<>();
+
+  BallotClaims(
+      EpochContext context,
+      OffenseReporter reporter,
+      RetentionClock clock,
+      ClaimLog log,
+      Predicate<Digest> isPendingBlock) {
+    this.context = context;
+    this.reporter = reporter;
+    this.clock = clock;
+    this.log = log;
+    this.isPendingBlock = isPendingBlock;
+    recordedSheets = new RecordedSheets(context.replica.ledger(), clock);
+  }
+
+  /** Unless {@code isVerified}, the signature is checked only when something depends on it. */
+  void addBallots(SignedBallots ballots, Source source, boolean isVerified) {
+    int signerIndex = ballots.signerIndex();
+    if (signerIndex >= context.getNodeCount()) {
+      return;
+    }
+    HeldBallots held = new HeldBallots(ballots, clock.getTimeMs());
+    held.isLogged = source == Source.CLAIM_LOG;
+    if (isVerified) {
+      held.markVerified();
+    }
+    for (Part part : held.parts) {
+      for (Part earlier : listParts(part.sheet.openingHash(), signerIndex)) {
+        if (earlier.getOwner().ballots.equals(ballots)) {
+          scheduleForwarding(earlier.getOwner(), source);
+          return;
+        }
+        if (earlier.sheet.conflictsWith(part.sheet)
+            && (!held.verify(context) || reportConflict(earlier, part::toClaim))) {
+          return;
+        }
+      }
+    }
+    SignerBudgets budgets = budgetsBySigner.computeIfAbsent(signerIndex, this::createBudgets);
+    BallotBudget budget =
+        held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : budgets.other;
+    if (makeRoom(budget, held)) {
+      budget.add(held);
+      for (Part part : held.parts) {
+        partsByBatch
+            .computeIfAbsent(
+                part.sheet.openingHash(),
+                _ -> MultimapBuilder.linkedHashKeys().arrayListValues(1).build())
+            .put(signerIndex, part);
+      }
+      scheduleForwarding(held, source);
+    }
+  }
+
+  private SignerBudgets createBudgets(int signerIndex) {
+    long share =
+        SHARED_BUDGET_BYTES
+            * context.getWeight(signerIndex)
+            / context.epoch.snapshot().totalWeight();
+    return new SignerBudgets(
+        new BallotBudget(MIN_BUDGET_BYTES + share), new BallotBudget(MIN_BUDGET_BYTES));
+  }
+
+  /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
+  private boolean isCountable(Part part) {
+    Digest openingHash = part.sheet.openingHash();
+    if (!isPendingBlock.test(openingHash) && !recordedSheets.mayHaveRecords(openingHash)) {
+      return false;
+    }
+    int signerIndex = part.getOwner().ballots.signerIndex();
+    ChoiceVector choices = part.sheet.choices();
+    return choices.countBallots() > 0
+        && findBatch(openingHash)
+            .filter(
+                batch ->
+                    choices.size() > batch.size()
+                        || covers(batch.getRecordedChoices(signerIndex), choices))
+            .isEmpty()
+        && listParts(openingHash, signerIndex).stream()
+            .noneMatch(
+                earlier ->
+                    covers(earlier.sheet.choices(), choices) && earlier.getOwner().verify(context));
+  }
+
+  /** Forged ballots give way first, since anyone can send them in the signer's name. */
+  private boolean makeRoom(BallotBudget budget, HeldBallots arrival) {
+    if (!budget.isFull()) {
+      return true;
+    }
+    if (!arrival.verify(context)) {
+      return false;
+    }
+    budget.getItems().stream()
+        .filter(held -> !held.verify(context))
+        .toList()
+        .forEach(this::release);
+    while (budget.isFull()) {
+      release(budget.getItems().getLast());
+    }
+    return true;
+  }
+
+  private void scheduleForwarding(HeldBallots held, Source source) {
+    if (source != Source.OTHER_HOLDER && held.forwardDueMs == Long.MAX_VALUE) {
+      held.forwardDueMs = context.getNowMs() + FORWARD_AFTER_MS;
+    }
+  }
+
+  /** Requires a verified rival. Returns false, and drops {@code part}, if that is forged. */
+  private boolean reportConflict(Part part, Supplier<SignedClaim> getRival) {
+    HeldBallots held = part.getOwner();
+    if (reporter.isProven(OffenseKind.CONFLICTING_BALLOTS, held.ballots.signerIndex())) {
+      return true;
+    }
+    if (!held.verify(context)) {
+      release(held);
+      return false;
+    }
+    reporter.reportOffense(part.toClaim(), getRival.get());
+    return true;
+  }
+
+  void onCommitted(Block block) {
+    recordedSheets.onCommitted(block);
+    for (BatchBallots ballots : block.getBody().ballots()) {
+      compareWithRecords(ballots.openingHash(), ballots.records());
+    }
+    for (BallotSet set : block.getBody().ballotSets()) {
+      if (budgetsBySigner.containsKey(set.signerIndex())) {
+        SignedBallots recorded = new SignedBallots.OfSet(set);
+        List<Sheet> sheets = recorded.listSheets();
+        for (int index = 0; index < sheets.size(); index++) {
+          int leafIndex = index;
+          compareWithRecord(
+              set.signerIndex(), sheets.get(index), () -> recorded.toClaim(leafIndex));
+        }
+      }
+    }
+  }
+
+  private void compareWithRecords(Digest openingHash, List<BallotRecord> records) {
+    if (!partsByBatch.containsKey(openingHash)) {
+      return;
+    }
+    for (BallotRecord record : records) {
+      SignedClaim.OfBallots recorded = SignedClaim.OfBallots.create(openingHash, record);
+      record
+          .attestation()
+          .streamSigners()
+          .forEach(signerIndex -> compareWithRecord(signerIndex, recorded.sheet(), () -> recorded));
+    }
+  }
+
+  /** Drops the parts that final ballots cover or contradict, and reports the latter. */
+  private void compareWithRecord(int signerIndex, Sheet recorded, Supplier<SignedClaim> getProof) {
+    for (Part part : listParts(recorded.openingHash(), signerIndex)) {
+      if (part.sheet.conflictsWith(recorded)) {
+        reportConflict(part, getProof);
+        release(part.getOwner());
+      } else if (covers(recorded.choices(), part.sheet.choices())) {
+        releasePart(part);
+      }
+    }
+  }
+
+  /** Compares the new ballots with the chain, drops the expired ones, and logs the others. */
+  void runMaintenance() {
+    listHeld().stream()
+        .filter(held -> clock.hasExpired(held.retentionStartMs))
+        .forEach(this::release);
+    int readBatchCount = 0;
+    for (HeldBallots held : listHeld()) {
+      for (Part part : held.parts) {
+        Digest openingHash = part.sheet.openingHash();
+        if (!part.isCompared
+            && !compareWithState(part)
+            && readBatchCount++ < MAX_READ_BATCH_COUNT) {
+          compareWithRecords(openingHash, recordedSheets.readRecords(openingHash));
+          Optional.ofNullable(partsByBatch.get(openingHash))
+              .ifPresent(parts -> parts.values().forEach(other -> other.isCompared = true));
+        }
+      }
+    }
+    logBallots();
+    budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
+    recordedSheets.prune();
+  }
+
+  void logBallots() {
+    for (HeldBallots held : listHeld()) {
+      if (!held.isLogged) {
+        held.isLogged = true;
+        log.addRecord(new ClaimRecord.Ballots(context.getEpochNumber(), held.ballots));
+      }
+    }
+  }
+
+  /** Returns false if the comparison needs the batch's records, which are costlier to read. */
+  private boolean compareWithState(Part part) {
+    Digest openingHash = part.sheet.openingHash();
+    Batch batch = findBatch(openingHash).orElse(null);
+    if (batch == null) {
+      part.isCompared = !recordedSheets.mayHaveRecords(openingHash);
+    } else {
+      ChoiceVector recorded = batch.getRecordedChoices(part.getOwner().ballots.signerIndex());
+      part.isCompared = !recorded.conflictsWith(part.sheet.choices());
+      if (covers(recorded, part.sheet.choices())) {
+        releasePart(part);
+      }
+    }
+    return part.isCompared;
+  }
+
+  /** Returns the ballots to forward now. Signers take turns, each with its countable ones first. */
+  List<SignedBallots> takeDueBallots(long forwardIntervalMs) {
+    long nowMs = context.getNowMs();
+    // A closed epoch records nothing more, so there is no reason to wait.
+    long dueMs = context.isOpen() ? nowMs : nowMs + FORWARD_AFTER_MS;
+    List<List<HeldBallots>> queues = new ArrayList<>();
+    for (SignerBudgets budgets : budgetsBySigner.values()) {
+      List<HeldBallots> due =
+          budgets.streamItems().filter(held -> held.forwardDueMs <= dueMs).toList();
+      if (!due.isEmpty()) {
+        queues.add(due);
+      }
+    }
+    queues.sort(Comparator.comparingLong(queue -> queue.getFirst().forwardDueMs));
+    List<SignedBallots> taken = new ArrayList<>();
+    int byteCount = 0;
+    for (HeldBallots held : RoundRobin.interleave(queues)) {
+      if (byteCount >= MAX_FORWARDED_BYTES) {
+        break;
+      }
+      byteCount += held.byteCount;
+      held.forwardDueMs = dueMs + forwardIntervalMs;
+      taken.add(held.ballots);
+    }
+    return taken;
+  }
+
+  /** Returns the verified ballots of one node that this node holds, the countable ones first. */
+  Stream<SignedBallots> streamVerifiedBallots(int signerIndex) {
+    return Stream.ofNullable(budgetsBySigner.get(signerIndex))
+        .flatMap(SignerBudgets::streamItems)
+        .filter(held -> held.verify(context))
+        .map(held -> held.ballots);
+  }
+
+  private List<HeldBallots> listHeld() {
+    return budgetsBySigner.values().stream().flatMap(SignerBudgets::streamItems).toList();
+  }
+
+  private List<Part> listParts(Digest openingHash, int signerIndex) {
+    ListMultimap<Integer, Part> parts = partsByBatch.get(openingHash);
+    return parts == null || !parts.containsKey(signerIndex)
+        ? List.of()
+        : List.copyOf(parts.get(signerIndex));
+  }
+
+  private Optional<Batch> findBatch(Digest openingHash) {
+    return context.replica.getFinalizedState().findBatch(openingHash);
+  }
+
+  private void release(HeldBallots held) {
+    held.parts.forEach(this::releasePart);
+  }
+
+  private void releasePart(Part part) {
+    HeldBallots held = part.getOwner();
+    int signerIndex = held.ballots.signerIndex();
+    ListMultimap<Integer, Part> parts = partsByBatch.get(part.sheet.openingHash());
+    part.isCompared = true;
+    if (parts == null || !parts.remove(signerIndex, part)) {
+      return;
+    }
+    if (parts.isEmpty()) {
+      partsByBatch.remove(part.sheet.openingHash());
+    }
+    SignerBudgets budgets = budgetsBySigner.get(signerIndex);
+    if (--held.unrecordedPartCount == 0 && budgets != null) {
+      budgets.countable.remove(held);
+      budgets.other.remove(held);
+    }
+  }
+
+  /** Returns whether {@code known} has every ballot of {@code choices}, with the same choice. */
+  private static boolean covers(ChoiceVector known, ChoiceVector choices) {
+    if (known.size() == choices.size()) {
+      return !choices.fillsBlankOf(known) && !choices.conflictsWith(known);
+    }
+    for (int position = 0; position < choices.size(); position++) {
+      Choice choice = choices.get(position);
+      if (choice != Choice.BLANK && (position >= known.size() || known.get(position) != choice)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

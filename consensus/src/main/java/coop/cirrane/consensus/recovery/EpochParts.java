@@ -1,0 +1,23 @@
+package coop.cirrane.consensus.recovery;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.mempool.SubmissionRouter;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.RestartRules;
+
+/** The components of the current epoch that recovery uses. */
+record EpochParts(
+    EpochContext context,
+    CertificateStore certificates,
+    BlockTree tree,
+    SubmissionRouter submissions) {
+  RestartRules.Quorum getQuorum() {
+    return new RestartRules.Quorum(
+        context.epoch.snapshot().totalWeight(), context.epoch.getCommitQuorum());
+  }
+
+  boolean isCaughtUp() {
+    return certificates.getFinalizedView() == certificates.getCommittedView();
+  }
+}

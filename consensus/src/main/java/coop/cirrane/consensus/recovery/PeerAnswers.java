@@ -1,0 +1,144 @@
+package coop.cirrane.consensus.recovery;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.RestartRules;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Queries the nodes of one epoch in rounds, and keeps what they report about themselves. Waits are
+ * counted in rounds, so that a pause of this process does not count as time to answer.
+ */
+final class PeerAnswers {
+  /** Ready nodes are asked again only this often, to notice those that have restarted. */
+  private static final int FULL_ROUND_PERIOD = 10;
+
+  /**
+   * A forced node ends each reported window in turn, so one lie must not cost it unbounded time.
+   */
+  private static final int MAX_WITNESS_WINDOW_LEAD = 64;
+
+  private final EpochContext context;
+  private final long nonce;
+  private final BitSet answeredNodes = new BitSet();
+  private final BitSet readyNodes = new BitSet();
+  private final BitSet recoveringNodes = new BitSet();
+
+  /** By node, {@link Message.RecoveryReply#highestWindow}. */
+  private final long[] highestWindows;
+
+  private long roundMs = ReplicaContext.NEVER_MS;
+  private long roundCount;
+  private long roundsSinceQuorum;
+  private long roundsSinceCommit;
+
+  PeerAnswers(EpochContext context) {
+    this.context = context;
+    nonce = context.nextRandomLong();
+    highestWindows = new long[context.getNodeCount()];
+    Arrays.fill(highestWindows, Message.RecoveryReply.NO_JOURNAL);
+  }
+
+  /** Starts a round if one is due, and returns whether it did. */
+  boolean startRoundIfDue(boolean isReady) {
+    if (context.getNowMs() - roundMs < Tuning.RECOVERY_ROUND_MS) {
+      return false;
+    }
+    roundMs = context.getNowMs();
+    roundsSinceCommit++;
+    if (hasQuorumAnswered()) {
+      roundsSinceQuorum++;
+    }
+    boolean isFullRound = ++roundCount % FULL_ROUND_PERIOD == 0 && isStalled();
+    BitSet skippedNodes = isReady ? answeredNodes : isFullRound ? new BitSet() : readyNodes;
+    context.send(
+        context.schedule.streamNodesByWeight().filter(index -> !skippedNodes.get(index)),
+        new Message.RecoveryQuery(context.getEpochNumber(), nonce, isReady));
+    return true;
+  }
+
+  /** Notes the state of a peer that has started too. */
+  void onQuery(int senderIndex, Message.RecoveryQuery query) {
+    if (!query.isReady()) {
+      recoveringNodes.set(senderIndex);
+    }
+  }
+
+  boolean isAnswerToOwnQuery(Message.RecoveryReply reply) {
+    return reply.nonce() == nonce;
+  }
+
+  void addAnswer(int senderIndex, Message.RecoveryReply reply) {
+    answeredNodes.set(senderIndex);
+    readyNodes.set(senderIndex, reply.isReady());
+    highestWindows[senderIndex] = reply.highestWindow();
+    if (!reply.isReady()) {
+      recoveringNodes.set(senderIndex);
+    }
+  }
+
+  void onCommitted() {
+    roundsSinceCommit = 0;
+    recoveringNodes.clear();
+  }
+
+  boolean hasQuorumAnswered() {
+    return sumWeight(answeredNodes::get) >= context.epoch.getCommitQuorum();
+  }
+
+  /** Returns whether nothing has committed for the stall timeout since a quorum answered. */
+  boolean isStalled() {
+    return Math.min(roundsSinceQuorum, roundsSinceCommit) > Tuning.RECOVERY_STALL_ROUND_COUNT;
+  }
+
+  /** Returns whether a reachable honest node may not have answered yet. */
+  boolean isAnswerOutstanding() {
+    return answeredNodes.cardinality() < context.getNodeCount()
+        && roundsSinceQuorum <= Tuning.RECOVERY_DISCOVERY_ROUND_COUNT;
+  }
+
+  long getRoundCount() {
+    return roundCount;
+  }
+
+  RestartRules.Answers getWeights() {
+    return new RestartRules.Answers(
+        sumWeight(answeredNodes::get), sumWeight(readyNodes::get), sumWeight(recoveringNodes::get));
+  }
+
+  long getLostJournalWeight() {
+    return sumWeight(
+        index ->
+            answeredNodes.get(index) && highestWindows[index] == Message.RecoveryReply.NO_JOURNAL);
+  }
+
+  /** A witness votes, has a journal, and has reported the highest window that it has entered. */
+  long getWitnessWeight(long currentWindow) {
+    return sumWeight(index -> isWitness(index, currentWindow));
+  }
+
+  long getHighestWitnessWindow(long currentWindow) {
+    return IntStream.range(0, highestWindows.length)
+        .filter(index -> isWitness(index, currentWindow))
+        .mapToLong(index -> highestWindows[index])
+        .reduce(currentWindow, Math::max);
+  }
+
+  private boolean isWitness(int nodeIndex, long currentWindow) {
+    return readyNodes.get(nodeIndex)
+        && highestWindows[nodeIndex] >= 0
+        && highestWindows[nodeIndex] <= currentWindow + MAX_WITNESS_WINDOW_LEAD;
+  }
+
+  private long sumWeight(IntPredicate isIncluded) {
+    return IntStream.range(0, highestWindows.length)
+        .filter(isIncluded)
+        .mapToLong(context::getWeight)
+        .sum();
+  }
+}

@@ -1,0 +1,35 @@
+package coop.cirrane.consensus.recovery;
+
+import coop.cirrane.core.vote.EpochView;
+
+/**
+ * The states of {@link Recovery}. A process starts in {@link Querying} and ends in {@link
+ * Complete}.
+ *
+ * <pre>
+ * Querying      -> Rejoined       a finalization covers a nonce of this process
+ * Querying      -> Complete       RestartRules.mayResume holds
+ * Querying      -> ForcePending   the operator forces the recovery
+ * ForcePending  -> Forced         the cluster is stalled, and a set of witnesses has answered
+ * Forced        -> ForcePending   the epoch changes, or the operator changes the tolerance
+ * ForcePending,
+ * Forced        -> Rejoined       as from Querying
+ * Rejoined      -> Complete       the window of that finalization ends
+ * </pre>
+ */
+sealed interface RecoveryState {
+  /** The node signs only rejoin records, and asks its peers what they hold of its signatures. */
+  record Querying() implements RecoveryState {}
+
+  /** Like {@link Querying}, with the operator's consent to vote without a journal. */
+  record ForcePending(int toleratedPercent) implements RecoveryState {}
+
+  /** The node votes on ordering, so that rejoins can commit. It casts no ballot. */
+  record Forced(int toleratedPercent, ForcedNullifier nullifier) implements RecoveryState {}
+
+  /** No earlier process has signed beyond the window of {@code rejoinView}. */
+  record Rejoined(EpochView rejoinView) implements RecoveryState {}
+
+  /** The node signs, and answers read barriers. */
+  record Complete() implements RecoveryState {}
+}

@@ -1,0 +1,56 @@
+package coop.cirrane.node.disk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.host.ClaimChunk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClaimFilesTest {
+  @TempDir Path directory;
+
+  private void appendChunk(int number, boolean startsGeneration) throws IOException {
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      files.append(new ClaimChunk(new byte[] {(byte) number}, startsGeneration, number % 2 == 0));
+    }
+  }
+
+  private List<Integer> loadNumbers() throws IOException {
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      return files.takeStoredChunks().stream().map(chunk -> (int) chunk[0]).toList();
+    }
+  }
+
+  @Test
+  void keepsTwoGenerations() throws IOException {
+    appendChunk(1, false);
+    appendChunk(2, true);
+    appendChunk(3, false);
+    assertEquals(List.of(1, 2, 3), loadNumbers());
+    appendChunk(4, true);
+    assertEquals(List.of(2, 3, 4), loadNumbers());
+  }
+
+  @Test
+  void keepsAPrefixOfADamagedFileAndAppendsAfterIt() throws IOException {
+    appendChunk(1, false);
+    appendChunk(2, false);
+    Path file = directory.resolve("current");
+    byte[] content = Files.readAllBytes(file);
+    for (int index = 0; index < content.length; index++) {
+      byte[] flipped = content.clone();
+      flipped[index] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, index))) {
+        Files.write(file, damaged);
+        appendChunk(3, false);
+        assertTrue(List.of(List.of(3), List.of(1, 3)).contains(loadNumbers()), "offset " + index);
+      }
+    }
+  }
+}
