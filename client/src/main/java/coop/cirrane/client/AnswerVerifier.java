@@ -9,6 +9,7 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.OpenBallots;
 import coop.cirrane.core.api.OpenProposalList;
@@ -16,7 +17,6 @@ import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.ValueResponse;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -39,8 +39,9 @@ import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -190,8 +191,9 @@ final class AnswerVerifier {
     Tally tally = response.tally();
     Tally expected =
         response.receipt() == null
-            ? recountOpenBallots(requireNonNull(response.openBallots(), "open_ballots is missing"))
-            : recountReceipt(verifyReceipt(response.receipt(), proposalId), tally);
+            ? recountOpenBallots(
+                requireNonNull(response.openBallots(), "open_ballots is missing"), tally.epoch())
+            : recountReceipt(verifyReceipt(response.receipt(), proposalId), response);
     check(
         tally.equals(expected) && tally.proposalId().equals(proposalId),
         "the tally differs from the ballots on proposal %s",
@@ -199,12 +201,24 @@ final class AnswerVerifier {
     return tally;
   }
 
-  private Tally recountReceipt(VerifiedReceipt receipt, Tally reported) {
+  private Tally recountReceipt(VerifiedReceipt receipt, TallyResponse response) {
+    Receipt proof = requireNonNull(response.receipt());
+    Map<Long, Epoch> epochs = new HashMap<>();
+    for (LateBallot late : response.lateBallots()) {
+      Epoch epoch =
+          epochs.computeIfAbsent(late.epoch(), number -> getEpoch(number, proof.transitions()));
+      check(
+          late.epoch() >= receipt.entry().epoch()
+              && late.verify(SCHEME, epoch, receipt.decision(), proof.openingHeader().batchSize()),
+          "a late ballot is invalid");
+    }
     ChoiceVector lateChoices =
-        ChoiceVector.create(
-            receipt.snapshot().nodeCount(),
-            index ->
-                Objects.requireNonNullElse(reported.votes().get(index).lateChoice(), Choice.BLANK));
+        LateBallot.addLateChoices(
+            receipt.choicesByNode(),
+            receipt.snapshot(),
+            receipt.decision(),
+            response.lateBallots(),
+            number -> requireNonNull(epochs.get(number)));
     return Tally.create(
         new Epoch(verifier.genesis(), receipt.snapshot()),
         receipt.proposal(),
@@ -213,17 +227,27 @@ final class AnswerVerifier {
         lateChoices);
   }
 
-  private Tally recountOpenBallots(OpenBallots open) {
+  /** Requires verified transitions. The verifier remembers only the recent epochs. */
+  private Epoch getEpoch(long number, List<EpochTransition> transitions) {
+    Epoch epoch =
+        verifier
+            .findEpoch(number)
+            .orElseGet(
+                () ->
+                    verifier.verifyTransitions(
+                        transitions.stream()
+                            .filter(
+                                transition -> transition.closingHead().header().epoch() < number)
+                            .toList()));
+    check(epoch.number() == number, "the transitions to epoch %s are missing", number);
+    return epoch;
+  }
+
+  private Tally recountOpenBallots(OpenBallots open, long epochNumber) {
     BlockHeader header = open.openingHeader();
     Digest openingHash = header.computeHash();
     verifier.verifyTransitions(open.transitions());
-    Epoch epoch =
-        verifier
-            .findEpoch(header.epoch())
-            .orElseThrow(
-                () ->
-                    new VerificationException(
-                        "the transitions to epoch " + header.epoch() + " are missing"));
+    Epoch epoch = getEpoch(epochNumber, open.transitions());
     check(
         MerkleProofs.verifyInclusion(
             MerkleHashes.hashLeaf(open.proposal().id()),
@@ -234,7 +258,11 @@ final class AnswerVerifier {
         "batch_path does not lead from position %s to the opening header's batch_root",
         open.position());
     check(
-        open.ballots().stream().allMatch(record -> record.verify(SCHEME, epoch, openingHash)),
+        open.ballots().stream()
+            .allMatch(
+                record ->
+                    record.fitsBatchSize(header.batchSize())
+                        && record.verify(SCHEME, epoch, openingHash)),
         "a ballot signature is invalid");
     return open.toTally(epoch);
   }

@@ -1,10 +1,13 @@
 package coop.cirrane.ledger;
 
-import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.EpochView;
 import java.util.List;
 
 /**
@@ -28,8 +31,21 @@ public interface Batch {
   /** Returns whether the chain has recorded a sheet of the node. */
   boolean hasSheet(int nodeIndex);
 
-  /** Returns the records of this batch in chain order. Reads the store. */
-  List<BallotRecord> getRecords();
+  /** Returns the weight of the recorded ballots with a choice that is not blank. */
+  long getRecordedWeight(int position, Choice choice);
+
+  /**
+   * Returns what ballots on this batch count toward {@link BallotLimits#MAX_LOAD_PER_BLOCK}: its
+   * size, or more if its open proposals are large. It never rises.
+   */
+  int getLoad();
+
+  /**
+   * Returns where {@code epoch} opened the batch: at its first view if it carried the batch over.
+   */
+  default EpochView getOpeningView(long epoch) {
+    return openingHeader().getOpeningView(epoch);
+  }
 
   boolean isDecided(int position);
 
@@ -38,4 +54,29 @@ public interface Batch {
    * briefly.
    */
   boolean hasOpenProposals();
+
+  /** May read the store, but not the values of open proposals. */
+  long getDeadlineMs(int position);
+
+  /** Returns the earliest deadline of an open proposal, or {@link Long#MAX_VALUE}. */
+  long getFirstDeadlineMs();
+
+  /** Returns the yes weight that passes the proposal at {@code position} in {@code epoch}. */
+  long getRequiredWeight(int position, Epoch epoch);
+
+  /** Returns whether a block that records {@code leaf} would add a ballot of the node. */
+  default boolean lacksBallots(int nodeIndex, BallotLeaf leaf) {
+    return leaf.fitsBatchSize(size())
+        && (!hasSheet(nodeIndex)
+            || leaf.choices().countNewBallots(getRecordedChoices(nodeIndex)) > 0);
+  }
+
+  /** Returns whether {@code choices} has a ballot on a proposal without an outcome. */
+  default boolean hasOpenBallot(ChoiceVector choices) {
+    int position = choices.findNextBallot(0);
+    while (position >= 0 && isDecided(position)) {
+      position = choices.findNextBallot(position + 1);
+    }
+    return position >= 0;
+  }
 }

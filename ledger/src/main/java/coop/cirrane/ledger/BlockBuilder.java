@@ -1,7 +1,9 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
@@ -20,9 +22,15 @@ public interface BlockBuilder {
   /** Returns whether the body has reached a limit, so that it accepts no further proposal. */
   boolean isBatchFull();
 
+  /** Refuses every proposal once the block holds late ballots. */
   boolean addProposal(SignedProposal proposal);
 
+  /** Refuses every record once the block holds a ballot set. */
   boolean addBallots(Digest openingHash, BallotRecord record);
+
+  boolean addBallotSet(BallotSet set);
+
+  boolean addLateBallots(LateBallots record);
 
   boolean addWithdrawal(Withdrawal withdrawal);
 
@@ -40,6 +48,12 @@ public interface BlockBuilder {
       for (BallotRecord record : batch.records()) {
         count += addBallots(batch.openingHash(), record) ? 1 : 0;
       }
+    }
+    for (BallotSet set : body.ballotSets()) {
+      count += addBallotSet(set) ? 1 : 0;
+    }
+    for (LateBallots record : body.lateBallots()) {
+      count += addLateBallots(record) ? 1 : 0;
     }
     for (Withdrawal withdrawal : body.withdrawals()) {
       count += addWithdrawal(withdrawal) ? 1 : 0;

@@ -1,6 +1,7 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
@@ -27,8 +28,11 @@ public interface ExecutedBlock {
   /** Returns the batch that the block opens. It is empty for a boundary block, which opens none. */
   Optional<Batch> openedBatch();
 
-  /** Returns the batches for which the body records ballots, by opening height. */
-  List<Batch> votedBatches();
+  /** Returns where the block adds ballots, by opening height. */
+  List<AddedBallots> addedBallots();
+
+  /** Returns the opening hashes of the batches that leave the state. */
+  List<Digest> closedBatches();
 
   /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
   List<MerkleNode> merkleNodes();

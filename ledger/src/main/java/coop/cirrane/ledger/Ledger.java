@@ -4,7 +4,11 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.SignedClaim;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -51,4 +55,12 @@ public interface Ledger {
    * {@code maxByteCount}; empty if no stored head covers that height. Thread-safe.
    */
   Optional<ChainSegment> readChain(long fromHeight, int maxByteCount);
+
+  /**
+   * Returns the signed ballots of one node at {@code positions} of a batch, as the stored blocks of
+   * one epoch hold them, also after the batch or the epoch has closed. It reads at most 32 of the
+   * blocks that the index names, and skips those that this node lacks. Thread-safe.
+   */
+  List<SignedClaim.OfBallots> readBallots(
+      long epochNumber, Digest openingHash, int signerIndex, BitSet positions);
 }

@@ -72,6 +72,9 @@ public interface LedgerState {
   /** Returns the batches that accept ballots, oldest first. */
   Collection<Batch> getBatches();
 
+  /** Returns the sequence number that the node's next {@link LateBallots} must have. */
+  int getLateBallotSequence(int nodeIndex);
+
   Optional<KeyValue> findValue(String type, String key);
 
   /**

@@ -9,6 +9,7 @@ import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The storage under a {@link StateMachine}. One thread writes and any thread reads. A write is
@@ -27,6 +28,21 @@ public interface LedgerStore extends StateReader {
    * stored blocks from {@link LedgerState#getOldestReferencedHeight} on.
    */
   Optional<Block> findBlock(long height);
+
+  /**
+   * Passes on the held blocks from {@code fromHeight} on whose {@link ExecutedBlock#addedBallots}
+   * intersect {@code filter}, and possibly others, in order, until {@code visitor} returns false.
+   */
+  void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
+
+  /** Returns the height of the first block of an epoch that has started. */
+  default long getFirstHeight(long epochNumber) {
+    return epochNumber == 0
+        ? 1
+        : findTransition(epochNumber - 1)
+            .map(transition -> transition.closingHead().header().height() + 1)
+            .orElse(Long.MAX_VALUE);
+  }
 
   Optional<Head> findLatestHead();
 

@@ -174,7 +174,7 @@ class AdmissionTest {
     SignedProposal opened = chain.createProposal(RULE, "key", "1");
     Digest batch = chain.openBatch(opened);
     BatchBallots first = new BatchBallots(batch, List.of(chain.signSheet(batch, "y", 0)));
-    BatchBallots second = new BatchBallots(batch, List.of(chain.signSheet(batch, "y", 1)));
+
     BatchBallots repeated =
         new BatchBallots(batch, Collections.nCopies(2, chain.signSheet(batch, "y", 0)));
     Map<String, BlockBody> bodiesByError =
@@ -183,9 +183,16 @@ class AdmissionTest {
                 new BlockBody(1, List.of(), List.of(), List.of(), List.of(), List.of()),
             "already holds",
                 new BlockBody(0, List.of(opened), List.of(), List.of(), List.of(), List.of()),
-            "one batch twice",
+            "a ballot set adds no ballot",
                 new BlockBody(
-                    0, List.of(), List.of(first, second), List.of(), List.of(), List.of()),
+                    0,
+                    List.of(),
+                    List.of(first),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(chain.signSet(0, Map.of(batch, "n"))),
+                    List.of()),
             "adds no ballot",
                 new BlockBody(0, List.of(), List.of(repeated), List.of(), List.of(), List.of()));
     BlockHeader header = chain.startBlock(chain.getState()).build().block().header();

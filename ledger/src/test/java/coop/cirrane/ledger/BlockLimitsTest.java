@@ -13,6 +13,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -98,25 +99,25 @@ class BlockLimitsTest {
 
   @Test
   void limitsVotedAndExpiredBatches() throws InvalidBlockException {
-    List<Digest> batches = openBatches(LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK + 1, 1);
+    List<Digest> batches = openBatches(BallotLimits.MAX_BATCHES_PER_BLOCK + 1, 1);
     assertEquals(
-        LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK,
+        BallotLimits.MAX_BATCHES_PER_BLOCK,
         fillBlock((builder, index) -> addSheet(builder, batches.get(index), 1, 0)));
 
     chain.advanceTime(61_000);
     List<Integer> expiredCounts = new ArrayList<>();
-    for (int leaderIndex = 0; leaderIndex < 5; leaderIndex++) {
-      chain.setLeader(leaderIndex);
+    for (int blockIndex = 0; blockIndex < 10; blockIndex++) {
       expiredCounts.add(chain.commitEmptyBlock().entries().size());
     }
     int limit = LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK;
-    assertEquals(List.of(limit, limit, 1, 0, 0), expiredCounts);
+    assertEquals(Collections.nCopies(8, limit), expiredCounts.subList(0, 8));
+    assertEquals(List.of(1, 0), expiredCounts.subList(8, 10));
   }
 
   @Test
-  void limitsVotedProposals() throws InvalidBlockException {
+  void limitsTheLoadOfVotedBatches() throws InvalidBlockException {
     int size = Limits.MAX_BATCH_SIZE;
-    List<Digest> batches = openBatches(LedgerLimits.MAX_VOTED_PROPOSALS_PER_BLOCK / size, size);
+    List<Digest> batches = openBatches(BallotLimits.MAX_LOAD_PER_BLOCK / size, size);
     Digest single = chain.openBatch(createProposal());
     assertEquals(
         batches.size(),

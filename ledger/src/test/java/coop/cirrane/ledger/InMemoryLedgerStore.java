@@ -4,6 +4,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.table.StateChange;
@@ -14,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -28,6 +32,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       PSortedMap<byte[], byte[]> rows,
       PSortedMap<Long, Block> blocks,
       PSortedMap<Long, List<Entry>> entriesByHeight,
+      PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch,
       PSortedMap<Long, Head> heads,
       PSortedMap<Long, EpochTransition> transitions)
       implements StateSnapshot {
@@ -36,6 +41,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             TreePMap.empty(Arrays::compareUnsigned),
             TreePMap.empty(),
             TreePMap.empty(),
+            HashTreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty());
 
@@ -108,11 +114,21 @@ public final class InMemoryLedgerStore implements LedgerStore {
   @Override
   public synchronized void append(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
+    PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch = contents.ballotsByBatch;
+    for (AddedBallots added : block.addedBallots()) {
+      ballotsByBatch =
+          ballotsByBatch.plus(
+              added.openingHash(),
+              ballotsByBatch
+                  .getOrDefault(added.openingHash(), TreePMap.empty())
+                  .plus(height, added));
+    }
     setContents(
         new Contents(
             contents.applyChanges(block.stateChanges()),
             contents.blocks.plus(height, block.block()),
             contents.entriesByHeight.plus(height, block.entries()),
+            ballotsByBatch,
             head.isPresent() ? contents.heads.plus(height, head.get()) : contents.heads,
             block.block().header().closesEpoch()
                 ? contents.transitions.plus(
@@ -128,6 +144,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.applyChanges(changes),
             contents.blocks,
             contents.entriesByHeight,
+            contents.ballotsByBatch,
             contents.heads,
             contents.transitions));
   }
@@ -143,6 +160,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.applyChanges(changes),
             contents.blocks,
             contents.entriesByHeight,
+            contents.ballotsByBatch,
             contents.heads.plus(base.head().header().height(), base.head()),
             transitions));
     sync();
@@ -171,6 +189,19 @@ public final class InMemoryLedgerStore implements LedgerStore {
   @Override
   public synchronized Optional<Block> findBlock(long height) {
     return Optional.ofNullable(contents.blocks.get(height));
+  }
+
+  @Override
+  public synchronized void scanBallotBlocks(
+      AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
+    for (Map.Entry<Long, AddedBallots> row :
+        contents.ballotsByBatch.getOrDefault(filter.openingHash(), TreePMap.empty()).entrySet()) {
+      if (row.getKey() >= fromHeight
+          && row.getValue().intersects(filter)
+          && !visitor.test(contents.blocks.get(row.getKey()))) {
+        return;
+      }
+    }
   }
 
   @Override

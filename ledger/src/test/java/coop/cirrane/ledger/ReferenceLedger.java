@@ -2,7 +2,9 @@ package coop.cirrane.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -81,6 +83,15 @@ final class ReferenceLedger {
               .attestation()
               .streamSigners()
               .forEach(node -> poll.ballots.putIfAbsent(node, record.choices().get(poll.position)));
+        }
+      }
+    }
+    for (BallotSet set : body.ballotSets()) {
+      for (BallotLeaf leaf : set.leaves()) {
+        if (leaf.openingHash().equals(poll.opening.hash())
+            && leaf.choices().getEndPosition() <= poll.opening.header().batchSize()
+            && leaf.choices().get(poll.position) != Choice.BLANK) {
+          poll.ballots.putIfAbsent(set.signerIndex(), leaf.choices().get(poll.position));
         }
       }
     }

@@ -140,15 +140,16 @@ class TallyRulesTest {
     chain.commitEmptyBlock();
     chain.restart();
     assertEquals(List.of(), chain.vote(batch, "n", 5).entries());
-    assertEquals(2, chain.getState().findBatch(batch).orElseThrow().getRecords().size());
+    assertEquals(
+        "n", chain.getState().findBatch(batch).orElseThrow().getRecordedChoices(5).toString());
     chain.advanceTime(1);
     chain.commitEmptyBlock();
     assertEquals(Optional.empty(), chain.getState().findBatch(batch));
   }
 
   @Test
-  void capsLaterSheetsPerSignerAndBlock() {
-    int size = LedgerLimits.MAX_LATER_SHEETS_PER_SIGNER + 2;
+  void chargesALaterSheetToOneSignerThatHasAToken() {
+    int size = (int) (BallotLimits.BURST_MS / BallotLimits.MIN_TOKEN_INTERVAL_MS) + 3;
     Digest batch = openRules(size);
     BlockBuilder builder = chain.startBlock(chain.getState());
     for (int count = 1; count <= size; count++) {

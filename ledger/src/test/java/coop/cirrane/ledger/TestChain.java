@@ -3,10 +3,13 @@ package coop.cirrane.ledger;
 import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.execution.StateMachine;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -123,6 +126,18 @@ public final class TestChain {
   public BallotRecord signSheet(Digest openingHash, String choices, int... nodeIndexes) {
     return network.signSheet(
         getState().epoch(), openingHash, TestNetwork.parseChoices(choices), nodeIndexes);
+  }
+
+  public BallotSet signSet(int nodeIndex, Map<Digest, String> choicesByBatch) {
+    return network.signSet(getState().epoch(), nodeIndex, choicesByBatch);
+  }
+
+  /** Commits a block with these ballot sets. */
+  public ExecutedBlock recordSets(BallotSet... sets) {
+    return commitBlock(
+        builder ->
+            Arrays.stream(sets)
+                .forEach(set -> checkState(builder.addBallotSet(set), "set refused")));
   }
 
   /** Commits a block with one ballot record. */

@@ -4,7 +4,6 @@ import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,11 +50,7 @@ final class RecordedSheets {
   }
 
   List<BallotRecord> readRecords(Digest openingHash) {
-    return ledger
-        .getFinalizedState()
-        .findBatch(openingHash)
-        .map(Batch::getRecords)
-        .orElseGet(() -> readClosedRecords(openingHash));
+    return readClosedRecords(openingHash);
   }
 
   private List<BallotRecord> readClosedRecords(Digest openingHash) {

@@ -35,8 +35,8 @@ public record Tally(
   /**
    * One node's ballot.
    *
-   * @param lateChoice a ballot that the chain recorded after the outcome; no receipt holds it, so
-   *     it is the answering node's unverified report
+   * @param lateChoice a ballot that the chain recorded after the outcome, and that counts for
+   *     nothing
    */
   public record Vote(
       String nodeId, String memberId, int weight, Choice choice, @Nullable Choice lateChoice) {}

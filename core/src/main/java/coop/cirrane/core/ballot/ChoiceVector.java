@@ -36,7 +36,7 @@ public final class ChoiceVector implements Encodable {
     return new ChoiceVector(size, new byte[Math.ceilDiv(size, 4)]);
   }
 
-  /** Builds one vector, which starts blank. A position's first ballot stands. */
+  /** Builds one vector. A position's first ballot stands. */
   public static final class Builder {
     private final int size;
     private final byte[] packed;
@@ -44,6 +44,12 @@ public final class ChoiceVector implements Encodable {
     public Builder(int size) {
       this.size = size;
       packed = new byte[Math.ceilDiv(size, 4)];
+    }
+
+    /** Starts from the ballots of {@code earlier}. */
+    public Builder(ChoiceVector earlier) {
+      size = earlier.size;
+      packed = earlier.packed.clone();
     }
 
     public void set(int index, Choice choice) {

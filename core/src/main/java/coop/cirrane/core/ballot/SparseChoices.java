@@ -7,6 +7,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +161,26 @@ public final class SparseChoices implements Encodable {
 
   private Choice getPacked(int offset, int index) {
     return CHOICES[(encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3];
+  }
+
+  public BitSet listPositions() {
+    BitSet positions = new BitSet(endPosition);
+    forEachBallot((position, _) -> positions.set(position));
+    return positions;
+  }
+
+  /** Returns the number of these ballots at positions that are blank in {@code earlier}. */
+  public int countNewBallots(ChoiceVector earlier) {
+    int[] count = {0};
+    forEachBallot((position, _) -> count[0] += earlier.get(position) == Choice.BLANK ? 1 : 0);
+    return count[0];
+  }
+
+  /** Returns {@code earlier} with its blank positions filled from these ballots. */
+  public ChoiceVector fillBlanksOf(ChoiceVector earlier) {
+    ChoiceVector.Builder builder = new ChoiceVector.Builder(earlier);
+    forEachBallot(builder::set);
+    return builder.build();
   }
 
   /** Requires that {@code size} is at least {@link #getEndPosition}. */

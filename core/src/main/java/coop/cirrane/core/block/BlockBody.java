@@ -70,19 +70,27 @@ public record BlockBody(
     return new BlockBody(0, List.of(), ballots, List.of(), List.of(), List.of());
   }
 
+  public static BlockBody ofBallotSets(List<BallotSet> sets, List<LateBallots> lateBallots) {
+    return new BlockBody(
+        0, List.of(), List.of(), List.of(), List.of(), List.of(), sets, lateBallots);
+  }
+
   public static BlockBody ofOtherInputs(
       List<Withdrawal> withdrawals, List<Evidence> evidence, List<Rejoin> rejoins) {
     return new BlockBody(0, List.of(), List.of(), withdrawals, evidence, rejoins);
   }
 
   public BlockBody removeProposals() {
-    return new BlockBody(0, List.of(), ballots, withdrawals, evidence, rejoins);
+    return new BlockBody(
+        0, List.of(), ballots, withdrawals, evidence, rejoins, ballotSets, lateBallots);
   }
 
   /** Counts each ballot record as one input. */
   public int countInputs() {
     return proposals.size()
         + ballots.stream().mapToInt(batch -> batch.records().size()).sum()
+        + ballotSets.size()
+        + lateBallots.size()
         + withdrawals.size()
         + evidence.size()
         + rejoins.size();

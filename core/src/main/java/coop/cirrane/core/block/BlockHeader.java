@@ -136,6 +136,14 @@ public record BlockHeader(
         || (ledgerSize == other.ledgerSize && !ledgerRoot.equals(other.ledgerRoot));
   }
 
+  /**
+   * Returns where this block's batch counts as opened in {@code ballotEpoch}, its own or a later
+   * one.
+   */
+  public EpochView getOpeningView(long ballotEpoch) {
+    return ballotEpoch == epoch ? epochView() : new EpochView(ballotEpoch, 0);
+  }
+
   public EpochView epochView() {
     return new EpochView(epoch, view);
   }

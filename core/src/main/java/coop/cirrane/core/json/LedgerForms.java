@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -116,6 +117,12 @@ final class LedgerForms {
         "ballot",
         VoteForms::writeBallotProof,
         VoteForms::readBallotProof);
+    addObjectForm(
+        module,
+        LateBallots.class,
+        "record",
+        VoteForms::writeLateBallots,
+        VoteForms::readLateBallots);
     addObjectForm(
         module, Evidence.class, "evidence", VoteForms::writeEvidence, VoteForms::readEvidence);
     addObjectForm(module, Entry.class, "entry", ReceiptForms::writeEntry, ReceiptForms::readEntry);

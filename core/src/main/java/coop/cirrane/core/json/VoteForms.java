@@ -7,6 +7,7 @@ import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
@@ -156,6 +157,31 @@ final class VoteForms {
         in.getInt("set_size"),
         in.getDigests("set_path"),
         readSingle(in));
+  }
+
+  static void writeLateBallots(FieldWriter out, LateBallots record) {
+    out.put("signer_index", record.signerIndex())
+        .put("sequence", record.sequence())
+        .putObjects(
+            "items",
+            record.items(),
+            (itemOut, item) ->
+                itemOut.put("proposal_id", item.proposalId()).put("choice", item.choice()))
+        .put("signature", record.signature());
+  }
+
+  static LateBallots readLateBallots(FieldReader in) {
+    Attestation.Single single = readSingle(in);
+    return new LateBallots(
+        single.signerIndex(),
+        in.getInt("sequence"),
+        in.getObjects(
+            "items",
+            LateBallots.MAX_ITEM_COUNT,
+            item ->
+                new LateBallots.Item(
+                    item.getDigest("proposal_id"), item.getEnum("choice", Choice.values()))),
+        single.signature());
   }
 
   private static ChoiceVector readChoices(FieldReader in) {

@@ -1,7 +1,10 @@
 package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.core.api.LateBallot;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -96,6 +99,17 @@ public interface LedgerArchive {
   /** Returns the counted and the late ballots of each decision among {@code entries}, by index. */
   Map<Long, EntryBallots> readBallots(List<Entry> entries);
 
+  /**
+   * Returns the ballots that were recorded after a decision, in chain order. A late record counts
+   * only if its block is not after the proposal's deadline.
+   */
+  List<LateBallot> readLateBallots(long ledgerIndex);
+
+  /**
+   * Returns each node's first signed ballot at a position of a batch in one epoch, in chain order.
+   */
+  List<BallotProof> readBallots(BlockHeader opening, long epochNumber, int position);
+
   List<Digest> proveInclusion(long ledgerIndex, long ledgerSize);
 
   List<Digest> proveConsistency(long oldSize, long newSize);
@@ -107,6 +121,7 @@ public interface LedgerArchive {
    * @param head the latest head, or any other head of this ledger that covers the decisions
    * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
    *     start there, or at 0 if a decision is older
+   * @throws BundleTooLargeException if there are several decisions, and their ballots exceed 4 MiB
    */
   ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch);
 

@@ -1,101 +1,282 @@
 package coop.cirrane.ledger.execution;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.quota.ByteBudgets;
+import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.LateBallotCounts;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Admits the ballot records and withdrawals of one block. */
+/**
+ * Admits the ballots and withdrawals of one block. Sheet records precede ballot sets, as in the
+ * body, so that a leader and its followers charge the same signers.
+ */
 final class BallotInputs {
   private static final int BATCH_PREFIX_BYTES = Digest.LENGTH + 2;
+  private static final String BLOCK_FULL = "the ballots exceed MAX_BALLOT_COST or MAX_BALLOT_BYTES";
+  private static final String TOO_MANY_BATCHES =
+      "the ballots exceed the batches or the load of one block";
 
   private final ChainState parent;
+  private final Overlay overlay;
+  private final Admissions admissions;
+  private final long timestampMs;
+  private final boolean isVersion1;
+  private final int nodeCount;
   private final NavigableMap<Long, BatchUpdate> updatesByHeight = new TreeMap<>();
-  private final Map<Digest, BatchUpdate> votedBatches = new LinkedHashMap<>();
+  private final Map<Digest, BatchUpdate> votedBatches = new HashMap<>();
+  private final List<Map.Entry<Digest, List<BallotRecord>>> recordRuns = new ArrayList<>();
+  private final List<BallotSet> sets = new ArrayList<>();
+  private final Set<Digest> setOpeningHashes = new HashSet<>();
+  private final List<LateBallots> lateBallots = new ArrayList<>();
   private final List<Withdrawal> withdrawals = new ArrayList<>();
-  private final int[] laterSheetCounts;
-  private int votedProposalCount;
+  private final int[] version1LaterSheetCounts;
+  private @Nullable SignerBudgets budgets;
+  private boolean hasTakenTokens;
+  private int load;
   private int byteCount;
   private int cost;
 
-  BallotInputs(ChainState parent) {
+  /** The new ballots of one leaf. */
+  private record NewBallots(BatchUpdate update, SparseChoices choices) {}
+
+  BallotInputs(ChainState parent, Overlay overlay, Admissions admissions, long timestampMs) {
+    this.admissions = admissions;
     this.parent = parent;
-    laterSheetCounts = new int[parent.epoch().snapshot().nodeCount()];
+    this.overlay = overlay;
+    this.timestampMs = timestampMs;
+    isVersion1 = parent.epoch().isVersion1();
+    nodeCount = parent.epoch().snapshot().nodeCount();
+    version1LaterSheetCounts = new int[isVersion1 ? nodeCount : 0];
   }
 
   /** Adds the record, or returns why the block cannot hold it. */
   Optional<String> addRecord(Digest openingHash, BallotRecord record) {
-    int nextCost = cost + LedgerLimits.getVerificationCost(record);
-    int nextByteCount = byteCount + BATCH_PREFIX_BYTES + LedgerLimits.getByteCount(record);
-    if (nextCost > LedgerLimits.MAX_BALLOT_COST || nextByteCount > LedgerLimits.MAX_BALLOT_BYTES) {
-      return Optional.of("the ballot records exceed MAX_BALLOT_COST or MAX_BALLOT_BYTES");
+    int addedCost = LedgerLimits.getVerificationCost(record);
+    int addedByteCount = BATCH_PREFIX_BYTES + LedgerLimits.getByteCount(record);
+    if (!sets.isEmpty() || !hasRoom(addedCost, addedByteCount)) {
+      return Optional.of(sets.isEmpty() ? BLOCK_FULL : "a sheet record follows a ballot set");
     }
-    BatchUpdate update = votedBatches.get(openingHash);
+    BatchUpdate update = findUpdate(openingHash);
     if (update == null) {
-      Optional<BatchSummary> batch = parent.findActiveBatch(openingHash);
-      if (batch.isEmpty()) {
-        return Optional.of("batch " + openingHash + " accepts no ballots in this epoch");
-      }
-      if (votedBatches.size() == LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK
-          || votedProposalCount + batch.get().open().count()
-              > LedgerLimits.MAX_VOTED_PROPOSALS_PER_BLOCK) {
-        return Optional.of(
-            "the ballot records exceed MAX_VOTED_BATCHES_PER_BLOCK or MAX_VOTED_PROPOSALS_PER_BLOCK");
-      }
-      update = getOrCreateUpdate(batch.get());
+      return Optional.of("batch " + openingHash + " accepts no ballots in this epoch");
     }
-    if (record.choices().size() != update.batch.header().batchSize()
-        || !record.attestation().fitsNodeCount(laterSheetCounts.length)) {
+    if (!update.hasBallots() && !hasRoomForBatches(1, getLoad(update))) {
+      return Optional.of(TOO_MANY_BATCHES);
+    }
+    if (!record.fitsBatchSize(update.batch.header().batchSize())
+        || !record.attestation().fitsNodeCount(nodeCount)) {
       return Optional.of("a ballot record does not match the size of its batch or of the snapshot");
     }
     if (!chargeSigners(update.getTally(), record)) {
-      return Optional.of("a ballot record adds no ballot, or exceeds MAX_LATER_SHEETS_PER_SIGNER");
+      return Optional.of("a ballot record adds no ballot of a signer that is within its limit");
     }
-    if (update.records.isEmpty()) {
-      updatesByHeight.put(update.batch.height(), update);
-      votedBatches.put(openingHash, update);
-      votedProposalCount += update.batch.open().count();
-    }
+    registerVote(update);
     update.addRecord(record);
-    cost = nextCost;
-    byteCount = nextByteCount;
+    if (recordRuns.isEmpty() || !recordRuns.getLast().getKey().equals(openingHash)) {
+      recordRuns.add(Map.entry(openingHash, new ArrayList<>()));
+    }
+    recordRuns.getLast().getValue().add(record);
+    cost += addedCost;
+    byteCount += addedByteCount;
     return Optional.empty();
   }
 
   /**
-   * Returns whether some signer gains a ballot within its cap, and charges that signer. One signer
-   * suffices, so that a node at its cap cannot keep a whole group out of the block.
+   * Returns whether some signer gains a ballot within its limit, and charges that signer. One
+   * signer suffices, so that a node at its limit cannot keep a whole group out of the block. A
+   * signer's first record in a batch is free.
    */
   private boolean chargeSigners(Tally tally, BallotRecord record) {
-    int laterSignerIndex = -1;
+    int payerIndex = -1;
+    long newBallotCount = 0;
     for (int nodeIndex : Tally.listSigners(record)) {
-      if (record.choices().fillsBlankOf(tally.getChoices(nodeIndex))) {
-        if (!tally.hasSheet(nodeIndex)) {
-          return true;
-        }
-        if (laterSheetCounts[nodeIndex] < LedgerLimits.MAX_LATER_SHEETS_PER_SIGNER) {
-          laterSignerIndex = nodeIndex;
-        }
+      int count = record.choices().subtract(tally.getChoices(nodeIndex)).countBallots();
+      if (count > 0 && !tally.hasSheet(nodeIndex)) {
+        return true;
+      }
+      newBallotCount += count;
+      if (count > 0 && isBetterPayer(nodeIndex, payerIndex)) {
+        payerIndex = nodeIndex;
       }
     }
-    if (laterSignerIndex >= 0) {
-      laterSheetCounts[laterSignerIndex]++;
+    if (payerIndex >= 0 && isVersion1) {
+      version1LaterSheetCounts[payerIndex]++;
+    } else if (payerIndex >= 0) {
+      takeTokens(payerIndex, Math.ceilDiv(record.choices().size(), 4), newBallotCount);
     }
-    return laterSignerIndex >= 0;
+    return payerIndex >= 0;
+  }
+
+  private boolean isBetterPayer(int nodeIndex, int payerIndex) {
+    return isVersion1
+        ? version1LaterSheetCounts[nodeIndex] < LedgerLimits.MAX_LATER_SHEETS_PER_SIGNER
+        : getBudgets().getWaitMs(nodeIndex)
+            <= (payerIndex < 0 ? 0 : getBudgets().getWaitMs(payerIndex));
+  }
+
+  /**
+   * Adds the whole set, or returns why the block cannot hold it. A leaf counts for nothing if its
+   * batch is unknown or lacks one of its positions.
+   */
+  Optional<String> addSet(BallotSet set) {
+    int signerIndex = set.signerIndex();
+    if (isVersion1 || signerIndex >= nodeCount || getBudgets().getWaitMs(signerIndex) > 0) {
+      return Optional.of("a ballot set is of rules version 1, names no node, or lacks a token");
+    }
+    List<NewBallots> additions = new ArrayList<>(set.leaves().size());
+    int addedByteCount = set.getByteCount();
+    int chargedByteCount = 0;
+    int newBallotCount = 0;
+    int addedBatchCount = 0;
+    int addedLoad = 0;
+    for (BallotLeaf leaf : set.leaves()) {
+      addedByteCount += setOpeningHashes.contains(leaf.openingHash()) ? 0 : Digest.LENGTH;
+      chargedByteCount += leaf.choices().getByteCount();
+      BatchUpdate update = votedBatches.get(leaf.openingHash());
+      if (update == null) {
+        // The limit comes first, because finding new ballots can load the tally from the store.
+        BatchSummary batch = parent.findActiveBatch(leaf.openingHash()).orElse(null);
+        if (batch != null && !hasRoomForBatches(++addedBatchCount, addedLoad += batch.getLoad())) {
+          return Optional.of(TOO_MANY_BATCHES);
+        }
+        update = batch == null ? null : getOrCreateUpdate(batch);
+      }
+      SparseChoices newChoices = update == null ? null : findNewChoices(update, signerIndex, leaf);
+      if (update == null || newChoices == null) {
+        chargedByteCount += Digest.LENGTH;
+      } else {
+        newBallotCount += newChoices.countBallots();
+        additions.add(new NewBallots(update, newChoices));
+      }
+    }
+    if (additions.isEmpty() || !hasRoom(1, addedByteCount)) {
+      return Optional.of(additions.isEmpty() ? "a ballot set adds no ballot" : BLOCK_FULL);
+    }
+    for (NewBallots addition : additions) {
+      registerVote(addition.update());
+      addition.update().addBallots(signerIndex, addition.choices());
+    }
+    takeTokens(signerIndex, chargedByteCount, newBallotCount);
+    set.leaves().forEach(leaf -> setOpeningHashes.add(leaf.openingHash()));
+    sets.add(set);
+    cost++;
+    byteCount += addedByteCount;
+    return Optional.empty();
+  }
+
+  private static @Nullable SparseChoices findNewChoices(
+      BatchUpdate update, int signerIndex, BallotLeaf leaf) {
+    ChoiceVector recorded = update.getTally().getChoices(signerIndex);
+    SparseChoices choices = leaf.choices();
+    int count = leaf.fitsBatchSize(recorded.size()) ? choices.countNewBallots(recorded) : 0;
+    if (count == 0) {
+      return null;
+    }
+    return count == choices.countBallots()
+        ? choices
+        : SparseChoices.of(choices.toVector(recorded.size()).subtract(recorded));
+  }
+
+  /**
+   * Adds the record, or returns why the block cannot hold it. The member pays its bytes twice,
+   * since each choice also gets an index row.
+   */
+  Optional<String> addLateBallots(LateBallots record) {
+    int addedByteCount = record.encode().length;
+    if (isVersion1
+        || record.signerIndex() >= nodeCount
+        || lateBallots.size() == LateBallots.MAX_COUNT_PER_BLOCK
+        || !hasRoom(1, addedByteCount)) {
+      return Optional.of("late ballots are of rules version 1, name no node, or exceed the block");
+    }
+    Snapshot snapshot = parent.epoch().snapshot();
+    if (record.sequence() != LateBallotCounts.read(overlay, snapshot, record.signerIndex())) {
+      return Optional.of("late ballots do not have their signer's next sequence number");
+    }
+    if (!admissions.tryCharge(
+        snapshot.getNode(record.signerIndex()).memberId(),
+        ByteBudgets.OVERHEAD_BYTES_PER_PROPOSAL + 2 * addedByteCount,
+        timestampMs)) {
+      return Optional.of("late ballots exceed the byte budget of their signer's member");
+    }
+    LateBallotCounts.write(overlay, snapshot, record.signerIndex(), record.sequence() + 1);
+    lateBallots.add(record);
+    cost++;
+    byteCount += addedByteCount;
+    return Optional.empty();
+  }
+
+  private boolean hasRoom(int addedCost, int addedByteCount) {
+    return cost + addedCost <= LedgerLimits.MAX_BALLOT_COST
+        && byteCount + addedByteCount <= LedgerLimits.MAX_BALLOT_BYTES;
+  }
+
+  private boolean hasRoomForBatches(int addedCount, int addedLoad) {
+    return isVersion1
+        ? votedBatches.size() + addedCount <= LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK
+            && load + addedLoad <= LedgerLimits.MAX_VOTED_PROPOSALS_PER_BLOCK
+        : votedBatches.size() + addedCount <= BallotLimits.MAX_BATCHES_PER_BLOCK
+            && load + addedLoad <= BallotLimits.MAX_LOAD_PER_BLOCK;
+  }
+
+  private int getLoad(BatchUpdate update) {
+    return isVersion1 ? update.batch.open().count() : update.batch.getLoad();
+  }
+
+  private void registerVote(BatchUpdate update) {
+    if (!update.hasBallots()) {
+      updatesByHeight.put(update.batch.height(), update);
+      votedBatches.put(update.batch.hash(), update);
+      load += getLoad(update);
+    }
+  }
+
+  private SignerBudgets getBudgets() {
+    if (budgets == null) {
+      budgets = parent.getSignerBudgets(timestampMs);
+    }
+    return budgets;
+  }
+
+  private void takeTokens(int nodeIndex, int chargedByteCount, long newBallotCount) {
+    getBudgets()
+        .takeTokens(nodeIndex, BallotLimits.getTokenCount(chargedByteCount, newBallotCount));
+    hasTakenTokens = true;
+  }
+
+  void writeSignerRows() {
+    if (hasTakenTokens) {
+      overlay.updateRow(StateKeys.forSignerBudgets(), getBudgets().encodeRow());
+    }
   }
 
   /** Adds the withdrawal, or returns why the block cannot hold it. */
@@ -124,12 +305,16 @@ final class BallotInputs {
     return update;
   }
 
-  private BatchUpdate getOrCreateUpdate(BatchSummary batch) {
-    BatchUpdate update = updatesByHeight.get(batch.height());
-    return update != null ? update : new BatchUpdate(batch, parent.getTally(batch));
+  private @Nullable BatchUpdate findUpdate(Digest openingHash) {
+    return parent.findActiveBatch(openingHash).map(this::getOrCreateUpdate).orElse(null);
   }
 
-  boolean hasRecords(Digest openingHash) {
+  private BatchUpdate getOrCreateUpdate(BatchSummary batch) {
+    BatchUpdate update = updatesByHeight.get(batch.height());
+    return update != null ? update : new BatchUpdate(batch, parent.getTally(batch), isVersion1);
+  }
+
+  boolean hasBallots(Digest openingHash) {
     return votedBatches.containsKey(openingHash);
   }
 
@@ -138,10 +323,17 @@ final class BallotInputs {
     return updatesByHeight.values();
   }
 
+  /** Returns the sheet records in the order of their admission. */
   List<BatchBallots> listBallots() {
-    return votedBatches.values().stream()
-        .map(update -> new BatchBallots(update.batch.hash(), update.records))
-        .toList();
+    return recordRuns.stream().map(run -> new BatchBallots(run.getKey(), run.getValue())).toList();
+  }
+
+  List<BallotSet> getSets() {
+    return sets;
+  }
+
+  List<LateBallots> getLateBallots() {
+    return lateBallots;
   }
 
   List<Withdrawal> getWithdrawals() {

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -63,7 +65,7 @@ final class BlockAssembler implements BlockBuilder {
     admissions = parent.createAdmissions();
     overlay = new Overlay(parent.context, parent.height() + 1, parent.epoch(), parent.overlay);
     newBatch = new NewBatch(parent, overlay, timestampMs, isBoundary(), admissions);
-    ballots = new BallotInputs(parent);
+    ballots = new BallotInputs(parent, overlay, admissions, timestampMs);
   }
 
   @Override
@@ -79,13 +81,26 @@ final class BlockAssembler implements BlockBuilder {
   @Override
   public boolean addProposal(SignedProposal proposal) {
     checkNotBuilt();
-    return newBatch.addProposal(proposal).isEmpty();
+    // A replay charges proposals first, and the order of a member's charges can matter.
+    return ballots.getLateBallots().isEmpty() && newBatch.addProposal(proposal).isEmpty();
   }
 
   @Override
   public boolean addBallots(Digest openingHash, BallotRecord record) {
     checkNotBuilt();
     return !isUpgrade && ballots.addRecord(openingHash, record).isEmpty();
+  }
+
+  @Override
+  public boolean addBallotSet(BallotSet set) {
+    checkNotBuilt();
+    return ballots.addSet(set).isEmpty();
+  }
+
+  @Override
+  public boolean addLateBallots(LateBallots record) {
+    checkNotBuilt();
+    return ballots.addLateBallots(record).isEmpty();
   }
 
   @Override
@@ -145,7 +160,9 @@ final class BlockAssembler implements BlockBuilder {
             ballots.listBallots(),
             ballots.getWithdrawals(),
             evidenceList,
-            List.copyOf(rejoinsByNode.values()));
+            List.copyOf(rejoinsByNode.values()),
+            ballots.getSets(),
+            ballots.getLateBallots());
     BlockExecution execution = executeInputs();
     return execution.finish(Block.create(body, bodyHash -> execution.createHeader(view, bodyHash)));
   }
@@ -160,10 +177,18 @@ final class BlockAssembler implements BlockBuilder {
       requireAdmitted(newBatch.addProposal(proposal));
     }
     for (BatchBallots batch : body.ballots()) {
-      require(!ballots.hasRecords(batch.openingHash()), "the body lists one batch twice");
+      require(
+          !parent.epoch().isVersion1() || !ballots.hasBallots(batch.openingHash()),
+          "the body lists one batch twice");
       for (BallotRecord record : batch.records()) {
         requireAdmitted(ballots.addRecord(batch.openingHash(), record));
       }
+    }
+    for (BallotSet set : body.ballotSets()) {
+      requireAdmitted(ballots.addSet(set));
+    }
+    for (LateBallots record : body.lateBallots()) {
+      requireAdmitted(ballots.addLateBallots(record));
     }
     for (Withdrawal withdrawal : body.withdrawals()) {
       requireAdmitted(ballots.addWithdrawal(withdrawal));

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
@@ -12,11 +11,10 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.state.BatchIndex;
 import coop.cirrane.ledger.state.BatchSummary;
-import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
 import coop.cirrane.ledger.state.OpenIndex;
@@ -55,7 +53,8 @@ final class BlockExecution {
   private final EntryLog.Appender appender;
   private final OutcomeEvaluator evaluator;
   private final List<BatchSummary> previousBatches = new ArrayList<>();
-  private final List<Batch> votedBatches = new ArrayList<>();
+  private final List<AddedBallots> addedBallots = new ArrayList<>();
+  private final List<Digest> closedBatches = new ArrayList<>();
   private final List<Long> removedHeights = new ArrayList<>();
   private final BatchTerms openedTerms;
   private final Optional<OpenProposals> openedProposals;
@@ -93,6 +92,7 @@ final class BlockExecution {
     completeParentRow();
     registerExpiredBatches(ballots, expiryTimeMs);
     ballots.getUpdates().forEach(this::updateBatch);
+    ballots.writeSignerRows();
     newBatch.replacedBatches.forEach(this::removeBatch);
     removeDecidedBatches(ballots);
     offenses.forEach(appender::appendEntry);
@@ -156,21 +156,15 @@ final class BlockExecution {
   private void updateBatch(BatchUpdate update) {
     BatchSummary batch = update.batch;
     previousBatches.add(batch);
-    if (!update.records.isEmpty()) {
-      overlay.insertRow(
-          StateKeys.forBallotRecords(batch.height(), batch.recordRowCount()),
-          new ByteWriter(
-                  update.records.size() * LedgerLimits.getByteCount(update.records.getFirst()))
-              .writeList(update.records)
-              .toBytes());
-      batch = batch.addRecordRow();
+    if (update.hasBallots()) {
+      batch = update.writeRows(overlay);
       parent.context.batchCache.putTally(batch, update.getTally());
     }
     batch = evaluator.decideBatch(batch, update);
     writeBatchRow(batch);
     batches = batches.putBatch(batch, () -> parent.getTerms(update.batch));
-    if (!update.records.isEmpty()) {
-      votedBatches.add(new BatchView(batch, overlay, parent.context.batchCache));
+    if (update.hasBallots()) {
+      addedBallots.add(update.added);
     }
   }
 
@@ -182,7 +176,7 @@ final class BlockExecution {
         return;
       }
       BatchSummary batch = batches.getBatch(decision.height());
-      if (!ballots.hasRecords(batch.hash())) {
+      if (!ballots.hasBallots(batch.hash())) {
         removeBatch(batch);
       }
     }
@@ -192,6 +186,7 @@ final class BlockExecution {
     batches = batches.removeBatch(batch, () -> parent.getTerms(batch));
     previousBatches.add(batch);
     removedHeights.add(batch.height());
+    closedBatches.add(batch.hash());
     overlay.deleteRow(StateKeys.forBatch(batch.height()));
     overlay.deleteRow(StateKeys.forCarriedProposals(batch.height()));
     for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
@@ -252,7 +247,8 @@ final class BlockExecution {
         Collections.unmodifiableList(appender.entries),
         Collections.unmodifiableList(evaluator.decisions),
         opened.map(state::createView),
-        Collections.unmodifiableList(votedBatches),
+        Collections.unmodifiableList(addedBallots),
+        Collections.unmodifiableList(closedBatches),
         Collections.unmodifiableList(appender.nodes),
         nextSnapshot
             .map(next -> SnapshotChange.computeDifference(parent.epoch().snapshot(), next))

@@ -1,9 +1,11 @@
 package coop.cirrane.ledger.execution;
 
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -26,7 +28,8 @@ record BlockResult(
     List<Entry> entries,
     List<DecidedProposal> decisions,
     Optional<Batch> openedBatch,
-    List<Batch> votedBatches,
+    List<AddedBallots> addedBallots,
+    List<Digest> closedBatches,
     List<MerkleNode> merkleNodes,
     List<SnapshotChange> snapshotChanges,
     List<StateChange> stateChanges,

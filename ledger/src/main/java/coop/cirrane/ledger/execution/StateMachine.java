@@ -16,6 +16,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.BlockBuilder;
@@ -29,6 +30,8 @@ import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.v1.Version1Rules;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
@@ -178,12 +181,15 @@ public final class StateMachine implements Ledger {
     Digest ledgerId = getContext().genesis.ledgerId();
     long ballotCost =
         body.ballots().stream()
-            .flatMap(batch -> batch.records().stream())
-            .mapToLong(LedgerLimits::getVerificationCost)
-            .sum();
+                .flatMap(batch -> batch.records().stream())
+                .mapToLong(LedgerLimits::getVerificationCost)
+                .sum()
+            + body.ballotSets().size();
     return ballotCost <= LedgerLimits.MAX_BALLOT_COST
         && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
         && BatchBallots.verifyAll(scheme, epoch, body.ballots())
+        && body.ballotSets().stream().allMatch(set -> set.verify(scheme, epoch))
+        && body.lateBallots().stream().allMatch(record -> record.verify(scheme, epoch))
         && body.withdrawals().stream().allMatch(withdrawal -> withdrawal.verify(scheme, ledgerId))
         && body.rejoins().stream().allMatch(rejoin -> rejoin.verify(scheme, epoch))
         && body.evidence().stream().allMatch(evidence -> verifyEvidence(epoch, evidence));
@@ -230,5 +236,12 @@ public final class StateMachine implements Ledger {
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
     return getContext().store.readChain(fromHeight, maxByteCount);
+  }
+
+  @Override
+  public List<SignedClaim.OfBallots> readBallots(
+      long epochNumber, Digest openingHash, int signerIndex, BitSet positions) {
+    return new SignerBallotReader(getContext().store, openingHash, signerIndex, positions)
+        .readClaims(epochNumber);
   }
 }

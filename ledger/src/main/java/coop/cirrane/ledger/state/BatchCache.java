@@ -7,14 +7,15 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.tally.TallyRows;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +53,6 @@ public final class BatchCache {
           .weigher((Object _, Tally tally) -> tally.estimateByteCount())
           .build();
 
-  /** Requires that {@code batch} has open proposals. */
   BatchTerms getTerms(BatchSummary batch, Overlay overlay) {
     BatchTerms value = terms.getIfPresent(batch.hash());
     if (value == null) {
@@ -83,10 +83,13 @@ public final class BatchCache {
   Tally getTally(BatchSummary batch, Overlay overlay) {
     Tally tally = tallies.getIfPresent(batch.tallyKey());
     if (tally == null) {
-      tally =
-          new Tally(overlay.getEpoch(batch.tallyEpoch()).snapshot(), batch.header().batchSize());
+      Epoch epoch = overlay.getEpoch(batch.tallyEpoch());
+      tally = new Tally(epoch.snapshot(), batch.header().batchSize());
       for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
-        readRecords(batch, rowIndex, overlay).forEach(tally::addRecord);
+        TallyRows.applyRow(
+            tally,
+            overlay.getRequiredRow(StateKeys.forBallotRecords(batch.height(), rowIndex)),
+            epoch.isVersion1());
       }
       putTally(batch, tally);
     }
@@ -125,12 +128,6 @@ public final class BatchCache {
         decision = batches.decisionTimes().higher(decision)) {
       tallies.invalidate(batches.getBatch(decision.height()).tallyKey());
     }
-  }
-
-  static List<BallotRecord> readRecords(BatchSummary batch, int rowIndex, Overlay overlay) {
-    return ByteReader.decode(
-        overlay.getRequiredRow(StateKeys.forBallotRecords(batch.height(), rowIndex)),
-        reader -> reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BallotRecord::read));
   }
 
   private static List<SignedProposal> loadProposals(BatchSummary batch, Overlay overlay) {

@@ -7,6 +7,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.terms.OpenProposals;
 import coop.cirrane.ledger.v1.Version1OpenProposals;
@@ -108,9 +109,14 @@ public record BatchSummary(
     return open.count() > 0;
   }
 
-  public BatchSummary addRecordRow() {
-    return new BatchSummary(
-        header, hash, open, tallyEpoch, recordRowCount + 1, decidedAtMs, new Object());
+  /** See {@link Batch#getLoad}. */
+  public int getLoad() {
+    return Math.max(header.batchSize(), open.byteCount() / BallotLimits.PROPOSAL_BYTES_PER_LOAD);
+  }
+
+  /** Returns the batch with another tally, which {@code rowCount} rows hold. */
+  public BatchSummary withRecordRowCount(int rowCount) {
+    return new BatchSummary(header, hash, open, tallyEpoch, rowCount, decidedAtMs, new Object());
   }
 
   /** Completes a decoded row. */

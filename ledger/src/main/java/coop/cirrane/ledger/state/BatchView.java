@@ -1,13 +1,14 @@
 package coop.cirrane.ledger.state;
 
-import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.tally.Tally;
-import java.util.ArrayList;
+import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class BatchView implements Batch {
   private final BatchCache cache;
   private @Nullable List<SignedProposal> proposals;
   private @Nullable Tally tally;
+  private @Nullable BatchTerms terms;
 
   public BatchView(BatchSummary summary, Overlay overlay, BatchCache cache) {
     this.summary = summary;
@@ -67,12 +69,39 @@ public final class BatchView implements Batch {
   }
 
   @Override
-  public List<BallotRecord> getRecords() {
-    List<BallotRecord> records = new ArrayList<>();
-    for (int rowIndex = 0; rowIndex < summary.recordRowCount(); rowIndex++) {
-      records.addAll(BatchCache.readRecords(summary, rowIndex, overlay));
+  public long getRecordedWeight(int position, Choice choice) {
+    return getTally().getWeight(position, choice);
+  }
+
+  @Override
+  public long getDeadlineMs(int position) {
+    return getTerms().getDeadlineMs(position);
+  }
+
+  @Override
+  public long getFirstDeadlineMs() {
+    return summary.open().firstDeadlineMs();
+  }
+
+  @Override
+  public long getRequiredWeight(int position, Epoch epoch) {
+    long weight = 0;
+    for (String type : getTerms().getCategory(position).types()) {
+      weight = Math.max(weight, epoch.getRequiredWeight(epoch.getType(type)));
     }
-    return records;
+    return weight;
+  }
+
+  private BatchTerms getTerms() {
+    if (terms == null) {
+      terms = cache.getTerms(summary, overlay);
+    }
+    return terms;
+  }
+
+  @Override
+  public int getLoad() {
+    return summary.getLoad();
   }
 
   @Override

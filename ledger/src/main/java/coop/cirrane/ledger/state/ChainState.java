@@ -28,6 +28,7 @@ import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
+import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
@@ -348,6 +349,16 @@ public final class ChainState implements LedgerState {
 
   public List<SignedProposal> getProposals(BatchSummary batch) {
     return context.batchCache.getProposals(batch, overlay);
+  }
+
+  public SignerBudgets getSignerBudgets(long timestampMs) {
+    return new SignerBudgets(
+        epoch.snapshot(), overlay.getState(StateKeys.forSignerBudgets()), timestampMs);
+  }
+
+  @Override
+  public int getLateBallotSequence(int nodeIndex) {
+    return LateBallotCounts.read(overlay, epoch.snapshot(), nodeIndex);
   }
 
   public Tally getTally(BatchSummary batch) {

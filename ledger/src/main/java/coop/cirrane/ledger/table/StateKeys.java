@@ -30,6 +30,8 @@ public final class StateKeys {
   private static final byte REJOIN = 0x17;
   private static final byte SNAPSHOT = 0x18;
   private static final byte FAR_OPENED_LIST = 0x19;
+  private static final byte SIGNER_BUDGETS = 0x1d;
+  private static final byte LATE_BALLOT_COUNT = 0x1e;
   private static final byte BUDGETS = 0x1f;
 
   public static byte[] forCommittedStart() {
@@ -120,6 +122,14 @@ public final class StateKeys {
 
   public static byte[] forRejoin(String nodeId) {
     return startKey(REJOIN, nodeId).toBytes();
+  }
+
+  public static byte[] forSignerBudgets() {
+    return new byte[] {SIGNER_BUDGETS};
+  }
+
+  public static byte[] forLateBallotCount(String nodeId) {
+    return startKey(LATE_BALLOT_COUNT, nodeId).toBytes();
   }
 
   public static byte[] forSnapshot() {

@@ -3,6 +3,7 @@ package coop.cirrane.ledger.tally;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Attestation;
@@ -42,6 +43,14 @@ public final class Tally {
     vectorCount = original.vectorCount;
   }
 
+  int getNodeCount() {
+    return choicesByNode.length;
+  }
+
+  int getBatchSize() {
+    return blank.size();
+  }
+
   public ChoiceVector getChoices(int nodeIndex) {
     return choicesByNode[nodeIndex];
   }
@@ -57,9 +66,26 @@ public final class Tally {
 
   /** Counts the ballots of {@code record} at the positions that its signers have left blank. */
   public void addRecord(BallotRecord record) {
-    ChoiceVector choices = record.choices();
+    addSheet(listSigners(record), record.choices());
+  }
+
+  /** Counts the ballots of one node at the positions that it has left blank. */
+  public void addBallots(int nodeIndex, SparseChoices choices) {
+    ChoiceVector recorded = choicesByNode[nodeIndex];
+    int weight = snapshot.getWeight(nodeIndex);
+    choices.forEachBallot(
+        (position, choice) -> {
+          if (recorded.get(position) == Choice.BLANK) {
+            weights[4 * position + choice.ordinal()] += weight;
+          }
+        });
+    choicesByNode[nodeIndex] = choices.fillBlanksOf(recorded);
+    vectorCount++;
+  }
+
+  void addSheet(int[] signers, ChoiceVector choices) {
     long firstSheetWeight = 0;
-    for (int nodeIndex : listSigners(record)) {
+    for (int nodeIndex : signers) {
       int weight = snapshot.getWeight(nodeIndex);
       ChoiceVector recorded = choicesByNode[nodeIndex];
       if (!hasSheet(nodeIndex)) {

@@ -6,13 +6,11 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.api.OpenBallots;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
-import coop.cirrane.core.ballot.BallotProof;
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
@@ -170,11 +168,7 @@ final class OpenProposalRoutes {
 
   /** What the replica thread copies out of a batch. */
   private record OpenBatch(
-      Epoch epoch,
-      BlockHeader header,
-      List<SignedProposal> proposals,
-      int position,
-      List<BallotRecord> records) {}
+      Epoch epoch, BlockHeader header, List<SignedProposal> proposals, int position) {}
 
   private ApiResponse getTally(ApiRequest request) {
     Digest proposalId = request.getDigest("proposal_id");
@@ -191,6 +185,8 @@ final class OpenProposalRoutes {
                 () ->
                     ProposalRoutes.createAbsenceError(
                         archive, "proposal " + proposalId + " is not open and has no outcome"));
+    // The receipt comes last, so that its transitions reach the epoch of every late ballot.
+    List<LateBallot> lateBallots = archive.readLateBallots(ledgerIndex);
     Receipt receipt =
         archive.createReceipt(ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch);
     Epoch epoch = archive.findEpoch(receipt.entry().epoch()).orElseThrow();
@@ -205,9 +201,15 @@ final class OpenProposalRoutes {
                 receipt.proposal(),
                 receipt.entry(),
                 counted,
-                archive.readRecordedChoices(ledgerIndex)),
+                LateBallot.addLateChoices(
+                    counted,
+                    epoch.snapshot(),
+                    (Entry.Decision) receipt.entry().content(),
+                    lateBallots,
+                    number -> archive.findEpoch(number).orElseThrow())),
             receipt,
-            null));
+            null,
+            lateBallots));
   }
 
   private Optional<OpenBatch> findOpenBatch(LedgerState state, Digest proposalId) {
@@ -219,11 +221,7 @@ final class OpenProposalRoutes {
         found -> {
           Batch batch = found.batch().orElseThrow(OpenProposalRoutes::createEpochChangeError);
           return new OpenBatch(
-              state.epoch(),
-              batch.openingHeader(),
-              batch.proposals(),
-              found.position(),
-              batch.getRecords());
+              state.epoch(), batch.openingHeader(), batch.proposals(), found.position());
         });
   }
 
@@ -236,11 +234,8 @@ final class OpenProposalRoutes {
             position,
             new MerkleTree(Lists.transform(batch.proposals(), SignedProposal::id))
                 .proveInclusion(position),
-            batch.records().stream()
-                .filter(record -> record.choices().get(position) != Choice.BLANK)
-                .map(BallotProof.class::cast)
-                .toList(),
+            archive.readBallots(batch.header(), batch.epoch().number(), position),
             LedgerRoutes.readTransitions(archive, knownEpoch, batch.epoch().number()));
-    return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots);
+    return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots, List.of());
   }
 }

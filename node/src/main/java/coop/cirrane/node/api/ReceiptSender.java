@@ -1,10 +1,13 @@
 package coop.cirrane.node.api;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -32,6 +35,10 @@ final class ReceiptSender {
   private final Channel channel;
   private final BiConsumer<Digest, ApiError> refuse;
   private final Deque<Entry> unsentDecisions = new ArrayDeque<>();
+
+  /** The halves of bundles whose ballots were too large. */
+  private final Deque<Map<Long, Digest>> splitBundles = new ArrayDeque<>();
+
   private long knownEpoch;
   private boolean isBundleInFlight;
 
@@ -59,14 +66,16 @@ final class ReceiptSender {
   void discardDecisions() {
     services.subscriptionLimiter().release(clientAddress, unsentDecisions.size());
     unsentDecisions.clear();
+    splitBundles.clear();
   }
 
   private void sendNextBundle() {
-    if (isBundleInFlight || unsentDecisions.isEmpty()) {
+    if (isBundleInFlight || (unsentDecisions.isEmpty() && splitBundles.isEmpty())) {
       return;
     }
     isBundleInFlight = true;
-    Map<Long, Digest> proposalIdsByIndex = takeDecisions();
+    Map<Long, Digest> proposalIdsByIndex =
+        splitBundles.isEmpty() ? takeDecisions() : splitBundles.removeFirst();
     long epoch = knownEpoch;
     CompletableFuture.supplyAsync(
             () -> encodeBundle(List.copyOf(proposalIdsByIndex.keySet()), epoch),
@@ -76,6 +85,15 @@ final class ReceiptSender {
               if (failure == null) {
                 services.metrics().countReceipts(proposalIdsByIndex.size());
                 channel.writeAndFlush(message).addListener(_ -> finishBundle());
+              } else if (failure.getCause() instanceof BundleTooLargeException) {
+                for (List<Map.Entry<Long, Digest>> half :
+                    Lists.partition(
+                            List.copyOf(proposalIdsByIndex.entrySet()),
+                            Math.ceilDiv(proposalIdsByIndex.size(), 2))
+                        .reversed()) {
+                  splitBundles.addFirst(ImmutableMap.copyOf(half));
+                }
+                finishBundle();
               } else {
                 ApiError error =
                     new ApiError(ErrorCode.UNAVAILABLE, ApiErrors.fromFailure(failure).message());

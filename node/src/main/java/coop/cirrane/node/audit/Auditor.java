@@ -3,22 +3,26 @@ package coop.cirrane.node.audit;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
@@ -59,6 +63,7 @@ public final class Auditor implements Closeable {
 
   private final TaskWindow<Boolean> checks = new TaskWindow<>(pool, _ -> {});
   private long ballotCount;
+  private long lateBallotCount;
   private long offenseCount;
   private long decisionCount;
   private Report report;
@@ -71,6 +76,7 @@ public final class Auditor implements Closeable {
       long epoch,
       long decisionCount,
       long ballotCount,
+      long lateBallotCount,
       long offenseCount) {}
 
   private Auditor(
@@ -82,7 +88,7 @@ public final class Auditor implements Closeable {
     this.ledger = ledger;
     this.scratchStore = scratchStore;
     this.onExecuted = onExecuted;
-    report = new Report(0, 0, MerkleHashes.EMPTY_ROOT, 0, 0, 0, 0);
+    report = new Report(0, 0, MerkleHashes.EMPTY_ROOT, 0, 0, 0, 0, 0);
     Snapshot snapshot = ledger.getFinalizedState().epoch().snapshot();
     snapshot.members().forEach(member -> submitCheck(0, () -> member.verifyKey(scheme)));
     snapshot.nodes().forEach(node -> submitCheck(0, () -> node.verifyKeys(scheme)));
@@ -193,6 +199,7 @@ public final class Auditor implements Closeable {
     Epoch epoch = executed.epoch();
     ArchivedBlock expected = ArchivedBlock.create(executed, head);
     onExecuted.accept(executed, expected);
+    countBallots(block.getBody());
     ledger.commit(executed, head);
     submitCheck(
         block.getBodyByteCount(),
@@ -217,15 +224,7 @@ public final class Auditor implements Closeable {
         executed.entries().stream()
             .filter(entry -> entry.content() instanceof Entry.Offense)
             .count();
-    for (BatchBallots ballots : executed.block().getBody().ballots()) {
-      for (BallotRecord record : ballots.records()) {
-        int signerCount =
-            record.attestation() instanceof Attestation.Aggregate aggregate
-                ? aggregate.signers().size()
-                : 1;
-        ballotCount += (long) signerCount * record.choices().countBallots();
-      }
-    }
+
     BlockHeader header = executed.block().header();
     report =
         new Report(
@@ -235,7 +234,34 @@ public final class Auditor implements Closeable {
             header.epoch(),
             decisionCount,
             ballotCount,
+            lateBallotCount,
             offenseCount);
+  }
+
+  /** Requires that the finalized state is the parent of the body's block. */
+  private void countBallots(BlockBody body) {
+    for (BatchBallots ballots : body.ballots()) {
+      for (BallotRecord record : ballots.records()) {
+        countLeaf(
+            new BallotLeaf(ballots.openingHash(), SparseChoices.of(record.choices())),
+            record.attestation().streamSigners().count());
+      }
+    }
+    body.ballotSets().forEach(set -> set.leaves().forEach(leaf -> countLeaf(leaf, 1)));
+    for (LateBallots record : body.lateBallots()) {
+      ballotCount += record.items().size();
+      lateBallotCount += record.items().size();
+    }
+  }
+
+  private void countLeaf(BallotLeaf leaf, long signerCount) {
+    Batch batch = ledger.getFinalizedState().findBatch(leaf.openingHash()).orElse(null);
+    if (batch != null && leaf.fitsBatchSize(batch.size())) {
+      ballotCount += signerCount * leaf.choices().countBallots();
+      leaf.choices()
+          .forEachBallot(
+              (position, _) -> lateBallotCount += batch.isDecided(position) ? signerCount : 0);
+    }
   }
 
   private void submitCheck(int byteCount, Runnable task) {

@@ -9,6 +9,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
@@ -38,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -118,6 +120,10 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
                 Optional.ofNullable(spilledBlocks.getState(Longs.toByteArray(height)))
                     .map(bytes -> ByteReader.decode(bytes, Block::read)));
   }
+
+  /** An audit keeps no history. */
+  @Override
+  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {}
 
   @Override
   public Optional<Head> findLatestHead() {

@@ -27,9 +27,7 @@ final class BlockIndexer {
   private long postedChunk = -1;
 
   List<StateChange> createRows(ArchivedBlock archived, ExecutedBlock executed) {
-    List<StateChange> rows = new ArrayList<>();
-    listBatchKeys(archived)
-        .forEach(key -> rows.add(new StateChange.Put(key, IndexKeys.EMPTY_VALUE)));
+    List<StateChange> rows = BallotIndex.createRows(executed);
     archived.findTransition().ifPresent(transition -> rows.add(createRow(transition)));
     for (MerkleNode node : executed.merkleNodes()) {
       if (node.level() >= MIN_STORED_LEVEL) {
@@ -62,20 +60,6 @@ final class BlockIndexer {
             EntriesRow.create(tags, executed.state().getOldestReferencedHeight(), archived.height())
                 .value()));
     return rows;
-  }
-
-  static List<byte[]> listBatchKeys(ArchivedBlock archived) {
-    List<byte[]> keys = new ArrayList<>();
-    if (archived.header().batchSize() > 0) {
-      keys.add(IndexKeys.forBatchBlock(archived.block().hash(), archived.height()));
-    }
-    archived
-        .block()
-        .getBody()
-        .ballots()
-        .forEach(
-            ballots -> keys.add(IndexKeys.forBatchBlock(ballots.openingHash(), archived.height())));
-    return keys;
   }
 
   static StateChange createRow(MerkleNode node) {

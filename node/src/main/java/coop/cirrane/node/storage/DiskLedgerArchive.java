@@ -5,7 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.api.EntryBallots;
-import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.api.LateBallot;
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -15,17 +16,17 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleTree;
-import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,28 +34,31 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
 final class DiskLedgerArchive implements LedgerArchive {
   private static final int MAX_CACHED_BATCH_COUNT = 8;
   private static final int MAX_CACHED_AGE_BLOCKS = 64;
+  private static final long MAX_BUNDLE_BALLOT_BYTES = 4 << 20;
 
   private final DiskLedgerStore store;
   private final Ledger ledger;
+  private final BallotReader ballotReader;
 
-  /** Lets the bundles that follow one commit share the batch's tree and records. */
-  private final Cache<BatchKey, BatchProofs> recentBatches =
+  /** Lets the bundles that follow one commit share the batch's tree. */
+  private final Cache<Digest, BatchProofs> recentBatches =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_BATCH_COUNT).build();
 
-  private record BatchKey(Digest openingHash, long decidingHeight) {}
+  /** A carried batch has decisions in several epochs, each with its own ballots. */
+  private record GroupKey(Digest openingHash, long epoch) {}
 
-  private record BatchProofs(ArchivedBlock opening, MerkleTree tree, List<BallotRecord> records) {}
+  private record BatchProofs(ArchivedBlock opening, MerkleTree tree) {}
 
   DiskLedgerArchive(DiskLedgerStore store, Ledger ledger) {
     this.store = store;
     this.ledger = ledger;
+    ballotReader = new BallotReader(store);
   }
 
   @Override
@@ -156,44 +160,51 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public ChoiceVector readRecordedChoices(long ledgerIndex) {
+    return createLateReader(ledgerIndex).getRecordedChoices();
+  }
+
+  @Override
+  public List<LateBallot> readLateBallots(long ledgerIndex) {
+    return createLateReader(ledgerIndex).listLateBallots();
+  }
+
+  private LateBallotReader createLateReader(long ledgerIndex) {
     EntryReader reader = new EntryReader(store);
-    Entry entry = getDecisionEntry(reader, ledgerIndex, getLedgerSize());
-    Entry.Decision decision = (Entry.Decision) entry.content();
-    ArchivedBlock opening = reader.getOpeningBlock(decision.openingHash());
-    return BallotColumn.count(
-            getSnapshot(entry.epoch()),
-            reader.readRecords(opening, Long.MAX_VALUE),
-            decision.position(),
-            Long.MAX_VALUE)
-        .choicesByNode();
+    return createLateReader(reader, getDecisionEntry(reader, ledgerIndex, getLedgerSize()));
+  }
+
+  private LateBallotReader createLateReader(EntryReader reader, Entry entry) {
+    return new LateBallotReader(
+        store,
+        reader,
+        ballotReader,
+        number ->
+            findEpoch(number)
+                .orElseThrow(
+                    () -> new HistoryUnavailableException("epoch " + number + " is just starting")),
+        entry);
+  }
+
+  @Override
+  public List<BallotProof> readBallots(BlockHeader opening, long epochNumber, int position) {
+    return ballotReader
+        .collectBallots(
+            opening, getSnapshot(epochNumber), Map.of(position, Long.MAX_VALUE), Long.MAX_VALUE)
+        .getProofs();
   }
 
   @Override
   public Map<Long, EntryBallots> readBallots(List<Entry> entries) {
     Map<Long, EntryBallots> ballotsByIndex = new HashMap<>();
     EntryReader reader = new EntryReader(store);
-    Map<Digest, List<Entry>> entriesByBatch =
-        entries.stream()
-            .filter(entry -> entry.content() instanceof Entry.Decision)
-            .collect(
-                Collectors.groupingBy(
-                    entry -> ((Entry.Decision) entry.content()).openingHash(),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    entriesByBatch.forEach(
-        (openingHash, decisions) -> {
-          var records = reader.readRecords(reader.getOpeningBlock(openingHash), Long.MAX_VALUE);
-          for (Entry entry : decisions) {
-            Entry.Decision decision = (Entry.Decision) entry.content();
-            Snapshot snapshot = getSnapshot(entry.epoch());
-            ballotsByIndex.put(
-                entry.index(),
-                EntryBallots.create(
-                    BallotColumn.count(snapshot, records, decision).choicesByNode(),
-                    BallotColumn.count(snapshot, records, decision.position(), Long.MAX_VALUE)
-                        .choicesByNode()));
-          }
-        });
+    for (Entry entry : entries) {
+      if (entry.content() instanceof Entry.Decision) {
+        LateBallotReader ballots = createLateReader(reader, entry);
+        ballotsByIndex.put(
+            entry.index(),
+            EntryBallots.create(ballots.getCountedChoices(), ballots.getRecordedChoices()));
+      }
+    }
     return ballotsByIndex;
   }
 
@@ -229,54 +240,56 @@ final class DiskLedgerArchive implements LedgerArchive {
           reader.computeRoot(header.ledgerSize()).equals(header.ledgerRoot()),
           "the head's ledger_root is not that of this ledger");
     }
-    Map<Digest, List<Entry>> entriesByBatch = new LinkedHashMap<>();
+    Map<GroupKey, List<Entry>> entriesByBatch = new LinkedHashMap<>();
     long firstEpoch = Math.min(knownEpoch, header.epoch());
     for (long ledgerIndex : ledgerIndexes.stream().sorted().toList()) {
       Entry entry = getDecisionEntry(reader, ledgerIndex, header.ledgerSize());
       entriesByBatch
-          .computeIfAbsent(((Entry.Decision) entry.content()).openingHash(), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              new GroupKey(((Entry.Decision) entry.content()).openingHash(), entry.epoch()),
+              _ -> new ArrayList<>())
           .add(entry);
       firstEpoch = entry.epoch() < knownEpoch ? 0 : firstEpoch;
     }
     List<ReceiptBundle.Group> groups = new ArrayList<>();
-    entriesByBatch.forEach(
-        (openingHash, entries) ->
-            groups.add(createGroup(reader, openingHash, entries, header.ledgerSize())));
+    long freeByteCount = ledgerIndexes.size() == 1 ? Long.MAX_VALUE : MAX_BUNDLE_BALLOT_BYTES;
+    for (Map.Entry<GroupKey, List<Entry>> group : entriesByBatch.entrySet()) {
+      BatchProofs batch = getBatchProofs(reader, group.getKey().openingHash());
+      Map<Integer, Long> lastHeightsByPosition = new HashMap<>();
+      List<ReceiptBundle.Item> items = new ArrayList<>();
+      for (Entry entry : group.getValue()) {
+        int position = ((Entry.Decision) entry.content()).position();
+        lastHeightsByPosition.put(position, reader.getBlockOfEntry(entry.index()).height());
+        items.add(
+            new ReceiptBundle.Item(
+                batch.opening().getProposal(position),
+                batch.tree().proveInclusion(position),
+                entry,
+                reader.proveInclusion(entry.index(), header.ledgerSize())));
+      }
+      BallotCollector ballots =
+          ballotReader.collectBallots(
+              batch.opening().header(),
+              getSnapshot(group.getKey().epoch()),
+              lastHeightsByPosition,
+              freeByteCount);
+      freeByteCount -= ballots.getByteCount();
+      groups.add(new ReceiptBundle.Group(batch.opening().header(), ballots.getProofs(), items));
+    }
     return new ReceiptBundle(readTransitions(firstEpoch, header.epoch()), head, groups);
   }
 
-  private ReceiptBundle.Group createGroup(
-      EntryReader reader, Digest openingHash, List<Entry> entries, long ledgerSize) {
-    BatchKey key =
-        new BatchKey(openingHash, reader.getBlockOfEntry(entries.getLast().index()).height());
-    BatchProofs batch = recentBatches.getIfPresent(key);
+  private BatchProofs getBatchProofs(EntryReader reader, Digest openingHash) {
+    BatchProofs batch = recentBatches.getIfPresent(openingHash);
     if (batch == null) {
       ArchivedBlock opening = reader.getOpeningBlock(openingHash);
-      batch =
-          new BatchProofs(
-              opening, opening.buildBatchTree(), reader.readRecords(opening, key.decidingHeight()));
+      batch = new BatchProofs(opening, opening.buildBatchTree());
       // Each young collection copies the cached blocks, and an old batch is rarely read twice.
-      if (store.getManifest().tip().height() - key.decidingHeight() < MAX_CACHED_AGE_BLOCKS) {
-        recentBatches.put(key, batch);
+      if (store.getManifest().tip().height() - opening.height() < MAX_CACHED_AGE_BLOCKS) {
+        recentBatches.put(openingHash, batch);
       }
     }
-    Snapshot snapshot = getSnapshot(batch.opening().header().epoch());
-    BitSet countedRecords = new BitSet();
-    List<ReceiptBundle.Item> items = new ArrayList<>();
-    for (Entry entry : entries) {
-      Entry.Decision decision = (Entry.Decision) entry.content();
-      countedRecords.or(BallotColumn.count(snapshot, batch.records(), decision).countedRecords());
-      items.add(
-          new ReceiptBundle.Item(
-              batch.opening().getProposal(decision.position()),
-              batch.tree().proveInclusion(decision.position()),
-              entry,
-              reader.proveInclusion(entry.index(), ledgerSize)));
-    }
-    return new ReceiptBundle.Group(
-        batch.opening().header(),
-        BallotColumn.selectRecords(batch.records(), countedRecords),
-        items);
+    return batch;
   }
 
   private static Entry getDecisionEntry(EntryReader reader, long ledgerIndex, long ledgerSize) {

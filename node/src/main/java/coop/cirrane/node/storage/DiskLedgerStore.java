@@ -10,6 +10,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -270,6 +272,17 @@ public final class DiskLedgerStore implements LedgerStore {
                   + " is damaged, and the ledger state needs it; a restart keeps the blocks before it and fetches the others from peers"));
     }
     return archived.map(ArchivedBlock::block);
+  }
+
+  @Override
+  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
+    BallotIndex.scanHeights(
+        index,
+        filter,
+        fromHeight,
+        manifest.tip().height() + 1,
+        height ->
+            findArchivedBlock(height).map(ArchivedBlock::block).map(visitor::test).orElse(true));
   }
 
   Optional<ArchivedBlock> findArchivedBlock(long height) {

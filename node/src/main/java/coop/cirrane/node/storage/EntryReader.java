@@ -1,16 +1,16 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleNodeSource;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.MerkleNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -122,52 +122,29 @@ final class EntryReader implements MerkleNodeSource {
 
   ArchivedBlock getOpeningBlock(Digest openingHash) {
     if (openingBlock == null || !openingBlock.block().hash().equals(openingHash)) {
-      openingBlock =
-          listBatchHeights(openingHash, Long.MAX_VALUE - 1).stream()
-              .map(this::getBlock)
-              .filter(archived -> archived.block().hash().equals(openingHash))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new HistoryUnavailableException(
-                          "the block that opened batch "
-                              + openingHash
-                              + " is not held by this node"));
+      openingBlock = findOpeningBlock(openingHash);
     }
     return openingBlock;
   }
 
-  /**
-   * Returns the records that the blocks up to {@code lastHeight} hold for a batch, in chain order.
-   */
-  List<BallotRecord> readRecords(ArchivedBlock opening, long lastHeight) {
-    Manifest manifest = store.getManifest();
-    if (opening.height() <= manifest.getLastMissing().height()
-        && lastHeight > manifest.getContiguous().height()) {
+  private ArchivedBlock findOpeningBlock(Digest openingHash) {
+    BitSet positions = new BitSet();
+    positions.set(0);
+    List<ArchivedBlock> found = new ArrayList<>();
+    BallotIndex.scanHeights(
+        store.getIndex(),
+        AddedBallots.forPositions(openingHash, positions),
+        0,
+        store.getManifest().tip().height() + 1,
+        height -> {
+          ArchivedBlock archived = getBlock(height);
+          return !(archived.block().hash().equals(openingHash) && found.add(archived));
+        });
+    if (found.isEmpty()) {
       throw new HistoryUnavailableException(
-          "the blocks after " + manifest.getContiguous().height() + " are not backfilled yet");
+          "the block that opened batch " + openingHash + " is not held by this node");
     }
-    List<BallotRecord> records = new ArrayList<>();
-    for (long height : listBatchHeights(opening.block().hash(), lastHeight)) {
-      for (BatchBallots ballots : getBlock(height).block().getBody().ballots()) {
-        if (ballots.openingHash().equals(opening.block().hash())) {
-          records.addAll(ballots.records());
-        }
-      }
-    }
-    return records;
-  }
-
-  private List<Long> listBatchHeights(Digest openingHash, long lastHeight) {
-    List<Long> heights = new ArrayList<>();
-    long endHeight = Math.min(lastHeight, store.getManifest().tip().height()) + 1;
-    store
-        .getIndex()
-        .scanState(
-            IndexKeys.forBatchBlock(openingHash, 0),
-            IndexKeys.forBatchBlock(openingHash, endHeight),
-            (key, _) -> heights.add(IndexKeys.readLastLong(key)));
-    return heights;
+    return found.getFirst();
   }
 
   @Override

@@ -181,7 +181,7 @@ final class HistoryPruner {
   }
 
   private void deleteRows(ArchivedBlock archived) {
-    List<byte[]> keys = BlockIndexer.listBatchKeys(archived);
+    List<byte[]> keys = BallotIndex.listKeys(archived.block());
     for (Entry entry : archived.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         keys.add(IndexKeys.forProposal(decision.proposalId()));

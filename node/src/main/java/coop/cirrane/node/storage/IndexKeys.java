@@ -35,6 +35,11 @@ final class IndexKeys {
     return createKey('B', openingHash.word0(), height);
   }
 
+  /** Names a block with a late ballot on a proposal. */
+  static byte[] forLateBallot(Digest proposalId, long epoch, long signerIndex, long height) {
+    return createKey('D', proposalId.word0(), proposalId.word1(), epoch, signerIndex, height);
+  }
+
   static byte[] forMerkleNode(int level, long index) {
     return createKey('N', level, index);
   }

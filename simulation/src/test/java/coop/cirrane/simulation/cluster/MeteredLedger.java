@@ -5,12 +5,16 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
@@ -73,5 +77,11 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
     return ledger.readChain(fromHeight, maxByteCount);
+  }
+
+  @Override
+  public List<SignedClaim.OfBallots> readBallots(
+      long epochNumber, Digest openingHash, int signerIndex, BitSet positions) {
+    return ledger.readBallots(epochNumber, openingHash, signerIndex, positions);
   }
 }

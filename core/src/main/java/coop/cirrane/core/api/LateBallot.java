@@ -1,0 +1,79 @@
+package coop.cirrane.core.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A signed ballot that the chain recorded after the outcome. Exactly one form is present.
+ *
+ * @param epoch the epoch under whose snapshot it is signed
+ * @param ballot a sheet or a leaf, from while the batch still accepted ballots
+ */
+public record LateBallot(long epoch, @Nullable BallotProof ballot, @Nullable LateBallots record) {
+  public LateBallot {
+    checkArgument(
+        (ballot == null) != (record == null), "exactly one of ballot and record must be present");
+  }
+
+  /**
+   * Returns {@code counted} with each node's first late choice in place of a blank. Both vectors
+   * have one choice per node of {@code snapshot}.
+   */
+  public static ChoiceVector addLateChoices(
+      ChoiceVector counted,
+      Snapshot snapshot,
+      Entry.Decision decision,
+      List<LateBallot> ballots,
+      LongFunction<Epoch> getEpoch) {
+    ChoiceVector.Builder choices = new ChoiceVector.Builder(counted);
+    for (LateBallot late : ballots) {
+      Snapshot signingSnapshot = getEpoch.apply(late.epoch).snapshot();
+      Choice choice = late.getChoice(decision);
+      late.streamSigners()
+          .map(signerIndex -> snapshot.indexOf(signingSnapshot.getNode(signerIndex).nodeId()))
+          .filter(nodeIndex -> nodeIndex >= 0)
+          .forEach(nodeIndex -> choices.set(nodeIndex, choice));
+    }
+    return choices.build();
+  }
+
+  /** Returns whether this is a validly signed ballot on {@code decision}. */
+  public boolean verify(
+      SignatureScheme scheme, Epoch signingEpoch, Entry.Decision decision, int batchSize) {
+    boolean isSigned =
+        ballot != null
+            ? ballot.fitsBatchSize(batchSize)
+                && ballot.verify(scheme, signingEpoch, decision.openingHash())
+            : requireNonNull(record).verify(scheme, signingEpoch);
+    return isSigned && getChoice(decision) != Choice.BLANK;
+  }
+
+  private Choice getChoice(Entry.Decision decision) {
+    return ballot != null
+        ? ballot.getChoice(decision.position())
+        : requireNonNull(record).items().stream()
+            .filter(item -> item.proposalId().equals(decision.proposalId()))
+            .map(LateBallots.Item::choice)
+            .findFirst()
+            .orElse(Choice.BLANK);
+  }
+
+  private IntStream streamSigners() {
+    return ballot != null
+        ? ballot.attestation().streamSigners()
+        : IntStream.of(requireNonNull(record).signerIndex());
+  }
+}

@@ -1,0 +1,145 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.api.LateBallot;
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.receipt.BallotColumn;
+import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.BallotCollector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the ballots that the chain recorded on one proposal after its outcome. Not thread-safe. */
+final class LateBallotReader {
+  private final DiskLedgerStore store;
+  private final BallotReader ballotReader;
+  private final LongFunction<Epoch> getEpoch;
+  private final EntryReader entryReader;
+  private final Entry entry;
+  private final Entry.Decision decision;
+  private final ArchivedBlock opening;
+  private final long decidingHeight;
+
+  /** A block's sheets and leaves precede its late records. */
+  private final NavigableMap<Long, List<LateBallot>> ballotsByHeight = new TreeMap<>();
+
+  private final List<BallotProof> countedBallots = new ArrayList<>();
+
+  LateBallotReader(
+      DiskLedgerStore store,
+      EntryReader entryReader,
+      BallotReader ballotReader,
+      LongFunction<Epoch> getEpoch,
+      Entry entry) {
+    this.store = store;
+    this.ballotReader = ballotReader;
+    this.getEpoch = getEpoch;
+    this.entry = entry;
+    this.entryReader = entryReader;
+    decision = (Entry.Decision) entry.content();
+    opening = entryReader.getOpeningBlock(decision.openingHash());
+    decidingHeight = entryReader.getBlockOfEntry(entry.index()).height();
+    readBatchBallots();
+    readLateRecords();
+  }
+
+  /** Returns the late ballots in chain order: per epoch and form, each signer's first. */
+  List<LateBallot> listLateBallots() {
+    return ballotsByHeight.values().stream().flatMap(List::stream).toList();
+  }
+
+  ChoiceVector getCountedChoices() {
+    return BallotColumn.count(getEpoch.apply(entry.epoch()).snapshot(), countedBallots, decision)
+        .choicesByNode();
+  }
+
+  /** Returns each node's first choice, counted or late. */
+  ChoiceVector getRecordedChoices() {
+    Snapshot snapshot = getEpoch.apply(entry.epoch()).snapshot();
+    return LateBallot.addLateChoices(
+        getCountedChoices(), snapshot, decision, listLateBallots(), getEpoch);
+  }
+
+  /** A batch that a boundary carried over takes late ballots in the later epochs too. */
+  private void readBatchBallots() {
+    for (long epoch = entry.epoch(); epoch >= 0; ) {
+      BallotCollector collector =
+          ballotReader.collectBallots(
+              opening.header(),
+              getEpoch.apply(epoch).snapshot(),
+              Map.of(decision.position(), Long.MAX_VALUE),
+              Long.MAX_VALUE);
+      for (int index = 0; index < collector.getProofs().size(); index++) {
+        BallotProof proof = collector.getProofs().get(index);
+        long height = collector.getHeights().get(index);
+        if (height > decidingHeight) {
+          addBallot(height, new LateBallot(epoch, proof, null));
+        } else {
+          countedBallots.add(proof);
+        }
+      }
+      long[] nextEpoch = {-1};
+      store.scanBallotBlocks(
+          collector.createFilter(),
+          store.getFirstHeight(epoch + 1),
+          block -> {
+            nextEpoch[0] = block.header().epoch();
+            return false;
+          });
+      epoch = nextEpoch[0];
+    }
+  }
+
+  /** Seeks past a signer's further rows, so that repeating a late ballot slows no reader. */
+  private void readLateRecords() {
+    Digest proposalId = decision.proposalId();
+    long deadlineMs = opening.getProposal(decision.position()).proposal().deadlineMs();
+    byte[] endKey = IndexKeys.forLateBallot(proposalId, Long.MAX_VALUE, 0, 0);
+    byte[] key = findKey(IndexKeys.forLateBallot(proposalId, entry.epoch(), 0, 0), endKey);
+    while (key != null) {
+      ByteBuffer suffix = ByteBuffer.wrap(key, key.length - 3 * Long.BYTES, 3 * Long.BYTES);
+      long epoch = suffix.getLong();
+      long signerIndex = suffix.getLong();
+      long height = suffix.getLong();
+      boolean isLate = height > decidingHeight;
+      if (isLate) {
+        Block block = entryReader.getBlock(height).block();
+        block.getBody().lateBallots().stream()
+            .filter(
+                record ->
+                    block.header().timestampMs() <= deadlineMs
+                        && record.signerIndex() == signerIndex
+                        && record.items().stream()
+                            .anyMatch(item -> item.proposalId().equals(proposalId)))
+            .findFirst()
+            .ifPresent(record -> addBallot(height, new LateBallot(epoch, null, record)));
+      }
+      key =
+          findKey(
+              IndexKeys.forLateBallot(
+                  proposalId, epoch, signerIndex + (isLate ? 1 : 0), decidingHeight + 1),
+              endKey);
+    }
+  }
+
+  private byte @Nullable [] findKey(byte[] fromKey, byte[] endKey) {
+    List<byte[]> keys = new ArrayList<>();
+    store.getIndex().scanState(fromKey, endKey, (key, _) -> !keys.add(key));
+    return keys.isEmpty() ? null : keys.getFirst();
+  }
+
+  private void addBallot(long height, LateBallot ballot) {
+    ballotsByHeight.computeIfAbsent(height, _ -> new ArrayList<>()).add(ballot);
+  }
+}

@@ -1,0 +1,180 @@
+package coop.cirrane.node.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.api.LateBallot;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.BundleTooLargeException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BallotArchiveTest {
+  @TempDir private Path directory;
+
+  private final TestNetwork network = TestNetwork.createModelled(20, 20, 20, 20, 10, 5, 5);
+
+  private LedgerStorage openStorage(TestNetwork storedNetwork) throws IOException {
+    return LedgerStorage.open(
+        directory,
+        storedNetwork.genesis(),
+        storedNetwork.scheme(),
+        failure -> {
+          throw failure;
+        });
+  }
+
+  private static Digest openRules(TestChain chain, int count) {
+    return chain.openBatch(
+        Stream.generate(() -> chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"))
+            .limit(count)
+            .toArray(SignedProposal[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void provesDecisionsFromRandomSetsAndSheetsOfEquivocatingNodes(long seed) throws IOException {
+    Random random = new Random(seed);
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      List<Digest> batches = Stream.generate(() -> openRules(chain, 40)).limit(5).toList();
+
+      while (chain.getState().getOpenProposalCount() > 0) {
+        chain.advanceTime(50);
+        chain.commitBlock(
+            builder -> {
+              Digest batch = batches.get(random.nextInt(5));
+              builder.addBallots(
+                  batch,
+                  chain.signSheet(
+                      batch, drawChoices(random), random.nextInt(3), 3 + random.nextInt(4)));
+              for (int count = 0; count < 4; count++) {
+                Map<Digest, String> leaves = new HashMap<>(Map.of(Digest.ZERO, "y"));
+                batches.forEach(
+                    hash ->
+                        leaves.put(
+                            hash, drawChoices(random) + (random.nextInt(9) == 0 ? "y" : "")));
+                builder.addBallotSet(chain.signSet(random.nextInt(7), leaves));
+              }
+            });
+      }
+    }
+    try (LedgerStorage storage = openStorage(network)) {
+      LedgerArchive archive = storage.getArchive();
+      Head head = archive.findLatestHead().orElseThrow();
+      ReceiptBundle bundle =
+          archive.createBundle(LongStream.range(0, 200).boxed().toList(), head, 0);
+      CodecAssertions.assertRoundTrip(bundle, ReceiptBundle::read, random);
+      for (VerifiedReceipt receipt :
+          new ReceiptVerifier(network.scheme(), network.genesis()).verify(bundle)) {
+        assertEquals(archive.createReceipt(receipt.entry().index(), head, 0), receipt.toReceipt());
+      }
+    }
+  }
+
+  private static String drawChoices(Random random) {
+    int certainPosition = random.nextInt(40);
+    return IntStream.range(0, 40)
+        .mapToObj(
+            position ->
+                position == certainPosition || random.nextInt(8) == 0
+                    ? String.valueOf("yyyyyyna".charAt(random.nextInt(8)))
+                    : "-")
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void readsEachNodesFirstLateChoiceBetweenTheOutcomeAndTheDeadline() throws IOException {
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      Digest batch = openRules(chain, 1);
+      Digest proposalId =
+          chain.getState().findBatch(batch).orElseThrow().proposals().getFirst().id();
+      recordLateChoice(chain, 5, proposalId, Choice.YES); // Before the outcome.
+      chain.vote(batch, "y", 0, 1, 2, 3);
+      chain.recordSets(chain.signSet(4, Map.of(batch, "n")));
+      chain.advanceTime(60_000);
+      recordLateChoice(chain, 0, proposalId, Choice.NO); // Counted as yes.
+      recordLateChoice(chain, 4, proposalId, Choice.YES);
+      recordLateChoice(chain, 5, proposalId, Choice.ABSTAIN);
+      recordLateChoice(chain, 5, proposalId, Choice.NO);
+      chain.advanceTime(1);
+      recordLateChoice(chain, 6, proposalId, Choice.NO); // After the deadline.
+
+      assertEquals("yyyyna-", storage.getArchive().readRecordedChoices(0).toString());
+      Entry.Decision decision =
+          (Entry.Decision) storage.getArchive().readEntries(0, 1).getFirst().content();
+      assertEquals(0, decision.noWeight());
+      for (LateBallot late : storage.getArchive().readLateBallots(0)) {
+        assertTrue(late.verify(network.scheme(), chain.getState().epoch(), decision, 1));
+        assertEquals(
+            late, Json.MAPPER.treeToValue(Json.MAPPER.valueToTree(late), LateBallot.class));
+      }
+    }
+  }
+
+  private void recordLateChoice(TestChain chain, int nodeIndex, Digest proposalId, Choice choice) {
+    LedgerState state = chain.getState();
+    LateBallots record =
+        network.signLateBallots(
+            state.epoch(), nodeIndex, state.getLateBallotSequence(nodeIndex), proposalId, choice);
+    chain.commitBlock(builder -> assertTrue(builder.addLateBallots(record)));
+  }
+
+  @Test
+  void refusesABundleWhoseBallotsAreTooLargeButNeverOneReceipt() throws IOException {
+    TestNetwork large =
+        TestNetwork.createModelled(IntStream.generate(() -> 1).limit(600).toArray());
+    try (LedgerStorage storage = openStorage(large)) {
+      TestChain chain = new TestChain(large, storage.getStore());
+      Digest batch = openRules(chain, 200);
+      for (int position = 0; position < 200; position++) {
+        Map<Digest, String> leaves = Map.of(batch, "-".repeat(position) + "y");
+        chain.advanceTime(200);
+        chain.recordSets(
+            IntStream.range(0, 402)
+                .mapToObj(node -> chain.signSet(node, leaves))
+                .toArray(BallotSet[]::new));
+      }
+      LedgerArchive archive = storage.getArchive();
+      Head head = archive.findLatestHead().orElseThrow();
+      assertThrows(
+          BundleTooLargeException.class,
+          () -> archive.createBundle(LongStream.range(0, 200).boxed().toList(), head, 0));
+      assertEquals(
+          100,
+          new ReceiptVerifier(large.scheme(), large.genesis())
+              .verify(archive.createBundle(LongStream.range(0, 100).boxed().toList(), head, 0))
+              .size());
+    }
+  }
+}
