@@ -3,11 +3,12 @@ import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { escapeText } from "../src/text.js";
 
-const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [--json]
+const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [--votes] [--json]
 Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
   --genesis FILE      The genesis file.
   --head FILE         Require that the ledger of this head holds what FILE proves.
   --consistency FILE  The proof that links the head of FILE to a later --head.
+  --votes             For a receipt, also print each node's counted ballot.
   --json              Print the result as one JSON value.
 Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad or missing input; 3 the verifier could not run.`;
 const EXIT_INVALID = 1;
@@ -48,7 +49,11 @@ function parseFile(path, parse) {
  * @param {boolean} isJson
  */
 function printResult(result, isJson) {
-  const lines = Object.entries(result).map(([name, value]) => `${name}: ${escapeText(value)}`);
+  const lines = Object.entries(result).flatMap(([name, value]) =>
+    Array.isArray(value) && typeof value[0] === "object"
+      ? [`${name}:`, ...value.map((row) => `  ${escapeText(JSON.stringify(row))}`)]
+      : [`${name}: ${escapeText(value ?? "-")}`],
+  );
   console.log(isJson ? JSON.stringify(result, null, 2) : lines.join("\n"));
 }
 
@@ -59,6 +64,7 @@ function runCommand() {
       genesis: { type: "string" },
       head: { type: "string" },
       consistency: { type: "string" },
+      votes: { type: "boolean" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
@@ -72,7 +78,10 @@ function runCommand() {
   if (values.consistency !== undefined && !head) throw new FormatError("--consistency requires --head");
   const link = values.consistency === undefined ? undefined : parseFile(values.consistency, parseConsistencyProof);
   const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head, link));
-  printResult({ valid: true, ledger_id: genesis.ledgerId, ...result }, Boolean(values.json));
+  /** @type {Record<string, unknown>} */
+  const report = { valid: true, ledger_id: genesis.ledgerId, ...result };
+  if (!values.votes) delete report.votes;
+  printResult(report, Boolean(values.json));
 }
 
 try {

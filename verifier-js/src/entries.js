@@ -1,3 +1,4 @@
+import { CHOICES } from "./codec.js";
 import { checkProof } from "./errors.js";
 import { ENTRY, EVIDENCE, hashTagged } from "./formats.js";
 import { verifyHead } from "./head.js";
@@ -12,13 +13,24 @@ import { computeProposalId } from "./proposal.js";
  */
 export function verifyEntries(genesis, { entries, proof }) {
   const head = verifyHead(genesis, proof);
-  entries.forEach(({ entry, proposal, evidence, inclusion_path }, position) => {
+  entries.forEach(({ entry, proposal, evidence, inclusion_path, ballots }, position) => {
     const proposalId = proposal && computeProposalId(proposal);
     const evidenceHash = evidence && hashTagged("evidence", EVIDENCE.encode(evidence));
     checkProof(
       proposalId === (entry.kind === "decision" ? entry.proposal_id : undefined) &&
         evidenceHash === (entry.kind === "offense" ? entry.evidence_hash : undefined),
       `entry ${entry.index} does not name its proposal or evidence`,
+    );
+    checkProof(
+      !ballots ||
+        (entry.kind === "decision" && hashTagged("ballots", CHOICES.encode(ballots.counted)) === entry.ballots_hash),
+      `the counted ballots do not give the ballots_hash of entry ${entry.index}`,
+    );
+    checkProof(
+      !ballots ||
+        (ballots.late.length === ballots.counted.length &&
+          [...ballots.late].every((choice, index) => choice === "-" || ballots.counted[index] === "-")),
+      `entry ${entry.index} does not have at most one ballot per node`,
     );
     const leaf = ENTRY.encode(entry);
     checkProof(

@@ -311,6 +311,7 @@ export const ENTRY_PAGE = defineRecord({
       proposal: defineAbsent(SIGNED_PROPOSAL),
       evidence: defineAbsent(EVIDENCE),
       inclusion_path: defineAbsent(PATH),
+      ballots: defineAbsent(defineRecord({ counted: CHOICES, late: CHOICES })),
     }),
   ),
   proof: EPOCH_CHAIN,

@@ -10,6 +10,7 @@ import { verifyReceipt } from "./receipt.js";
 export { FormatError, MissingProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
 export { MAX_DOCUMENT_BYTES } from "./json.js";
+export { listChanges } from "./proposal.js";
 
 /** @import { Genesis } from "./genesis.js" */
 /** @import { ConsistencyProof, EpochChain } from "./head.js" */

@@ -13,6 +13,8 @@ import { sumWeights } from "./snapshot.js";
 /** @import { Genesis } from "./genesis.js" */
 
 const BLANK = "-";
+/** @type {Record<string, string>} */
+const CHOICE_NAMES = { [BLANK]: "blank", y: "yes", n: "no", a: "abstain" };
 
 /**
  * @param {Genesis} genesis
@@ -51,7 +53,7 @@ export function verifyReceipt(genesis, receipt) {
     "proposal_id and batch_path do not lead to opening_header.batch_root",
   );
 
-  verifyBallots(epoch, receipt);
+  const column = verifyBallots(epoch, receipt);
   const thresholdPercent = verifyChanges(epoch, receipt);
   const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
   checkProof(
@@ -85,6 +87,9 @@ export function verifyReceipt(genesis, receipt) {
     key_version: entry.key_version,
     threshold_percent: thresholdPercent,
     ...describeDecision(receipt),
+    votes: epoch.snapshot.nodes.map(({ node_id, member_id, weight }, index) => {
+      return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]] };
+    }),
   };
 }
 
@@ -138,4 +143,5 @@ function verifyBallots(epoch, { ballots, entry, opening_header }) {
   checkEqual("entry.yes_weight", entry.yes_weight, countWeight("y"));
   checkEqual("entry.no_weight", entry.no_weight, countWeight("n"));
   checkEqual("entry.abstain_weight", entry.abstain_weight, countWeight("a"));
+  return column;
 }

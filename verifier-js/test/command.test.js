@@ -51,3 +51,27 @@ test("exits with 2 for bad usage and malformed input", () => {
     assert.equal(runVerify(...commandArguments).status, 2, commandArguments.join(" "));
   }
 });
+
+test("states what was decided, and on request who voted how", () => {
+  const single = runVerify("valid/receipt-rationale.json").result;
+  assert.deepEqual(
+    [
+      single.type,
+      single.key,
+      single.value,
+      single.member_id,
+      single.rationale,
+      single.time,
+      single.threshold_percent,
+      single.votes,
+    ],
+    ["dispatch_rule", "key-0", "1", "member-0", "why", "2027-01-15T08:01:00Z", 67, undefined],
+  );
+  const several = runVerify("valid/receipt-several-changes.json", "--votes").result;
+  assert.deepEqual([several.type, several.threshold_percent, several.effective], [null, 75, "1970-01-01T00:00:00Z"]);
+  assert.deepEqual(several.changes[1], { type: "tariff_parameter", key: "key-1", version: 1, value: "1" });
+  assert.deepEqual(
+    several.votes.map((/** @type {{choice: string}} */ vote) => vote.choice).join(" "),
+    "yes yes yes yes yes blank blank",
+  );
+});

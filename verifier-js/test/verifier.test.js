@@ -84,6 +84,18 @@ test("verifies a page of entries, and refuses it with an altered entry or propos
   }
 });
 
+test("checks the counted ballots of a page against the entry", () => {
+  const { entry, proposal, inclusion_path, head, transitions } = readJsonVector("valid/receipt-passed-68.json");
+  /** @param {string} counted @param {string} late */
+  const verifyPage = (counted, late) => {
+    const entries = [{ entry, proposal, inclusion_path, ballots: { counted, late } }];
+    return verifyProof(genesis, encodeJson({ entries, next_index: null, proof: { head, transitions } }));
+  };
+  assert.equal(verifyPage("yyyy---", "----n--").kind, "entries");
+  assert.throws(() => verifyPage("yyyyn--", "-------"), /ballots_hash/);
+  assert.throws(() => verifyPage("yyyy---", "n------"), /one ballot per node/);
+});
+
 test("refuses JSON that is not strict", () => {
   const text = JSON.stringify(readJsonVector("valid/receipt-unanimous.json"));
   /** @type {[string, RegExp][]} */

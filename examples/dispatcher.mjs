@@ -1,0 +1,101 @@
+// Applies each passed decision exactly once, in ledger order and verified, across its own crashes.
+//
+//   node examples/dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
+//
+// The effect of a page of entries and the index after it are stored in one atomic step: one line of
+// the journal. With a database, put both in one transaction. Run one process per journal. With
+// --once, the program ends at the end of the ledger.
+import { appendFileSync, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
+import { listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
+
+const PAGE_SIZE = 1000;
+const POLL_WAIT_MS = 10_000;
+const TIMEOUT_MS = 30_000;
+
+const isOnce = process.argv[5] === "--once";
+if (process.argv.length !== (isOnce ? 6 : 5)) {
+  console.error("usage: dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]");
+  process.exit(2);
+}
+const [genesisFile, journalFile, nodeUrlList] = process.argv.slice(2);
+const genesis = parseGenesis(readFileSync(genesisFile));
+const journal = openSync(journalFile, "a+");
+
+/** Drops a record that a crash left without its newline, and returns the next ledger index. */
+function recoverJournal() {
+  const bytes = readFileSync(journalFile);
+  const endOffset = bytes.lastIndexOf("\n") + 1;
+  ftruncateSync(journal, endOffset);
+  if (endOffset === 0) return 0;
+  const startOffset = bytes.lastIndexOf("\n", endOffset - 2) + 1;
+  return JSON.parse(bytes.toString("utf8", startOffset, endOffset)).next_index;
+}
+
+/** @param {object} record */
+function appendRecord(record) {
+  appendFileSync(journal, JSON.stringify(record));
+  // The newline commits the record, so the record must be on disk before it.
+  fsyncSync(journal);
+  appendFileSync(journal, "\n");
+  fsyncSync(journal);
+}
+
+/**
+ * Returns a page whose entries are proved and follow each other from `fromIndex` on. A filter would
+ * let a node leave out a decision unnoticed, so the query has none.
+ *
+ * @param {string} nodeUrl
+ * @param {number} fromIndex
+ * @returns {Promise<{entries: any[], next_index: number | null}>}
+ */
+async function fetchPage(nodeUrl, fromIndex) {
+  const query = `from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${isOnce ? 0 : POLL_WAIT_MS}`;
+  const response = await fetch(`${nodeUrl}/v1/entries?${query}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const bytes = Buffer.from(await response.arrayBuffer());
+  if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
+  const page = JSON.parse(bytes.toString());
+  if (!Array.isArray(page.entries)) throw new Error("entries is not an array");
+  // verifyProof accepts other kinds of proof too, and such a one would say nothing about the entries.
+  if (page.entries.length > 0 && verifyProof(genesis, bytes).kind !== "entries") throw new Error("not a page");
+  for (const [offset, { entry }] of page.entries.entries()) {
+    if (entry.index !== fromIndex + offset) throw new Error(`expected entry ${fromIndex + offset}, got ${entry.index}`);
+  }
+  return page;
+}
+
+/** @param {number} fromIndex */
+async function fetchPageFromAnyNode(fromIndex) {
+  for (;;) {
+    for (const nodeUrl of nodeUrlList.split(",")) {
+      try {
+        return await fetchPage(nodeUrl, fromIndex);
+      } catch (error) {
+        console.error(`no valid page from index ${fromIndex} at ${nodeUrl}: ${JSON.stringify(String(error))}`);
+      }
+    }
+    if (isOnce) process.exit(3);
+    await setTimeout(1000);
+  }
+}
+
+for (let nextIndex = recoverJournal(); ;) {
+  const page = await fetchPageFromAnyNode(nextIndex);
+  // Each change is in force from its effective_ms on.
+  const changes = page.entries
+    .filter(({ entry }) => entry.outcome === "passed")
+    .flatMap(({ entry, proposal }) =>
+      listChanges(proposal).map(({ type, key, value }) => {
+        return {
+          ledger_index: entry.index,
+          type,
+          key,
+          value,
+          effective_ms: proposal.effective_ms ?? entry.timestamp_ms,
+        };
+      }),
+    );
+  nextIndex += page.entries.length;
+  if (page.entries.length > 0) appendRecord({ next_index: nextIndex, changes });
+  if (isOnce && page.next_index === null) break;
+}

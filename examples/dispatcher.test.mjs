@@ -1,0 +1,111 @@
+// Runs dispatcher.mjs against a mock node that serves the test vectors, one entry per page.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+
+const VECTOR_DIRECTORY = fileURLToPath(new URL("../test-vectors", import.meta.url));
+const PROGRAM_PATH = fileURLToPath(new URL("dispatcher.mjs", import.meta.url));
+
+/** @param {string} name */
+const readReceipt = (name) => JSON.parse(readFileSync(join(VECTOR_DIRECTORY, "valid", name), "utf8"));
+
+/** The first decisions of the vectors' ledger, in order. */
+const receipts = ["unanimous", "at-threshold", "rejected", "later-sheet"].map((name) =>
+  readReceipt(`receipt-${name}.json`),
+);
+
+/** @param {any} receipt undefined at the end of the ledger */
+function createPage(receipt) {
+  if (!receipt) return { entries: [], next_index: null, proof: null };
+  const { entry, proposal, inclusion_path, head, transitions } = receipt;
+  return { entries: [{ entry, proposal, inclusion_path }], next_index: entry.index + 1, proof: { head, transitions } };
+}
+
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {(fromIndex: number) => object | undefined} getPage undefined kills the dispatcher
+ */
+async function createFixture(context, getPage) {
+  const directory = mkdtempSync(join(tmpdir(), "dispatcher-"));
+  const journalFile = join(directory, "journal.jsonl");
+  /** @type {import("node:child_process").ChildProcess} */
+  let child;
+  const server = createServer((request, response) => {
+    const page = getPage(Number(new URL(request.url ?? "", "http://localhost").searchParams.get("from")));
+    if (page) response.end(JSON.stringify(page));
+    else child.kill("SIGKILL");
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => {
+    server.close();
+    rmSync(directory, { recursive: true });
+  });
+  const nodeUrl = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  return {
+    journalFile,
+    async runDispatcher() {
+      const genesisFile = join(VECTOR_DIRECTORY, "genesis.json");
+      child = spawn(process.execPath, [PROGRAM_PATH, genesisFile, journalFile, nodeUrl, "--once"], { stdio: "ignore" });
+      return (await once(child, "exit"))[0];
+    },
+    /** @returns {{ledger_index: number, key: string, effective_ms: number}[]} */
+    readChanges: () =>
+      readFileSync(journalFile, "utf8")
+        .split("\n")
+        .slice(0, -1)
+        .flatMap((line) => JSON.parse(line).changes),
+  };
+}
+
+test("applies each passed decision once, although it is killed after every page", async (context) => {
+  assert.deepEqual(
+    receipts.map(({ entry }) => entry.index),
+    [0, 1, 2, 3],
+  );
+  let requestCount = 0;
+  const fixture = await createFixture(context, (index) =>
+    requestCount++ % 2 ? undefined : createPage(receipts[index]),
+  );
+  for (const { entry } of receipts) {
+    assert.equal(await fixture.runDispatcher(), null);
+    // What a crash during the next append leaves.
+    appendFileSync(fixture.journalFile, `{"next_index":${entry.index + 2},"changes":[]}`);
+  }
+  assert.equal(await fixture.runDispatcher(), 0);
+  const passed = receipts.filter(({ entry }) => entry.outcome === "passed");
+  assert.ok(passed.length > 1 && passed.length < receipts.length);
+  assert.deepEqual(
+    fixture.readChanges().map((change) => [change.ledger_index, change.key]),
+    passed.map(({ entry, proposal }) => [entry.index, proposal.key]),
+  );
+});
+
+test("applies all changes of one decision, with its effective time", async (context) => {
+  const ledger = [readReceipt("receipt-several-changes.json")];
+  const fixture = await createFixture(context, (index) => createPage(ledger[index]));
+  assert.equal(await fixture.runDispatcher(), 0);
+  assert.deepEqual(
+    fixture.readChanges().map((change) => `${change.key} ${change.effective_ms}`),
+    ["key-0 0", "key-1 0", "key-2 0"],
+  );
+});
+
+const [first, second] = receipts;
+const altered = createPage({ ...first, proposal: { ...first.proposal, value: "0" } });
+for (const [name, page] of Object.entries({
+  "skips an entry": createPage(second),
+  "alters a value": altered,
+  "adds entries to another kind of proof": { ...first, ...altered },
+})) {
+  test(`applies nothing from a node that ${name}`, async (context) => {
+    const fixture = await createFixture(context, () => page);
+    assert.equal(await fixture.runDispatcher(), 3);
+    assert.deepEqual(fixture.readChanges(), []);
+  });
+}
