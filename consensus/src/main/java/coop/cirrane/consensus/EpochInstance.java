@@ -537,7 +537,7 @@ final class EpochInstance {
   }
 
   ReplicaStatus.Phase getPhase() {
-    if (shared.findFork().isPresent()) {
+    if (shared.findFork().isPresent() || !context.replica.getFinalizedState().isSupported()) {
       return ReplicaStatus.Phase.HALTED;
     }
     if (context.selfIndex < 0) {

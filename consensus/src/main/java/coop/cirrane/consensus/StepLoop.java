@@ -182,6 +182,12 @@ final class StepLoop {
   }
 
   private void startInstance() {
+    if (!replica.getFinalizedState().isSupported()) {
+      isHalted = true;
+      instance.context.close();
+      replica.listener().onUnsupportedRules(instance.context.epoch);
+      return;
+    }
     replica.listener().onEpochStarted(instance.context.epoch);
     instance.restoreState(storedBlocks);
     serveBlocksWithoutHead();

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
@@ -44,6 +45,11 @@ record ReplicaEventHandler(
           epoch.number(),
           identity.nodeId());
     }
+  }
+
+  @Override
+  public void onUnsupportedRules(Epoch epoch) {
+    onFailure.accept(new UnsupportedRulesException(epoch.number(), epoch.rulesVersion()));
   }
 
   @Override

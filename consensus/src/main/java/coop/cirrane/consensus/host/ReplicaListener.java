@@ -19,6 +19,11 @@ public interface ReplicaListener {
   default void onEpochStarted(Epoch epoch) {}
 
   /**
+   * This software lacks the rules version of {@code epoch}, so the replica has stopped before it.
+   */
+  default void onUnsupportedRules(Epoch epoch) {}
+
+  /**
    * This node stopped forwarding a proposal that it had accepted and that no final block opened.
    */
   default void onProposalDropped(Digest proposalId, Rejection rejection) {}

@@ -30,6 +30,11 @@ public final class ListenerList implements ReplicaListener {
   }
 
   @Override
+  public void onUnsupportedRules(Epoch epoch) {
+    listeners.forEach(listener -> listener.onUnsupportedRules(epoch));
+  }
+
+  @Override
   public void onProposalDropped(Digest proposalId, Rejection rejection) {
     listeners.forEach(listener -> listener.onProposalDropped(proposalId, rejection));
   }

@@ -21,6 +21,7 @@ public final class ClusterOptions {
   SignatureScheme scheme = ModelledSignatureScheme.INSTANCE;
   CostModel costs = CostModel.FREE;
   VotePattern votePattern = VotePattern.UNANIMOUS;
+  boolean startsAtVersion1;
   Optional<Consumer<String>> traceSink = Optional.empty();
 
   public ClusterOptions(long seed, List<Integer> weights) {
@@ -41,6 +42,12 @@ public final class ClusterOptions {
 
   public ClusterOptions setConfig(ReplicaConfig config) {
     this.config = config;
+    return this;
+  }
+
+  /** Gives the genesis rules version 1, and its nodes the last release of that version. */
+  public ClusterOptions startAtVersion1() {
+    startsAtVersion1 = true;
     return this;
   }
 

@@ -76,7 +76,14 @@ public final class SimulatedCluster {
     List<ProposalType> types = new ArrayList<>(ProposalType.DEFAULTS);
     types.add(new ProposalType(SUPERMAJORITY_TYPE, 80));
     // The name enters the ledger ID, and thereby the leader schedule.
-    genesis = new Genesis("seed-" + options.seed, 0, types, new Snapshot(0, members, nodeInfos));
+    genesis =
+        new Genesis(
+            "seed-" + options.seed,
+            0,
+            types,
+            options.startsAtVersion1
+                ? Snapshot.createVersion1(0, members, nodeInfos)
+                : new Snapshot(0, members, nodeInfos));
     invariants = new Invariants(this);
     nodes.stream()
         .filter(node -> !node.isHonest())

@@ -131,7 +131,7 @@ public final class SimulatedDisk implements SigningJournal {
     store = store.copyAfterPowerLoss(survivingCommitCount);
   }
 
-  InMemoryLedgerStore getStore() {
+  public InMemoryLedgerStore getStore() {
     return store;
   }
 }

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.core.epoch.RulesVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class SimulatedNode {
   private final Behavior behavior;
   private SimulatedDisk disk = SimulatedDisk.createInitialized();
   private @Nullable SimulatedProcess process;
+  private int latestRulesVersion;
   private long clockOffsetMs;
   private int maxStallMs;
   private long sentByteCount;
@@ -40,6 +42,10 @@ public final class SimulatedNode {
     this.id = id;
     this.keys = keys;
     this.behavior = behavior;
+    latestRulesVersion =
+        options.startsAtVersion1 && index < options.weights.size()
+            ? RulesVersion.FIRST
+            : RulesVersion.LATEST;
   }
 
   /** Returns the index in the cluster, which for a genesis node is its index in epoch 0. */
@@ -126,6 +132,17 @@ public final class SimulatedNode {
       process.getProcessor().stop();
       process = null;
     }
+  }
+
+  /** Ends the process. The next one implements the rules versions up to {@code rulesVersion}. */
+  public void installRelease(int rulesVersion) {
+    crash();
+    log("installs the release of rules version " + rulesVersion);
+    latestRulesVersion = rulesVersion;
+  }
+
+  public int getLatestRulesVersion() {
+    return latestRulesVersion;
   }
 
   public void losePower() {
@@ -227,7 +244,11 @@ public final class SimulatedNode {
   }
 
   void receive(SimulatedNode sender, Message message, int byteCount) {
-    if (process != null) {
+    // The release of rules version 1 has a peer protocol of its own.
+    boolean isCompatible =
+        (latestRulesVersion == RulesVersion.FIRST)
+            == (sender.latestRulesVersion == RulesVersion.FIRST);
+    if (process != null && isCompatible) {
       process.receive(sender, message, byteCount);
     }
   }

@@ -80,7 +80,8 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     signer = new Signer(keys.ed25519(), keys.bls(), disk);
     ledger =
         new MeteredLedger(
-            new StateMachine(cluster.getGenesis(), scheme, disk.getStore()),
+            new StateMachine(
+                cluster.getGenesis(), scheme, disk.getStore(), node.getLatestRulesVersion()),
             disk,
             costs,
             processor);

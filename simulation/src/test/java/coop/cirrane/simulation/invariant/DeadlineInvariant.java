@@ -9,7 +9,7 @@ import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Nothing passes after its deadline. */
+/** Nothing passes after its deadline, from rules version 2 on. */
 final class DeadlineInvariant {
   /** How far a block's time may be ahead of the clocks of its voters. */
   static final long MAX_LEAD_MS = 2_000;
@@ -25,7 +25,9 @@ final class DeadlineInvariant {
       if (entry.content() instanceof Entry.Decision decision) {
         long deadlineMs = deadlinesMs.remove(decision.proposalId());
         Violation.check(
-            decision.outcome() != Outcome.PASSED || timestampMs <= deadlineMs,
+            executed.epoch().isVersion1()
+                || decision.outcome() != Outcome.PASSED
+                || timestampMs <= deadlineMs,
             Kind.LATE_PASS,
             "%s passed %d ms after its deadline",
             decision.proposalId(),

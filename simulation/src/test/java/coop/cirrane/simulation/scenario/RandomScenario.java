@@ -47,6 +47,9 @@ public final class RandomScenario {
           BehaviorKind.FRAGMENTS_BALLOTS,
           BehaviorKind.LIES_ABOUT_STATE);
 
+  /** Coprime with the number of {@link #NODE_COUNTS}. */
+  private static final int UPGRADE_PERIOD = 7;
+
   private final SplittableRandom random;
   private final List<Integer> weights;
   private final List<Integer> faultyIndexes;
@@ -57,6 +60,7 @@ public final class RandomScenario {
   private final boolean isTimely;
   private final boolean checksReceipts;
   private boolean areVotesUnanimous;
+  private boolean isUpgrade;
   private LongSupplier getWallTimeMs = () -> 0;
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
@@ -66,6 +70,9 @@ public final class RandomScenario {
         NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())),
         List.of(BehaviorKind.values()),
         true);
+    if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1 && !isTimely) {
+      startAtVersion1();
+    }
   }
 
   /** Draws a cluster in which just under a third of the weight has the behavior {@code kind}. */
@@ -123,6 +130,13 @@ public final class RandomScenario {
     return plan.stream().anyMatch(BehaviorKind::isExclusive) ? plan.subList(0, 1) : plan;
   }
 
+  /** Has the nodes move from the release of rules version 1 to this one, during the faults. */
+  public void startAtVersion1() {
+    isUpgrade = true;
+    options.startAtVersion1();
+    description.append(", upgrade");
+  }
+
   public String describeFaults() {
     return description.toString();
   }
@@ -176,7 +190,7 @@ public final class RandomScenario {
     cluster.getTrace().log("scenario", () -> description + ", " + config);
     SimulatedClient client = new SimulatedClient(cluster);
     getWallTimeMs = cluster::getWallTimeMs;
-    if (isTimely) {
+    if (isTimely && !isUpgrade) {
       TimelyRun run = new TimelyRun(cluster, client, random.split());
       DelayInvariant delays = run.offerLoad();
       checkIdleCluster(cluster);
@@ -186,6 +200,10 @@ public final class RandomScenario {
     } else {
       injectFaults(cluster, client);
       checkLiveness(cluster, client);
+      Violation.check(
+          !cluster.getInvariants().getEpoch().isVersion1(),
+          Violation.Kind.LIVENESS,
+          "the ledger still has rules version 1");
       checkResources(cluster);
       checkQuiescence(cluster, client);
     }
@@ -217,7 +235,20 @@ public final class RandomScenario {
         new FaultInjector(
             cluster, random.split(), unreliableDiskIndexes.stream().map(cluster::getNode).toList());
     int requestsPerFault = random.nextInt(3, 25);
-    for (int step = random.nextInt(60, 240); step > 0; step--) {
+    int stepCount = random.nextInt(60, 240);
+    // Some upgrades are spread over the run, and others take a few steps.
+    int[] upgradeSteps = new int[0];
+    if (isUpgrade) {
+      int firstStep = random.nextInt(1, stepCount);
+      int spread = Math.min(stepCount - firstStep, 1 << random.nextInt(9));
+      upgradeSteps = random.ints(weights.size(), firstStep, firstStep + spread).toArray();
+    }
+    for (int step = stepCount; step > 0; step--) {
+      for (int index = 0; index < upgradeSteps.length; index++) {
+        if (upgradeSteps[index] == step) {
+          faults.upgradeNode(cluster.getNode(index));
+        }
+      }
       workload.submitRequest();
       if (random.nextInt(requestsPerFault) == 0) {
         faults.injectFault();
