@@ -86,7 +86,9 @@ final class StepLoop {
   }
 
   void onMessage(String peerId, Message message) {
-    runStep(() -> router.routeMessage(instance, peerId, message));
+    if (replica.getFinalizedState().isSupported()) {
+      runStep(() -> router.routeMessage(instance, peerId, message));
+    }
   }
 
   void runStep(Runnable handler) {
@@ -184,6 +186,7 @@ final class StepLoop {
   private void startInstance() {
     if (!replica.getFinalizedState().isSupported()) {
       isHalted = true;
+      shared.barriers.onEpochStarted(instance.context);
       instance.context.close();
       replica.listener().onUnsupportedRules(instance.context.epoch);
       return;

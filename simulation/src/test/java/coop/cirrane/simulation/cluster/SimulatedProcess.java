@@ -7,6 +7,7 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -19,6 +20,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.crypto.SignatureScheme;
@@ -89,7 +91,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
         new Replica(
             new NodeIdentity(
                 node.getId(), keys.ed25519().getPublicKey(), keys.bls().getPublicKey()),
-            options.config,
+            node.getLatestRulesVersion() == RulesVersion.FIRST
+                ? aggregateAllBallots(options.config)
+                : options.config,
             scheme,
             ledger,
             (proposal, _) -> {
@@ -100,6 +104,19 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             this,
             this);
     processor.schedule(0, () -> node.getBehavior().onStart(this));
+  }
+
+  /** Aggregated sheets are the one form of ballots that both rules versions record. */
+  private static ReplicaConfig aggregateAllBallots(ReplicaConfig config) {
+    return new ReplicaConfig(
+        config.blockIntervalMs(),
+        config.batchIntervalMs(),
+        config.viewTimeoutMs(),
+        config.directSendLimit(),
+        config.pipelineDepth(),
+        1,
+        config.voteRouting(),
+        config.bootstrapPeerIds());
   }
 
   void start() {
