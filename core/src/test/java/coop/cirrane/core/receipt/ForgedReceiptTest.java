@@ -68,6 +68,7 @@ class ForgedReceiptTest {
   private List<KeyChange> changes = List.of(CHANGE);
   private long openingEpochNumber;
   private Digest openingSnapshotHash = first.snapshot().hash();
+  private long entryTimeMs = DEADLINE_MS;
   private Outcome outcome = Outcome.PASSED;
   private List<Long> furtherKeyVersions = List.of();
   private UnaryOperator<Digest> changeOpeningHash = UnaryOperator.identity();
@@ -187,6 +188,33 @@ class ForgedReceiptTest {
 
     furtherKeyVersions = List.of(1L);
     assertRefused("further_key_versions");
+  }
+
+  @Test
+  void onlyVersion1PassesAProposalAfterItsDeadline() {
+    entryTimeMs = DEADLINE_MS + 1;
+    assertRefused("the outcome must be expired");
+
+    useVersion1();
+    assertValid();
+  }
+
+  @Test
+  void aDecisionCannotBeShownForAnotherSignedProposal() {
+    Receipt valid = createReceipt();
+    changes = List.of(new KeyChange(ProposalType.DISPATCH_RULE, "key", "2"));
+    Receipt receipt =
+        new Receipt(
+            createReceipt().proposal(),
+            valid.openingHeader(),
+            List.of(),
+            valid.ballots(),
+            valid.entry(),
+            List.of(),
+            valid.head(),
+            List.of());
+
+    assertRefused("decides proposal", verifier -> verifier.verify(receipt));
   }
 
   @Test
@@ -326,7 +354,7 @@ class ForgedReceiptTest {
             weights[2],
             1,
             furtherKeyVersions);
-    Entry entry = new Entry(0, Digest.ZERO, epoch.number(), DEADLINE_MS, decision);
+    Entry entry = new Entry(0, Digest.ZERO, epoch.number(), entryTimeMs, decision);
     return new Receipt(
         signed,
         opening,
