@@ -1,11 +1,11 @@
 package coop.cirrane.node;
 
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.sync.LedgerSync;
-import coop.cirrane.node.transport.Addresses;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;
 import coop.cirrane.node.runtime.FileDescriptors;
-import coop.cirrane.node.transport.Addresses;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;

@@ -2,7 +2,6 @@ package coop.cirrane.node.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.node.transport.Addresses;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

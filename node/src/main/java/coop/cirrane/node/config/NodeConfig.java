@@ -8,8 +8,6 @@ import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.node.transport.Addresses;
-import coop.cirrane.node.transport.PeerTransport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,7 +113,7 @@ public record NodeConfig(
         address ->
             fields
                 .withArrayProperty("bootstrap_peer_ids")
-                .add(PeerTransport.toBootstrapPeerId(address)));
+                .add(Addresses.toBootstrapPeerId(address)));
     return Json.MAPPER.convertValue(fields, ReplicaConfig.class);
   }
 

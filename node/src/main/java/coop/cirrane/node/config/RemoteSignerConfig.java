@@ -1,7 +1,6 @@
 package coop.cirrane.node.config;
 
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.transport.Addresses;
 
 /** The address and the pinned TLS key of the signer process that holds a node's signing keys. */
 public record RemoteSignerConfig(String address, Digest tlsKeyHash) {

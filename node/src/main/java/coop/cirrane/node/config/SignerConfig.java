@@ -1,7 +1,6 @@
 package coop.cirrane.node.config;
 
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.FileDescriptors;
 import coop.cirrane.node.runtime.ReplicaThread;
@@ -99,11 +100,6 @@ public final class PeerTransport implements AutoCloseable {
     inboundScheduler = new InboundScheduler(thread, this::deliver);
   }
 
-  /** Returns the peer ID of the bootstrap peer at {@code address}. No node ID contains a colon. */
-  public static String toBootstrapPeerId(String address) {
-    return "bootstrap:" + address;
-  }
-
   /** Sets the handler of {@code channel}. Until then its frames are dropped. Thread-safe. */
   public void registerChannel(int channel, Handler handler) {
     checkArgument(
@@ -119,7 +115,7 @@ public final class PeerTransport implements AutoCloseable {
 
   /** Keeps a connection to {@code address}, whatever key it presents, to fetch the chain. */
   public void addBootstrapPeer(String address) {
-    peers.addBootstrapPeer(toBootstrapPeerId(address), address);
+    peers.addBootstrapPeer(Addresses.toBootstrapPeerId(address), address);
     dialer.setPeers(peers.getAll());
   }
 

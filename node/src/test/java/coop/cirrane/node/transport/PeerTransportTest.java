@@ -14,6 +14,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.transport.TransportFixture.Endpoint;
@@ -179,7 +180,7 @@ class PeerTransportTest {
     Endpoint newcomer = startWithoutDialing(4);
     String address = fixture.nodes.get(0).address();
     newcomer.run(() -> newcomer.transport.addBootstrapPeer(address));
-    String bootstrapId = PeerTransport.toBootstrapPeerId(address);
+    String bootstrapId = Addresses.toBootstrapPeerId(address);
     String guestId = newcomer.exchange(bootstrapId, node).peerId();
     assertEquals(bootstrapId, node.exchange(guestId, newcomer).peerId());
   }

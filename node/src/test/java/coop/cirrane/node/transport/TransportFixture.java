@@ -7,6 +7,7 @@ import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeInitializer;
 import coop.cirrane.node.config.SigningKeys;

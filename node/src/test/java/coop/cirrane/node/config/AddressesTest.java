@@ -1,4 +1,4 @@
-package coop.cirrane.node.transport;
+package coop.cirrane.node.config;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 

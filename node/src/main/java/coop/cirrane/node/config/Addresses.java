@@ -1,4 +1,4 @@
-package coop.cirrane.node.transport;
+package coop.cirrane.node.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -34,7 +34,7 @@ public final class Addresses {
   /**
    * Like {@link #resolve}, but each failure moves to the next address of a host that has several.
    */
-  static InetSocketAddress resolve(String address, int failureCount) {
+  public static InetSocketAddress resolve(String address, int failureCount) {
     HostAndPort parsed = HostAndPort.fromString(address);
     try {
       InetAddress[] addresses = InetAddress.getAllByName(parsed.getHost());
@@ -43,5 +43,10 @@ public final class Addresses {
     } catch (UnknownHostException e) {
       return InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort());
     }
+  }
+
+  /** Returns the peer ID of the bootstrap peer at {@code address}. No node ID contains a colon. */
+  public static String toBootstrapPeerId(String address) {
+    return "bootstrap:" + address;
   }
 }
