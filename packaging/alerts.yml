@@ -32,6 +32,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Proposals are pending, but no block was committed for a minute.
+      - alert: CirranePolicyInvalid
+        expr: cirrane_policy_invalid == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The policy file is invalid, so the node casts no automatic ballot. Run cirrane ballots list.
+      - alert: CirranePolicyRuleFailing
+        expr: increase(cirrane_policy_rule_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A rule failed and left ballots to the operator. Run cirrane ballots list.
+      - alert: CirraneWebhookFailing
+        expr: avg_over_time(cirrane_policy_webhook_failing[2m]) > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: The requests to the member's webhook fail. Run cirrane ballots list.
+      - alert: CirraneBallotsUnanswered
+        # Set the limit to the time within which this member means to answer.
+        expr: cirrane_policy_oldest_awaiting_seconds > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A proposal has awaited the operator or the webhook for an hour. Run cirrane ballots list.
       - alert: CirraneOffenseRecorded
         expr: increase(cirrane_offenses_total[10m]) > 0
         labels: {severity: critical}

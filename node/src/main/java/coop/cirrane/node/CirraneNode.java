@@ -3,7 +3,6 @@ package coop.cirrane.node;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.Message;
@@ -29,8 +28,9 @@ import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.policy.BallotRoutes;
-import coop.cirrane.node.policy.DevnetPolicy;
+import coop.cirrane.node.policy.DecidedProposals;
 import coop.cirrane.node.policy.PolicyEngine;
+import coop.cirrane.node.policy.ProposalPolicyAdapter;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.ListenerList;
 import coop.cirrane.node.runtime.NodeHost;
@@ -83,7 +83,8 @@ public final class CirraneNode implements AutoCloseable {
   private final LedgerStorage storage;
   private final StorageMaintenance maintenance;
   private final PeerTransport transport;
-  private final Optional<PolicyEngine> policyEngine;
+  private final PolicyEngine policy;
+  private final ProposalPolicyAdapter policyAdapter;
   private final NodeIdentity identity;
   private final NodeMetrics metrics;
   private final Replica replica;
@@ -147,6 +148,8 @@ public final class CirraneNode implements AutoCloseable {
             signer.close();
           }
         });
+    DecidedProposals decidedProposals = DecidedProposals.create(getArchive(), config.nodeId());
+    policy = resources.add(openPolicy(decidedProposals));
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);
     resources.add(services);
@@ -159,15 +162,16 @@ public final class CirraneNode implements AutoCloseable {
     metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
     listeners.add(new ReplicaEventHandler(identity, transport, directory, this::fail));
     listeners.add(metrics);
-    policyEngine = config.policy().devnet() ? Optional.empty() : Optional.of(createPolicyEngine());
-    BallotPolicy policy = policyEngine.isPresent() ? policyEngine.get() : createDevnetPolicy();
+    listeners.add(policy);
+    policyAdapter = new ProposalPolicyAdapter(policy, config.nodeId());
+    policy.registerMetrics(meterRegistry);
     replica =
         new Replica(
             identity,
             config.toReplicaConfig(),
             scheme,
             storage.getLedger(),
-            policy,
+            policyAdapter,
             host,
             listeners);
     maintenance =
@@ -185,13 +189,11 @@ public final class CirraneNode implements AutoCloseable {
     api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
     ExplorerRoutes.register(api.getRouter());
-    policyEngine.ifPresent(
-        engine ->
-            new BallotRoutes(config.nodeId(), engine, api.getGateway(), getArchive())
-                .register(api.getRouter()));
+    new BallotRoutes(config.nodeId(), policy, api.getGateway(), decidedProposals)
+        .register(api.getRouter());
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
-    policyEngine.ifPresent(PolicyEngine::start);
+    policy.start();
     LOG.info("the API listens on {}", api.start());
   }
 
@@ -211,33 +213,23 @@ public final class CirraneNode implements AutoCloseable {
         directory.getRoot(),
         transport::getSentByteCount,
         transport::getPeerReleases,
-        maintenance::fetchReceipt);
+        maintenance::fetchReceipt,
+        () -> policy.getStatus().toHealth());
   }
 
-  private PolicyEngine createPolicyEngine() throws IOException {
+  private PolicyEngine openPolicy(DecidedProposals decidedProposals) throws IOException {
     ReplicaAccess access =
-        new ReplicaAccess(
-            replicaThread,
-            () -> getLedger().getFinalizedState(),
-            () -> replica.reevaluateBallots());
-    PolicyEngine engine =
-        services.add(
-            new PolicyEngine(
-                config.nodeId(),
-                Optional.ofNullable(config.policy().file()),
-                directory.getRoot(),
-                access));
-    listeners.add(engine);
-    engine.registerMetrics(meterRegistry);
-    return engine;
-  }
-
-  private BallotPolicy createDevnetPolicy() {
-    LOG.warn("policy.devnet is set: this node approves proposals without any review");
-    int index = genesis.snapshot().indexOf(config.nodeId());
-    return new DevnetPolicy(
-        config.nodeId(),
-        index < 0 ? config.nodeId() : genesis.snapshot().getNode(index).memberId());
+        ReplicaAccess.create(
+            getLedger(),
+            storage.getStore(),
+            choices ->
+                runOnReplica(
+                    running -> {
+                      policyAdapter.addChoices(choices);
+                      running.reevaluateBallots();
+                    }),
+            this::fail);
+    return PolicyEngine.open(genesis.ledgerId(), config, access, decidedProposals);
   }
 
   private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {

@@ -11,10 +11,19 @@ public final class TestbedCommands implements CommandProvider {
   @Override
   public Map<String, String> getClassNames() {
     return ImmutableMap.of(
-        "demo", PREFIX + "devnet.DemoCommand",
-        "devnet", PREFIX + "devnet.DevnetCommand",
-        "bench", PREFIX + "bench.BenchCommand",
-        "bench-merge", PREFIX + "bench.MergeCommand",
-        "bench-plot", PREFIX + "bench.PlotCommand");
+        "demo",
+        PREFIX + "devnet.DemoCommand",
+        "devnet",
+        PREFIX + "devnet.DevnetCommand",
+        "bench",
+        PREFIX + "bench.BenchCommand",
+        "bench-webhook",
+        PREFIX + "bench.WebhookCommand",
+        "bench-merge",
+        PREFIX + "bench.MergeCommand",
+        "bench-plot",
+        PREFIX + "bench.PlotCommand",
+        "scenarios",
+        PREFIX + "scenario.ScenariosCommand");
   }
 }

@@ -152,8 +152,7 @@ final class NodeKeysCommand implements Callable<Integer> {
             Objects.requireNonNullElse(listenAddress, address),
             apiAddress)
         .withBootstrapPeers(bootstrapPeers)
-        .withPolicy(
-            new PolicyConfig(policyFile == null ? null : policyFile.toAbsolutePath(), false));
+        .withPolicy(new PolicyConfig(policyFile == null ? null : policyFile.toAbsolutePath()));
   }
 
   private static RemoteSignerConfig createSigner(

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description =
-        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass.")
+        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass, or the node's policy or webhook is broken.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -27,6 +27,7 @@ public final class StatusCommand implements Callable<Integer> {
       ClusterStatus status = session.call(CirraneClient::getStatus);
       output.printResult(Json.MAPPER.valueToTree(status));
       return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
+              && status.ballots().findFault().isEmpty()
           ? ExitCode.SUCCESS
           : ExitCode.NEGATIVE_RESULT;
     }

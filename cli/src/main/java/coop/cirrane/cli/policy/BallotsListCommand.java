@@ -8,12 +8,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.node.policy.BallotCursor;
 import coop.cirrane.node.policy.BallotRoutes;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +37,13 @@ final class BallotsListCommand implements Callable<Integer> {
   private int offset;
 
   @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description =
+          "Continue after the next_cursor of an earlier page. Unlike --offset, this skips nothing after votes.")
+  private @Nullable String after;
+
+  @Option(
       names = "--limit",
       defaultValue = "100",
       paramLabel = "N",
@@ -46,34 +58,61 @@ final class BallotsListCommand implements Callable<Integer> {
         "--limit must be in 1..%s, got %s",
         ApiLimits.MAX_PAGE_SIZE,
         limit);
+    String cursorQuery = after == null ? "" : "&after=" + BallotCursor.parse(after);
     OperatorOptions.Responses responses =
-        operator.callAllNodes(BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit, null);
+        operator.callAllNodes(
+            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery, null);
+    // Cursors are the same on all nodes. The page ends where the first node's page ends.
+    Optional<BallotCursor> next =
+        responses.answers().stream()
+            .filter(answer -> answer.has("next_cursor"))
+            .map(answer -> BallotCursor.parse(answer.path("next_cursor").asText()))
+            .min(Comparator.naturalOrder());
     ObjectNode result = responses.createResult();
     ArrayNode nodes = result.putArray("nodes");
     Map<String, ObjectNode> ballotsById = new LinkedHashMap<>();
     for (JsonNode answer : responses.answers()) {
       for (JsonNode ballot : answer.path("ballots")) {
+        if (offset == 0
+            && next.isPresent()
+            && BallotCursor.parse(ballot.path("cursor").asText()).compareTo(next.get()) > 0) {
+          continue;
+        }
         ballotsById
             .computeIfAbsent(ballot.path("proposal_id").asText(), _ -> ballot.deepCopy())
             .withArrayProperty("node_ids")
             .add(answer.path("node_id"));
       }
-      nodes.add(((ObjectNode) answer).without("ballots"));
+      nodes.add(((ObjectNode) answer).without(List.of("ballots", "next_cursor")));
     }
+    next.ifPresent(cursor -> result.put("next_cursor", cursor.toString()));
     if (output.isJson()) {
       result.putArray("ballots").addAll(ballotsById.values());
     } else {
       // A table would be too wide, and a shortened value could hide what is being voted on.
       ballotsById.forEach(
           (id, ballot) -> {
-            ballot.put(
-                "deadline", Instant.ofEpochMilli(ballot.path("deadline_ms").asLong()).toString());
-            ballot.remove("deadline_ms");
-            ballot.remove("proposal_id");
+            formatTime(ballot, "deadline");
+            ballot.remove(List.of("proposal_id", "cursor"));
+            formatTime(ballot, "effective");
+            formatTime(ballot, "current_changed");
+            formatTime(ballot, "current_effective");
+            if (ballot.remove("changes") instanceof ArrayNode changes) {
+              for (int index = 0; index < changes.size(); index++) {
+                ballot.set("change " + (index + 1), changes.get(index));
+              }
+            }
             result.set(id, ballot);
           });
     }
     output.printResult(result);
     return responses.getExitCode(ExitCode.SUCCESS);
+  }
+
+  private static void formatTime(ObjectNode ballot, String name) {
+    JsonNode timeMs = ballot.remove(name + "_ms");
+    if (timeMs != null) {
+      ballot.put(name, Instant.ofEpochMilli(timeMs.asLong()).toString());
+    }
   }
 }

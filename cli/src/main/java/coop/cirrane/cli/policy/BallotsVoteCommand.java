@@ -7,9 +7,9 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.node.policy.Action;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import coop.cirrane.node.policy.rules.Action;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "vote",
-    description = "Cast one vote on proposals at every given node. A vote cannot be changed.",
+    description =
+        "Cast one vote on proposals at every given node. A vote cannot be changed. After the outcome and until the deadline, it is recorded as late.",
     footer =
         "%nExits with 1 if a node refuses the vote, or no node accepts it. It is safe to repeat.")
 final class BallotsVoteCommand implements Callable<Integer> {
@@ -54,7 +55,8 @@ final class BallotsVoteCommand implements Callable<Integer> {
       for (JsonNode item : answer.path("results")) {
         rows.addObject().put("node_id", answer.path("node_id").asText()).setAll((ObjectNode) item);
         String nodeResult = item.path("result").asText();
-        if (nodeResult.equals(Json.toName(Result.ACCEPTED))) {
+        if (nodeResult.equals(Json.toName(Result.ACCEPTED))
+            || nodeResult.equals(Json.toName(Result.LATE))) {
           unacceptedIds.remove(item.path("proposal_id").asText());
         } else {
           // The ballot of the member's first node can decide the proposal before the others vote.

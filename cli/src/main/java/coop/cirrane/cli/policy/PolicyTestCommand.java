@@ -1,7 +1,5 @@
 package coop.cirrane.cli.policy;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,15 +7,13 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
-import coop.cirrane.ledger.table.KeyValue;
-import coop.cirrane.node.policy.Action;
-import coop.cirrane.node.policy.PolicyFile;
-import coop.cirrane.node.policy.PolicyInput;
-import coop.cirrane.node.policy.PolicyJson;
-import coop.cirrane.node.policy.RuleSet;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.PolicyFile;
+import coop.cirrane.node.policy.rules.RuleSet;
+import coop.cirrane.node.policy.rules.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,17 +28,6 @@ import picocli.CommandLine.Parameters;
     footer =
         "%nExits with 1 if a rule fails on a sample or a vote differs from the sample's expected vote.")
 final class PolicyTestCommand implements Callable<Integer> {
-  private static final List<String> SAMPLE_FIELDS =
-      List.of(
-          "type",
-          "proposer",
-          "key",
-          "value",
-          "current_value",
-          "current_version",
-          "offenders",
-          "expected");
-
   @Parameters(paramLabel = "POLICY", description = "The policy file.")
   private Path policyFile;
 
@@ -50,7 +35,7 @@ final class PolicyTestCommand implements Callable<Integer> {
       names = "--proposals",
       paramLabel = "FILE",
       description =
-          "JSON Lines with type, key and value, and optionally proposer, current_value, current_version, offenders and expected.")
+          "JSON Lines with type, key and value, and optionally expected and the other variables of a rule.")
   private @Nullable Path sampleFile;
 
   @Mixin private Output output;
@@ -74,44 +59,19 @@ final class PolicyTestCommand implements Callable<Integer> {
     return failedCount == 0 ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
   }
 
-  private static ObjectNode evaluateSample(RuleSet rules, JsonNode sample) {
-    PolicyInput input = parseSample(sample);
-    RuleSet.Verdict verdict = rules.evaluate(input);
+  private static ObjectNode evaluateSample(RuleSet rules, JsonNode json) {
+    PolicySample sample = PolicySample.parse(json);
+    Proposal proposal = sample.proposal();
+    Verdict verdict = rules.evaluate(proposal, sample.proposalId(), sample);
     Optional<Action> expected =
-        Optional.ofNullable(sample.get("expected"))
+        Optional.ofNullable(json.get("expected"))
             .map(node -> Action.parse("expected", node.asText(), Action.WEBHOOK));
     return Output.createObject()
-        .put("type", input.type())
-        .put("key", input.key())
+        .put("type", proposal.changes().getFirst().type())
+        .put("key", proposal.changes().getFirst().key())
         .put("vote", verdict.action().toString())
         .put("expected", expected.map(Action::toString).orElse(null))
         .put("ok", !verdict.isError() && expected.orElse(verdict.action()) == verdict.action())
         .put("reason", verdict.reason());
-  }
-
-  private static PolicyInput parseSample(JsonNode sample) {
-    PolicyJson.checkFields("a sample", sample, SAMPLE_FIELDS);
-    checkArgument(sample.has("value"), "value is required");
-    JsonNode version = sample.path("current_version");
-    checkArgument(
-        version.isMissingNode()
-            || (version.isIntegralNumber()
-                && (version.asLong() > 0) == sample.has("current_value")),
-        "current_version must be a positive integer with current_value and 0 without it, got %s",
-        version);
-    JsonNode offenders = sample.path("offenders");
-    checkArgument(
-        offenders.isMissingNode() || offenders.isArray(),
-        "offenders must be a list of node IDs, got %s",
-        offenders);
-    return new PolicyInput(
-        PolicyJson.getText(sample, "type"),
-        sample.path("proposer").asText(),
-        PolicyJson.getText(sample, "key"),
-        sample.path("value").toString(),
-        () ->
-            Optional.ofNullable(sample.get("current_value"))
-                .map(value -> new KeyValue(value.toString(), version.asLong(1), 0)),
-        () -> offenders.valueStream().map(JsonNode::asText).toList());
   }
 }

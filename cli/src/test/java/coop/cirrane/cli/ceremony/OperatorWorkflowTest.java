@@ -116,8 +116,12 @@ class OperatorWorkflowTest {
   }
 
   private NodeConfig readConfig(int index) throws IOException {
+    Path policyFile = fixture.getNodeDirectory(index).resolve("approve.yaml");
+    if (Files.notExists(policyFile)) {
+      Files.writeString(policyFile, "version: 2\ndefault: yes\n");
+    }
     return NodeConfig.read(fixture.getNodeDirectory(index).resolve(NodeConfig.FILE_NAME))
-        .withPolicy(PolicyConfig.DEVNET);
+        .withPolicy(new PolicyConfig(policyFile));
   }
 
   private void startNode(int index) throws IOException {

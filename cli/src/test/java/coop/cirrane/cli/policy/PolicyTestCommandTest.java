@@ -3,6 +3,8 @@ package coop.cirrane.cli.policy;
 import static coop.cirrane.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.ExitCode;
 import java.io.IOException;
@@ -33,7 +35,7 @@ class PolicyTestCommandTest {
   void readsTheExampleWithByteOrderMarkAndEmptyLines() throws IOException {
     String samples = Files.readString(EXAMPLES.resolve("policy-samples.jsonl"));
     assertEquals(
-        List.of("yes", "manual", "no", "yes", "manual", "abstain"),
+        List.of("yes", "manual", "no", "yes", "manual", "abstain", "manual", "manual"),
         testSamples("\uFEFF" + samples.replace("\n", "\r\n\r\n"))
             .getJson()
             .findValuesAsText("vote"));
@@ -57,9 +59,46 @@ class PolicyTestCommandTest {
       {"type": "a", "key": "b"}; line 2: value is required
       {"type": "a", "key": "b", "value": 1, "curent_value": 1}; unknown field "curent_value"
       {"type": "a", "key": "b", "value": 1, "current_version": 2}; current_version must be
+      {"type": "a", "key": 1.50, "value": 1}; key must be a string
+      {"type": "a", "key": "b", "value": 1, "offenders": [7]}; offenders must be a list
+      {"type": "a", "key": "", "value": 1}; key must have 1 to
+      {"type": "a", "key": "b", "value": 1, "expected_version": 18446744073709551617}; must be an integer
       {"type": "a"; line 2:
       """)
   void namesTheLineOfAnInvalidSample(String sample, String expectedText) throws IOException {
     testSamples("\n" + sample).assertBadInput(expectedText);
+  }
+
+  /** The node reads the proposal's text, which {@code value_text} gives unchanged. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-0.0", "-1e-400", "105.00000000000000001", "1.050e2", "1e400", "95"})
+  void parsedSampleGetsTheVoteOfItsText(String price) throws IOException {
+    String start =
+        "{\"type\": \"tariff_parameter\", \"key\": \"a\", \"expected_version\": 1, \"current_value\": {\"price\": 100}, ";
+    String value = "{\"price\": " + price + "}";
+    JsonNode samples =
+        testSamples(
+                start
+                    + "\"value\": "
+                    + value
+                    + "}\n"
+                    + start
+                    + "\"value_text\": "
+                    + TextNode.valueOf(value)
+                    + "}")
+            .getJson()
+            .path("samples");
+    assertEquals(samples.at("/0/vote"), samples.at("/1/vote"));
+    assertEquals(samples.at("/0/reason"), samples.at("/1/reason"));
+  }
+
+  @Test
+  void sampleCanHoldSeveralChanges() throws IOException {
+    String sample =
+        """
+        {"offenders": ["a"], "changes": [{"type": "node_ban", "key": "a", "value": "proof"},
+          {"type": "tariff_parameter", "key": "b", "value": {"price": -1}}]}
+        """;
+    assertEquals(List.of("no"), testSamples(sample).getJson().findValuesAsText("vote"));
   }
 }

@@ -23,7 +23,8 @@ public record ClusterStatus(
     List<Threshold> thresholds,
     List<MissingNode> missingNodes,
     List<String> exhaustedQuotas,
-    VersionStatus versions) {
+    VersionStatus versions,
+    BallotHealth ballots) {
 
   /** {@code missingWeight} is 0 if the reachable nodes hold the required weight. */
   public record Threshold(String name, long requiredWeight, long missingWeight) {}

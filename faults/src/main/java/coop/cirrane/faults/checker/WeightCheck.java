@@ -16,7 +16,7 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.testbed.devnet.DevnetTypes;
+import coop.cirrane.testbed.votes.DevnetTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,6 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.NodeInitializer;
-import coop.cirrane.node.config.PolicyConfig;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import java.io.IOException;
@@ -93,7 +92,7 @@ final class LocalNetwork implements AutoCloseable {
             getDataDirectory(nodeId),
             LOOPBACK + ":" + (sparePort + 1),
             LOOPBACK + ":" + sparePort)
-        .withPolicy(PolicyConfig.DEVNET)
+        .withPolicy(devnet.writePolicy(nodeId, memberId))
         .withBootstrapPeers(List.of(bootstrapAddress))
         .write(getConfigDirectory(nodeId).resolve(NodeConfig.FILE_NAME));
     routeThroughProxy(node);

@@ -4,15 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.table.BatchProposals;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.tally.TallyRows;
@@ -141,11 +139,8 @@ public final class BatchCache {
     if (body.carryOverCount() == 0) {
       return body.proposals();
     }
-    List<SignedProposal> carried =
-        ByteReader.decode(
-            overlay.getRequiredRow(StateKeys.forCarriedProposals(batch.height())),
-            reader -> reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
-    return ImmutableList.copyOf(Iterables.concat(carried, body.proposals()));
+    return BatchProposals.joinCarried(
+        overlay.getRequiredRow(StateKeys.forCarriedProposals(batch.height())), body);
   }
 
   private static int estimateByteCount(List<SignedProposal> list) {

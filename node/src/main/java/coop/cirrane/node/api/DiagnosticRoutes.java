@@ -10,6 +10,7 @@ import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /** The routes that describe this process. None of them is a view of the ledger. */
 final class DiagnosticRoutes {
@@ -69,6 +70,12 @@ final class DiagnosticRoutes {
     if (status.phase() != ReplicaStatus.Phase.READY) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, "node " + node.nodeId() + " is " + Json.toName(status.phase()));
+    }
+    Optional<String> ballotFault = node.ballotHealth().get().findFault();
+    if (ballotFault.isPresent()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "node " + node.nodeId() + " withholds ballots, because " + ballotFault.get());
     }
     return describePhase(status);
   }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
@@ -32,4 +33,5 @@ public record NodeAccess(
     Path dataDirectory,
     LongSupplier peerBytesSent,
     Supplier<Map<String, Release>> peerReleases,
-    BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers) {}
+    BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers,
+    Supplier<BallotHealth> ballotHealth) {}

@@ -6,7 +6,6 @@ import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.net.InetAddress;
@@ -213,11 +212,6 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   private void checkSignature(SignedProposal signed, boolean isKnownValid) {
-    if (signed.proposal().isExtended()
-        || signed.proposal().firstType().equals(ProposalType.CHARTER_CHANGE)) {
-      throw new ApiException(
-          ErrorCode.INVALID_VALUE, "ballot policies cannot judge this form of proposal yet");
-    }
     if (!isKnownValid && !signed.verify(node.scheme(), node.genesis().ledgerId())) {
       throw new ApiException(
           ErrorCode.INVALID_SIGNATURE,

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.read.Reachability;
+import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.VersionStatus;
 import coop.cirrane.core.epoch.Epoch;
@@ -68,8 +69,10 @@ final class StatusRoute {
             .toList();
     VersionStatus versions = charter.collectVersions();
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
+    BallotHealth ballots = node.ballotHealth().get();
     return new ClusterStatus(
-        explainStatus(status.phase(), thresholds, missingNodes)
+        ballots.explain()
+            + explainStatus(status.phase(), thresholds, missingNodes)
             + CharterStatusRoutes.explainLimits(versions, exhaustedQuotas),
         node.nodeId(),
         Json.toName(status.phase()),
@@ -83,7 +86,8 @@ final class StatusRoute {
         thresholds,
         missingNodes,
         exhaustedQuotas,
-        versions);
+        versions,
+        ballots);
   }
 
   private static ClusterStatus.Threshold createThreshold(

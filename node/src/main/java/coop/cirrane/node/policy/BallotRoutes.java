@@ -5,20 +5,29 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.Router;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.PolicyJson;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
-    String nodeId, PolicyEngine engine, ReplicaGateway gateway, LedgerArchive archive) {
+    String nodeId, PolicyEngine engine, ReplicaGateway gateway, DecidedProposals decidedProposals) {
   public static final String PATH = "/v1/operator/ballots";
 
   public void register(Router router) {
@@ -26,47 +35,86 @@ public record BallotRoutes(
     router.addOperatorRoute("POST", PATH, this::castVotes);
   }
 
-  private ApiResponse listAwaiting(ApiRequest request) {
+  private ApiResponse listAwaiting(ApiRequest request) throws InterruptedException {
+    BallotCursor after =
+        request.findText("after").map(BallotCursor::parse).orElse(BallotCursor.START);
     int offset = (int) request.getInteger("offset", 0, Integer.MAX_VALUE, 0);
     int limit = (int) request.getInteger("limit", 1, ApiLimits.MAX_PAGE_SIZE, 100);
-    gateway.awaitBarrier();
-    ManualVoting.Listing listing = engine.getManualVoting().listAwaiting(offset, limit).join();
-    ObjectNode response = createResponse().put("awaiting_count", listing.count());
-    engine.findPolicyError().ifPresent(error -> response.put("policy_error", error));
-    engine.findWebhookError().ifPresent(error -> response.put("webhook_error", error));
-    response.putArray("ballots").addAll(listing.ballots());
-    return ApiResponse.createJson(response);
+    awaitPolicy();
+    ManualVoting voting = engine.getManualVoting();
+    ManualVoting.Page page = voting.selectPage(after, offset, limit).join();
+    return gateway.runQuery(
+        request,
+        () -> {
+          ManualVoting.Listing listing = voting.describePage(page);
+          PolicyStatus status = engine.getStatus();
+          ObjectNode response = createResponse().put("awaiting_count", page.count());
+          Optional.ofNullable(status.policyError())
+              .ifPresent(error -> response.put("policy_error", error));
+          Optional.ofNullable(status.ruleError())
+              .ifPresent(error -> response.put("rule_error", error));
+          Optional.ofNullable(status.webhookError())
+              .ifPresent(error -> response.put("webhook_error", error));
+          listing.next().ifPresent(cursor -> response.put("next_cursor", cursor.toString()));
+          response.putArray("ballots").addAll(listing.ballots());
+          return ApiResponse.createJson(response);
+        });
   }
 
-  private ApiResponse castVotes(ApiRequest request) {
+  /** Waits until the policy has been told of every open proposal that a client has seen. */
+  private void awaitPolicy() {
+    gateway.awaitBarrier();
+    if (gateway.readState(LedgerState::hasQueuedWork)) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "an epoch change is in progress");
+    }
+  }
+
+  private ApiResponse castVotes(ApiRequest request) throws InterruptedException {
     JsonNode body = request.parseBody(JsonNode.class);
     PolicyJson.checkFields("the body", body, List.of("vote", "proposal_ids"));
-    Action vote = Action.parse("vote", PolicyJson.getText(body, "vote"), Action.ABSTAIN);
+    Choice choice =
+        Action.parse("vote", PolicyJson.getText(body, "vote"), Action.ABSTAIN).toChoice();
     JsonNode ids = body.path("proposal_ids");
     checkArgument(
         ids.isArray() && !ids.isEmpty() && ids.size() <= ApiLimits.MAX_ITEMS_PER_REQUEST,
         "proposal_ids must be an array of 1 to %s IDs",
         ApiLimits.MAX_ITEMS_PER_REQUEST);
     List<Digest> proposalIds =
-        ids.valueStream().map(id -> Digest.parseHex("a proposal ID", id.asText())).toList();
-    gateway.awaitBarrier();
+        ids.valueStream()
+            .map(id -> Digest.parseHex("a proposal ID", id.asText()))
+            .distinct()
+            .toList();
+    awaitPolicy();
+    Map<Digest, Optional<OpenPosition>> positions =
+        gateway.readState(state -> Maps.toMap(proposalIds, state::findOpenPosition));
+    Map<Digest, Result> results =
+        engine
+            .getManualVoting()
+            .castVotes(gateway.runQuery(request, () -> findTargets(positions, choice)))
+            .join();
     ObjectNode response = createResponse();
-    ArrayNode results = response.putArray("results");
-    engine
-        .getManualVoting()
-        .castVotes(proposalIds, vote.toChoice())
-        .join()
-        .forEach(
-            (proposalId, result) -> {
-              boolean isDecided =
-                  result == Result.NOT_AWAITING
-                      && archive.findDecisionIndex(proposalId).isPresent();
-              results
-                  .addObject()
-                  .put("proposal_id", proposalId.toHex())
-                  .put("result", Json.toName(isDecided ? Result.DECIDED : result));
-            });
+    ArrayNode rows = response.putArray("results");
+    for (Digest proposalId : proposalIds) {
+      rows.addObject()
+          .put("proposal_id", proposalId.toHex())
+          .put("result", Json.toName(results.getOrDefault(proposalId, Result.NOT_AWAITING)));
+    }
     return ApiResponse.createJson(response);
+  }
+
+  private List<ManualVoting.Target> findTargets(
+      Map<Digest, Optional<OpenPosition>> positions, Choice choice) {
+    List<ManualVoting.Target> targets =
+        engine
+            .getManualVoting()
+            .createOpenTargets(
+                positions.values().stream().flatMap(Optional::stream).toList(), choice);
+    for (Digest id : Maps.filterValues(positions, Optional::isEmpty).keySet()) {
+      decidedProposals
+          .find(id)
+          .ifPresent(decision -> targets.add(ManualVoting.createLateTarget(id, decision, choice)));
+    }
+    return targets;
   }
 
   private ObjectNode createResponse() {

@@ -1,205 +1,245 @@
 package coop.cirrane.node.policy;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
-import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.LedgerView;
+import coop.cirrane.node.policy.rules.PolicyInput;
+import coop.cirrane.node.policy.rules.PolicyJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Lists the ballots that await the operator and casts them. The public methods are thread-safe. */
+/**
+ * Lists the ballots that await the operator and casts them. Blocks are read on the caller's thread,
+ * and the policy thread only looks up and changes positions.
+ */
 public final class ManualVoting {
-  /** A proposal can stay open past its deadline while the chain has fewer than three leaders. */
-  private static final long RETENTION_AFTER_DEADLINE_MS = TimeUnit.DAYS.toMillis(30);
+  /** A page ends early once its values have this many characters. */
+  private static final int MAX_PAGE_CHAR_COUNT = 8 << 20;
 
-  private final String nodeId;
-  private final ManualVoteFile file;
-  private final Map<Digest, Deferral> deferrals;
+  /** Within this time of an outcome, a choice of the policy may still be on its way to a block. */
+  private static final long RECORDING_INTERVAL_MS = 5_000;
+
+  private static final long CALL_TIMEOUT_SECONDS = 10;
+
+  private final PolicyThread thread;
   private final ReplicaAccess replica;
-  private final Executor diskExecutor;
-  private final Map<Digest, ManualVoteFile.Vote> votes = new HashMap<>();
-  private boolean isWriting;
+  private final LedgerView ledger;
+  private final AwaitingIndex index;
+  private final ManualVoteStore votes;
 
   /** The result of a manual vote on one proposal. */
   public enum Result {
     /** The vote is on disk, from this request or an equal earlier one. */
     ACCEPTED,
+    /** The vote is on disk. It is recorded as late, because the proposal has an outcome. */
+    LATE,
     /** The operator has already cast a different vote. */
     CONFLICTING,
-    /** The proposal already has an outcome. */
+    /** The proposal has an outcome, and this node has voted or the deadline has passed. */
     DECIDED,
-    /** The proposal is unknown, or this node has already voted on it automatically. */
+    /** The proposal is unknown or past its deadline, or this node has voted on it automatically. */
     NOT_AWAITING
   }
 
-  /** The {@code count} of all awaiting ballots, and a range of them. */
-  public record Listing(int count, List<ObjectNode> ballots) {}
+  /** The {@code count} of all awaiting ballots, and the positions of one page. */
+  record Page(int count, List<AwaitingIndex.Item> items, boolean hasMore) {}
+
+  /** The ballots of a page. The list continues after {@code next}, if that is present. */
+  record Listing(List<ObjectNode> ballots, Optional<BallotCursor> next) {}
+
+  /** A proposal that a vote names. {@code decision} is absent while it is open. */
+  record Target(DeferredChoice choice, Optional<DecidedProposals.Decision> decision) {}
 
   ManualVoting(
-      String nodeId,
-      ManualVoteFile file,
-      Map<Digest, Deferral> deferrals,
+      PolicyThread thread,
       ReplicaAccess replica,
-      Executor diskExecutor)
-      throws IOException {
-    this.nodeId = nodeId;
-    this.file = file;
-    this.deferrals = deferrals;
+      LedgerView ledger,
+      AwaitingIndex index,
+      ManualVoteStore votes) {
+    this.thread = thread;
     this.replica = replica;
-    this.diskExecutor = diskExecutor;
-    file.read().forEach(vote -> votes.put(vote.proposalId(), vote));
+    this.ledger = ledger;
+    this.index = index;
+    this.votes = votes;
   }
 
-  /** Lists the awaiting ballots in the order in which the chain opened them. */
-  public CompletableFuture<Listing> listAwaiting(int offset, int limit) {
-    return CompletableFuture.supplyAsync(
+  private <T> CompletableFuture<T> callPolicyThread(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, thread)
+        .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Selects awaiting ballots in the order in which the chain opened them. */
+  CompletableFuture<Page> selectPage(BallotCursor after, int offset, int limit) {
+    return callPolicyThread(
         () -> {
-          LedgerState state = replica.finalizedState().get();
-          Collection<Deferral> awaiting = collectAwaiting(state).values();
-          return new Listing(
-              awaiting.size(),
-              awaiting.stream()
-                  .skip(offset)
-                  .limit(limit)
-                  .map(deferral -> describe(deferral, state))
-                  .toList());
-        },
-        replica.executor());
+          List<AwaitingIndex.Item> items = index.listOpen(after, offset, limit + 1);
+          items.forEach(item -> checkEvaluated(item.state()));
+          return new Page(
+              index.countOpen(),
+              items.subList(0, Math.min(limit, items.size())),
+              items.size() > limit);
+        });
+  }
+
+  private static void checkEvaluated(State state) {
+    if (state == State.RULES) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "the policy is still being applied to the open proposals");
+    }
+  }
+
+  /** Reads the proposals of a page from their blocks. */
+  Listing describePage(Page page) {
+    List<ObjectNode> ballots = new ArrayList<>();
+    List<SignedProposal> proposals = List.of();
+    BallotCursor last = BallotCursor.START;
+    long charCount = 0;
+    for (AwaitingIndex.Item item : page.items()) {
+      if (charCount >= MAX_PAGE_CHAR_COUNT) {
+        return new Listing(ballots, Optional.of(last));
+      }
+      if (item.cursor().height() != last.height()) {
+        proposals = replica.readProposals().apply(item.cursor().height());
+      }
+      last = item.cursor();
+      SignedProposal proposal = proposals.get(last.position());
+      ObjectNode ballot =
+          PolicyJson.describeChanges(
+                  PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger))
+              .put(
+                  "awaiting",
+                  (item.state() == State.OPERATOR ? Action.MANUAL : Action.WEBHOOK).toString())
+              .put("reason", item.reason())
+              .put("cursor", last.toString());
+      ballots.add(ballot);
+      charCount += proposal.proposal().byteCount();
+      charCount += ballot.findValuesAsText("current_value").stream().mapToInt(String::length).sum();
+    }
+    return new Listing(ballots, page.hasMore() ? Optional.of(last) : Optional.empty());
+  }
+
+  /** Reads the deadlines of open proposals, each block once. */
+  List<Target> createOpenTargets(List<OpenPosition> positions, Choice choice) {
+    List<Target> targets = new ArrayList<>();
+    Multimaps.index(positions, OpenPosition::openingHeight)
+        .asMap()
+        .forEach(
+            (height, batchPositions) -> {
+              List<SignedProposal> proposals = replica.readProposals().apply(height);
+              for (OpenPosition open : batchPositions) {
+                SignedProposal proposal = proposals.get(open.position());
+                targets.add(
+                    new Target(
+                        new DeferredChoice(
+                            proposal.id(),
+                            open.openingHash(),
+                            open.position(),
+                            proposal.proposal().deadlineMs(),
+                            choice),
+                        Optional.empty()));
+              }
+            });
+    return targets;
+  }
+
+  static Target createLateTarget(
+      Digest proposalId, DecidedProposals.Decision decision, Choice choice) {
+    return new Target(
+        new DeferredChoice(
+            proposalId, decision.openingHash(), decision.position(), decision.deadlineMs(), choice),
+        Optional.of(decision));
   }
 
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
-  public CompletableFuture<Map<Digest, Result>> castVotes(
-      Collection<Digest> proposalIds, Choice choice) {
-    checkArgument(choice != Choice.BLANK, "choice must not be BLANK");
-    return CompletableFuture.supplyAsync(() -> startVoting(proposalIds, choice), replica.executor())
-        .thenCompose(Function.identity());
-  }
-
-  Choice getChoice(Digest proposalId) {
-    ManualVoteFile.Vote vote = votes.get(proposalId);
-    return vote == null ? Choice.BLANK : vote.choice();
-  }
-
-  /** The file loses these votes at its next write. */
-  void removeDecided(List<Entry> entries) {
-    for (Entry entry : entries) {
-      if (entry.content() instanceof Entry.Decision decision) {
-        votes.remove(decision.proposalId());
-      }
-    }
-  }
-
-  Map<Digest, Deferral> collectAwaiting(LedgerState state) {
-    if (state.hasQueuedWork()) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, "an epoch change is in progress");
-    }
-    Map<Digest, Deferral> awaiting = new LinkedHashMap<>();
-    int nodeIndex = state.epoch().snapshot().indexOf(nodeId);
-    if (nodeIndex < 0) {
-      return awaiting;
-    }
-    for (Batch batch : state.getBatches()) {
-      ChoiceVector recorded = batch.getRecordedChoices(nodeIndex);
-      List<SignedProposal> proposals = batch.proposals();
-      for (int position = 0; position < proposals.size(); position++) {
-        boolean isOpen = recorded.get(position) == Choice.BLANK && !batch.isDecided(position);
-        Deferral deferral = isOpen ? deferrals.get(proposals.get(position).id()) : null;
-        if (deferral != null && deferral.isAwaiting()) {
-          awaiting.put(deferral.proposal.id(), deferral);
-        }
-      }
-    }
-    return awaiting;
-  }
-
-  private static ObjectNode describe(Deferral deferral, LedgerState state) {
-    Proposal proposal = deferral.proposal.proposal();
-    return PolicyJson.describeProposal(
-            deferral.proposal, state.findValue(proposal.type(), proposal.key()))
-        .put("awaiting", deferral.action.toString())
-        .put("reason", deferral.reason);
-  }
-
-  private CompletableFuture<Map<Digest, Result>> startVoting(
-      Collection<Digest> proposalIds, Choice choice) {
-    if (isWriting) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, "another manual vote is being written");
-    }
-    LedgerState state = replica.finalizedState().get();
-    Map<Digest, Deferral> awaiting = collectAwaiting(state);
-    Map<Digest, Result> results = new LinkedHashMap<>();
-    List<Deferral> reserved = new ArrayList<>();
-    for (Digest proposalId : proposalIds) {
-      Choice earlierChoice = getChoice(proposalId);
-      Deferral deferral = awaiting.get(proposalId);
-      if (earlierChoice != Choice.BLANK) {
-        results.put(proposalId, earlierChoice == choice ? Result.ACCEPTED : Result.CONFLICTING);
-      } else if (deferral == null) {
-        results.put(proposalId, Result.NOT_AWAITING);
-      } else if (results.put(proposalId, Result.ACCEPTED) == null) {
-        deferral.isReserved = true;
-        reserved.add(deferral);
-      }
-    }
-    votes
-        .values()
-        .removeIf(vote -> vote.deadlineMs() < state.timestampMs() - RETENTION_AFTER_DEADLINE_MS);
-    return reserved.isEmpty()
-        ? CompletableFuture.completedFuture(results)
-        : writeVotes(reserved, choice).thenApply(_ -> results);
-  }
-
-  private CompletableFuture<?> writeVotes(List<Deferral> reserved, Choice choice) {
-    List<ManualVoteFile.Vote> newVotes =
-        reserved.stream()
-            .map(
-                deferral ->
-                    new ManualVoteFile.Vote(
-                        deferral.proposal.id(), choice, deferral.proposal.proposal().deadlineMs()))
-            .toList();
-    List<ManualVoteFile.Vote> allVotes = new ArrayList<>(votes.values());
-    allVotes.addAll(newVotes);
-    isWriting = true;
-    return CompletableFuture.runAsync(() -> writeFile(allVotes), diskExecutor)
-        .whenCompleteAsync(
-            (_, error) -> {
-              isWriting = false;
-              for (Deferral deferral : reserved) {
-                deferral.isReserved = false;
-                deferral.action = error == null ? Action.valueOf(choice.name()) : Action.MANUAL;
+  CompletableFuture<Map<Digest, Result>> castVotes(List<Target> targets) {
+    return callPolicyThread(
+        () -> {
+          Map<Digest, Result> results = new HashMap<>();
+          List<DeferredChoice> choices = new ArrayList<>();
+          for (Target target : targets) {
+            DeferredChoice choice = target.choice();
+            Choice earlierChoice = votes.getChoice(choice.proposalId());
+            Result result;
+            if (earlierChoice == Choice.BLANK) {
+              result = checkNewVote(target);
+              if (result == Result.ACCEPTED || result == Result.LATE) {
+                choices.add(choice);
               }
-              if (error == null) {
-                newVotes.forEach(vote -> votes.put(vote.proposalId(), vote));
-                replica.reevaluateBallots().run();
-              }
-            },
-            replica.executor());
+            } else {
+              result = earlierChoice == choice.choice() ? Result.ACCEPTED : Result.CONFLICTING;
+            }
+            results.put(choice.proposalId(), result);
+          }
+          storeAndCast(choices);
+          return results;
+        });
   }
 
-  private void writeFile(List<ManualVoteFile.Vote> allVotes) {
+  private Result checkNewVote(Target target) {
+    DeferredChoice choice = target.choice();
+    Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
+    boolean isAwaiting =
+        batch.filter(held -> held.getState(choice.position()) != State.NONE).isPresent();
+    long nowMs = thread.getWallTimeMs();
+    if (target.decision().isEmpty()) {
+      if (!isAwaiting || choice.deadlineMs() < nowMs) {
+        return Result.NOT_AWAITING;
+      }
+      return batch.orElseThrow().decidedPositions.get(choice.position())
+          ? Result.LATE
+          : Result.ACCEPTED;
+    }
+    DecidedProposals.Decision decision = target.decision().get();
+    if (!decision.canRecordBallot() || choice.deadlineMs() < nowMs) {
+      return Result.DECIDED;
+    }
+    if (!isAwaiting && nowMs - decision.decidedMs() < RECORDING_INTERVAL_MS) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "proposal "
+              + choice.proposalId()
+              + " has just been decided, and this node's ballot may still be recorded");
+    }
+    return Result.LATE;
+  }
+
+  private void storeAndCast(List<DeferredChoice> choices) {
+    if (choices.isEmpty()) {
+      return;
+    }
     try {
-      file.write(allVotes);
+      votes.writeVotes(
+          Lists.transform(
+              choices,
+              choice ->
+                  new ManualVoteStore.Vote(
+                      choice.proposalId(), choice.choice(), choice.deadlineMs(), false)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the manual votes", e);
     }
+    for (DeferredChoice choice : choices) {
+      index
+          .findBatch(choice.openingHash())
+          .ifPresent(batch -> index.setState(batch, choice.position(), State.NONE));
+    }
+    replica.castBallots().accept(choices);
   }
 }

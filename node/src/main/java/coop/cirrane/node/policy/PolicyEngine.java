@@ -1,186 +1,233 @@
 package coop.cirrane.node.policy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.policy.rules.PolicyWatcher;
+import coop.cirrane.node.policy.rules.RuleSet;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
 
 /**
- * Casts a node's ballots from its rules, its webhook and its operator. A rule's decision to defer
- * stands until the policy changes, so that a proposal is never both unlisted and without a ballot.
- * All state belongs to the replica thread.
+ * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
+ * evaluates the rules on a new batch, and passes blank positions and outcomes to the policy thread.
  */
-public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCloseable {
-  private static final long POLL_INTERVAL_MS = 500;
-  private static final long SWEEP_INTERVAL_MS = 5_000;
+public final class PolicyEngine implements ReplicaListener, AutoCloseable {
+  private static final long TICK_INTERVAL_MS = 500;
 
+  private final PolicyThread thread;
   private final ReplicaAccess replica;
+  private final LedgerViews.FinalView ledger;
   private final Optional<PolicyWatcher> watcher;
-  private final WebhookDispatcher webhook;
+  private final ManualVoteStore votes;
+  private final RuleFailures ruleFailures = new RuleFailures();
+  private final DeferredBallots deferred;
   private final ManualVoting manualVoting;
-  private final Map<Digest, Deferral> deferrals = new HashMap<>();
-  private final ScheduledExecutorService background =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("policy").daemon().factory());
+  private final ManualVoteScanner scanner;
+
+  /** The blank positions of batches whose block is not final. The replica thread owns it. */
+  private final Map<Digest, Blanks> speculativeBlanks = new HashMap<>();
+
   private volatile RuleSet rules;
-  private volatile int awaitingCount;
+  private volatile PolicyStatus status;
+
+  private record Blanks(AwaitingBatch batch, BitSet positions) {}
 
   /**
-   * Loads the policy and the stored manual votes. An absent or invalid policy is not an error: it
-   * leaves every ballot to the operator.
+   * Loads the policy and opens the stored manual votes. An absent or invalid policy is not an
+   * error: it leaves every ballot to the operator.
    */
-  public PolicyEngine(
-      String nodeId, Optional<Path> policyFile, Path dataDirectory, ReplicaAccess replica)
+  public static PolicyEngine open(
+      Digest ledgerId, NodeConfig config, ReplicaAccess replica, DecidedProposals decidedProposals)
       throws IOException {
+    return new PolicyEngine(
+        PolicyThread.start(replica.onFailure()),
+        new WebhookRequest.Origin(ledgerId, config.nodeId()),
+        Optional.ofNullable(config.policy().file()),
+        config.dataDirectory(),
+        replica,
+        decidedProposals);
+  }
+
+  PolicyEngine(
+      PolicyThread thread,
+      WebhookRequest.Origin origin,
+      Optional<Path> policyFile,
+      Path dataDirectory,
+      ReplicaAccess replica,
+      DecidedProposals decidedProposals)
+      throws IOException {
+    this.thread = thread;
     this.replica = replica;
-    manualVoting =
-        new ManualVoting(nodeId, new ManualVoteFile(dataDirectory), deferrals, replica, background);
+    ledger = new LedgerViews.FinalView(replica);
+    votes = new ManualVoteStore(dataDirectory);
     watcher = policyFile.map(PolicyWatcher::new);
     rules =
         watcher
             .map(PolicyWatcher::load)
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
-    webhook = new WebhookDispatcher(replica);
-    webhook.reset(rules.findWebhook());
+    deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
+    manualVoting = new ManualVoting(thread, replica, ledger, deferred.index, votes);
+    scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
+    status = deferred.getStatus();
   }
 
-  /** Starts reloading and retrying. Requires that the replica's executor accepts tasks. */
+  /** Starts reloading and retrying. */
   public void start() {
-    background.scheduleWithFixedDelay(this::poll, POLL_INTERVAL_MS, POLL_INTERVAL_MS, MILLISECONDS);
-    background.scheduleWithFixedDelay(
-        () -> replica.executor().execute(this::sweep),
-        SWEEP_INTERVAL_MS,
-        SWEEP_INTERVAL_MS,
-        MILLISECONDS);
+    thread.schedule(this::onTick, TICK_INTERVAL_MS);
+  }
+
+  public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
+    BitSet blankPositions = new BitSet();
+    IntStream.range(0, batch.size())
+        .filter(position -> castChoices.get(position) == Choice.BLANK)
+        .forEach(blankPositions::set);
+    BlockHeader header = batch.openingHeader();
+    var blanks =
+        new Blanks(
+            new AwaitingBatch(
+                batch.openingHash(), header.height(), header.timestampMs(), batch.size()),
+            blankPositions);
+    LedgerState finalized = replica.finalizedState().get();
+    if (header.height() <= finalized.height()) {
+      // After a restart this is a backlog of any size, which the replica thread must not read.
+      ledger.updateTime(finalized);
+      Optional<Batch> current = finalized.findBatch(batch.openingHash());
+      blankPositions.stream()
+          .filter(position -> current.map(held -> held.isDecided(position)).orElse(true))
+          .forEach(blanks.batch().decidedPositions::set);
+      deferBlanks(blanks);
+      return castChoices;
+    }
+    ChoiceVector choices = evaluateRules(batch, castChoices, state);
+    IntStream.range(0, batch.size())
+        .filter(position -> choices.get(position) != Choice.BLANK)
+        .forEach(blankPositions::clear);
+    if (!blankPositions.isEmpty()) {
+      speculativeBlanks.put(batch.openingHash(), blanks);
+    }
+    return choices;
+  }
+
+  private ChoiceVector evaluateRules(Batch batch, ChoiceVector castChoices, LedgerState state) {
+    RuleSet currentRules = rules;
+    var view = new LedgerViews.BlockView(state);
+    List<SignedProposal> proposals = batch.proposals();
+    return ChoiceVector.create(
+        batch.size(),
+        position -> {
+          SignedProposal proposal = proposals.get(position);
+          Choice choice = castChoices.get(position);
+          // A power loss can make a block that the operator has voted on speculative again.
+          choice = choice != Choice.BLANK ? choice : votes.getChoice(proposal.id());
+          return choice != Choice.BLANK
+              ? choice
+              : currentRules.evaluate(proposal.proposal(), proposal.id(), view).action().toChoice();
+        });
+  }
+
+  private void deferBlanks(Blanks blanks) {
+    if (!blanks.positions().isEmpty()) {
+      thread.execute(() -> deferred.addBatch(blanks.batch(), blanks.positions()));
+    }
   }
 
   @Override
-  public Choice decide(SignedProposal proposal, LedgerState state) {
-    Choice manualChoice = manualVoting.getChoice(proposal.id());
-    if (manualChoice != Choice.BLANK) {
-      return manualChoice;
+  public void onEpochStarted(Epoch epoch) {
+    LedgerState finalized = replica.finalizedState().get();
+    ledger.updateTime(finalized);
+    ledger.updateOffenders(finalized);
+    if (finalized.getBatches().isEmpty()) { // Any open proposals will be copied into new batches.
+      thread.execute(deferred.index::removeOpenPositions);
     }
-    Deferral deferral = deferrals.get(proposal.id());
-    if (deferral != null) {
-      return deferral.action.toChoice();
-    }
-    RuleSet.Verdict verdict = rules.evaluate(PolicyInput.create(proposal, state));
-    if (verdict.action().toChoice() == Choice.BLANK) {
-      deferral = new Deferral(proposal, verdict);
-      deferrals.put(proposal.id(), deferral);
-      if (deferral.isAwaitingWebhook()) {
-        webhook.enqueue(deferral);
-      }
-    }
-    return verdict.action().toChoice();
   }
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
-    manualVoting.removeDecided(block.entries());
-    webhook.dispatch();
+    LedgerState state = block.state();
+    List<Entry> entries = block.entries();
+    ledger.updateTime(state);
+    if (entries.stream().anyMatch(entry -> entry.content() instanceof Entry.Offense)) {
+      ledger.updateOffenders(state);
+    }
+    Optional.ofNullable(speculativeBlanks.get(state.blockHash())).ifPresent(this::deferBlanks);
+    speculativeBlanks.values().removeIf(blanks -> blanks.batch().height <= state.height());
+    if (!entries.isEmpty()) {
+      thread.execute(() -> deferred.onEntries(entries));
+    }
   }
 
-  public ManualVoting getManualVoting() {
+  private void onTick() {
+    watcher
+        .flatMap(PolicyWatcher::pollChange)
+        .ifPresent(
+            newRules -> {
+              rules = newRules;
+              ruleFailures.clearLatest();
+              deferred.replaceRules(newRules);
+            });
+    deferred.onTick();
+    scanner.scanSome();
+    status = deferred.getStatus();
+    thread.schedule(this::onTick, TICK_INTERVAL_MS);
+  }
+
+  ManualVoting getManualVoting() {
     return manualVoting;
   }
 
-  /** Returns why the policy file is not in force, if it is not. Thread-safe. */
-  public Optional<String> findPolicyError() {
-    return rules.findLoadError();
-  }
-
-  /** Returns why the latest webhook request failed, if it did. Thread-safe. */
-  public Optional<String> findWebhookError() {
-    return webhook.findLastError();
+  /** Returns the state as of half a second ago at most. Thread-safe. */
+  public PolicyStatus getStatus() {
+    return status;
   }
 
   public void registerMetrics(MeterRegistry registry) {
-    Gauge.builder("cirrane.policy.invalid", () -> findPolicyError().isPresent() ? 1 : 0)
+    Gauge.builder("cirrane.policy.invalid", () -> status.policyError() != null ? 1 : 0)
         .description("1 if the policy file is unreadable or invalid")
         .register(registry);
-    Gauge.builder("cirrane.policy.webhook.failing", () -> findWebhookError().isPresent() ? 1 : 0)
+    FunctionCounter.builder("cirrane.policy.rule.failures", ruleFailures, RuleFailures::getCount)
+        .description("Proposals that were left to the operator because a rule failed")
+        .register(registry);
+    Gauge.builder("cirrane.policy.webhook.failing", () -> status.webhookError() != null ? 1 : 0)
         .description("1 if the latest webhook request failed")
         .register(registry);
-    Gauge.builder("cirrane.policy.awaiting.ballots", () -> awaitingCount)
+    Gauge.builder(
+            "cirrane.policy.awaiting.ballots",
+            () -> status.awaitingOperatorCount() + status.awaitingWebhookCount())
         .description("Open proposals that await the webhook or the operator")
+        .register(registry);
+    Gauge.builder("cirrane.policy.awaiting.operator.ballots", () -> status.awaitingOperatorCount())
+        .description("Open proposals that await the operator")
+        .register(registry);
+    Gauge.builder("cirrane.policy.oldest.awaiting.seconds", () -> status.oldestAwaitingMs() / 1e3)
+        .description("The age of the oldest open proposal that awaits the webhook or the operator")
         .register(registry);
   }
 
   /** Waits for a manual vote that is being written. */
   @Override
   public void close() {
-    background.close();
-  }
-
-  /** Runs on the background thread, which also compiles a changed policy. */
-  void poll() {
-    Optional<RuleSet> changedRules = watcher.flatMap(PolicyWatcher::pollChange);
-    replica
-        .executor()
-        .execute(
-            () -> {
-              changedRules.ifPresent(this::replaceRules);
-              webhook.dispatch();
-            });
-  }
-
-  private void replaceRules(RuleSet newRules) {
-    rules = newRules;
-    webhook.reset(newRules.findWebhook());
-    deferrals.values().removeIf(Deferral::isAwaiting);
-    replica.reevaluateBallots().run();
-  }
-
-  /**
-   * Drops the deferrals that no final batch holds: their block was abandoned or their batch is
-   * closed. The replica then asks again about those whose block is merely not final yet.
-   */
-  void sweep() {
-    if (deferrals.isEmpty()) {
-      awaitingCount = 0;
-      return;
-    }
-    webhook.retryOmitted();
-    LedgerState state = replica.finalizedState().get();
-    Set<Digest> batchedIds = new HashSet<>();
-    for (Batch batch : state.getBatches()) {
-      batch.proposals().forEach(proposal -> batchedIds.add(proposal.id()));
-    }
-    // After an epoch boundary, open proposals are in no batch until they are carried over.
-    boolean mayCarryOver = state.hasQueuedWork();
-    if (!mayCarryOver) {
-      awaitingCount = manualVoting.collectAwaiting(state).size();
-    }
-    boolean hasRemoved =
-        deferrals
-            .values()
-            .removeIf(
-                deferral ->
-                    !deferral.isReserved
-                        && !batchedIds.contains(deferral.proposal.id())
-                        && !(mayCarryOver && state.containsProposal(deferral.proposal)));
-    if (hasRemoved) {
-      webhook.removeIf(deferral -> !deferrals.containsKey(deferral.proposal.id()));
-      replica.reevaluateBallots().run();
-    }
+    thread.close();
+    deferred.close();
+    votes.close();
   }
 }

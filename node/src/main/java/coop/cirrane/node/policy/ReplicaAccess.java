@@ -1,13 +1,53 @@
 package coop.cirrane.node.policy;
 
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
-import java.util.concurrent.Executor;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.table.BatchProposals;
+import coop.cirrane.ledger.table.KeyValue;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
  * What the policy needs from the running node.
  *
- * @param executor runs each task later on the replica thread, which alone uses the other components
+ * @param finalizedState used on the replica thread only
+ * @param findValue reads the finalized state by type and key; thread-safe
+ * @param readProposals returns the batch that the final block at a height opened; thread-safe
+ * @param castBallots passes choices to the replica; thread-safe
+ * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
-    Executor executor, Supplier<LedgerState> finalizedState, Runnable reevaluateBallots) {}
+    Supplier<LedgerState> finalizedState,
+    BiFunction<String, String, Optional<KeyValue>> findValue,
+    LongFunction<List<SignedProposal>> readProposals,
+    Consumer<List<DeferredChoice>> castBallots,
+    Consumer<Throwable> onFailure) {
+
+  public static ReplicaAccess create(
+      Ledger ledger,
+      LedgerStore store,
+      Consumer<List<DeferredChoice>> castBallots,
+      Consumer<Throwable> onFailure) {
+    return new ReplicaAccess(
+        ledger::getFinalizedState,
+        (type, key) -> KeyValue.find(store, type, key),
+        height ->
+            store
+                .findBlock(height)
+                .flatMap(block -> BatchProposals.read(store, block))
+                .orElseThrow(
+                    () ->
+                        new HistoryUnavailableException(
+                            "this node lacks the batch at height " + height)),
+        castBallots,
+        onFailure);
+  }
+}

@@ -1,170 +1,395 @@
 package coop.cirrane.node.policy;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.table.KeyValue;
-import java.io.IOException;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.LedgerView;
+import coop.cirrane.node.policy.rules.PolicyInput;
+import coop.cirrane.node.policy.rules.RuleSet;
+import coop.cirrane.node.policy.rules.WebhookEndpoint;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Batches deferred proposals into webhook requests, one request at a time. The replica thread calls
- * it; the request itself runs on another thread.
+ * Sends deferred proposals to the webhook, and casts its answers, also after the outcome. New
+ * proposals go out at once. Repeats and backlogs are paced, so that they delay no new one. The
+ * policy thread calls it, and each request runs on a thread of its own.
  */
 final class WebhookDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookDispatcher.class);
-  private static final int MAX_PROPOSALS_PER_REQUEST = 1_000;
-  private static final int MAX_VALUE_CHARS_PER_REQUEST = 1 << 20;
-  private static final long MIN_RETRY_DELAY_MS = 500;
-  private static final long MAX_RETRY_DELAY_MS = 16_000;
+  private static final long OMITTED_RETRY_DELAY_MS = 4_000;
+  private static final long RETRY_REQUEST_INTERVAL_MS = 100;
+  private static final int MAX_BATCHES_PER_REQUEST = 64;
+  private static final int MAX_CHARS_IN_FLIGHT = 8 << 20;
 
+  /** An open proposal whose promised answer takes longer is sent again. */
+  private static final long LATER_TIMEOUT_MS = 60_000;
+
+  private static final int MAX_PENDING_ITEM_COUNT = 65_536;
+
+  /** The least time from one poll to the next, after one with answers and after one without. */
+  private static final long BUSY_POLL_INTERVAL_MS = 20;
+
+  private static final long IDLE_POLL_INTERVAL_MS = 250;
+
+  private record Retry(AwaitingBatch batch, long dueMs) {}
+
+  private final PolicyThread thread;
   private final ReplicaAccess replica;
-  private final WebhookClient client = new WebhookClient();
-  private final Set<Deferral> queue = new LinkedHashSet<>();
-  private final Set<Deferral> omitted = new LinkedHashSet<>();
-  private List<Deferral> inFlight = new ArrayList<>();
-  private Optional<WebhookEndpoint> endpoint = Optional.empty();
-  private boolean isRequestRunning;
-  private long retryDelayMs = MIN_RETRY_DELAY_MS;
-  private long nextRequestNs = System.nanoTime();
-  private volatile @Nullable String lastError;
+  private final LedgerView ledger;
+  private final AwaitingIndex index;
+  private final WebhookRequest.Origin origin;
+  private final RuleSet rules;
+  private final WebhookEndpoint endpoint;
+  private final WebhookClient client;
+  private final WebhookWindow window;
+  private final Deque<AwaitingBatch> freshBatches = new ArrayDeque<>();
+  private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueMs));
+  private final Set<AwaitingBatch> retriedBatches = new HashSet<>();
+  private final Map<Digest, WebhookQuestion> questionsByItem = new HashMap<>();
 
-  WebhookDispatcher(ReplicaAccess replica) {
+  /** The questions that the webhook will answer later, with their timeouts, earliest first. */
+  private final Map<WebhookQuestion, Long> laterQuestions = new LinkedHashMap<>();
+
+  private final List<DeferredChoice> choices = new ArrayList<>();
+  private int runningCount;
+  private int runningCharCount;
+  private long nextRetryRequestMs = Long.MIN_VALUE;
+  private boolean isPolling;
+  private boolean isClosed;
+  private @Nullable String error;
+
+  /** Requires that {@code rules} has a webhook. */
+  WebhookDispatcher(
+      PolicyThread thread,
+      ReplicaAccess replica,
+      LedgerView ledger,
+      AwaitingIndex index,
+      WebhookRequest.Origin origin,
+      RuleSet rules) {
+    this.thread = thread;
     this.replica = replica;
+    this.ledger = ledger;
+    this.index = index;
+    this.origin = origin;
+    this.rules = rules;
+    endpoint = rules.findWebhook().orElseThrow();
+    client = new WebhookClient(endpoint);
+    window = new WebhookWindow(endpoint.maxRequestsInFlight());
   }
 
-  /** Forgets all work for the previous policy, including the answers still to arrive. */
-  void reset(Optional<WebhookEndpoint> newEndpoint) {
-    endpoint = newEndpoint;
-    removeIf(_ -> true);
-    retryDelayMs = MIN_RETRY_DELAY_MS;
-    nextRequestNs = System.nanoTime();
-    lastError = null;
-  }
-
-  void enqueue(Deferral deferral) {
-    queue.add(deferral);
-  }
-
-  void removeIf(Predicate<Deferral> isObsolete) {
-    queue.removeIf(isObsolete);
-    omitted.removeIf(isObsolete);
-    inFlight.removeIf(isObsolete);
-  }
-
-  /** Queues the proposals that earlier responses did not answer. */
-  void retryOmitted() {
-    queue.addAll(omitted);
-    omitted.clear();
-  }
-
-  /** Returns why the latest request failed, if it did. Thread-safe. */
-  Optional<String> findLastError() {
-    return Optional.ofNullable(lastError);
-  }
-
-  /** Starts a request for queued proposals that a final block has opened, if one is due. */
-  void dispatch() {
-    if (queue.isEmpty() || isRequestRunning || System.nanoTime() - nextRequestNs < 0) {
-      return;
+  void enqueue(AwaitingBatch batch, boolean isFresh) {
+    if (isFresh && !window.isDown()) {
+      freshBatches.add(batch);
+    } else {
+      scheduleRetry(batch, 0);
     }
-    ObjectNode body = takeBatch(replica.finalizedState().get());
-    if (inFlight.isEmpty()) {
-      return;
-    }
-    WebhookEndpoint target = endpoint.orElseThrow();
-    isRequestRunning = true;
-    Thread.ofVirtual().name("webhook").start(() -> performRequest(target, body));
-  }
-
-  private ObjectNode takeBatch(LedgerState state) {
-    ObjectNode body = JsonNodeFactory.instance.objectNode().put("version", 1);
-    body.put("ledger_id", state.epoch().genesis().ledgerId().toHex());
-    PolicyInput.listOffenders(state).forEach(body.putArray("offenders")::add);
-    ArrayNode proposals = body.putArray("proposals");
-    int valueCharCount = 0;
-    for (Iterator<Deferral> iterator = queue.iterator();
-        iterator.hasNext()
-            && inFlight.size() < MAX_PROPOSALS_PER_REQUEST
-            && valueCharCount < MAX_VALUE_CHARS_PER_REQUEST; ) {
-      Deferral deferral = iterator.next();
-      if (!deferral.isAwaitingWebhook()) {
-        iterator.remove();
-      } else if (state.containsProposal(deferral.proposal)) {
-        iterator.remove();
-        inFlight.add(deferral);
-        Proposal proposal = deferral.proposal.proposal();
-        Optional<KeyValue> current = state.findValue(proposal.type(), proposal.key());
-        proposals.add(PolicyJson.describeProposal(deferral.proposal, current));
-        valueCharCount +=
-            proposal.value().length() + current.map(value -> value.value().length()).orElse(0);
-      }
-    }
-    return body;
-  }
-
-  private void performRequest(WebhookEndpoint target, ObjectNode body) {
-    Runnable completion;
-    try {
-      Map<Digest, Action> answers = client.requestVotes(target, body);
-      completion = () -> applyAnswers(answers);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      completion = () -> scheduleRetry(e.toString());
-    }
-    replica.executor().execute(completion);
-  }
-
-  private List<Deferral> finishRequest() {
-    List<Deferral> batch = inFlight;
-    inFlight = new ArrayList<>();
-    isRequestRunning = false;
-    batch.removeIf(deferral -> !deferral.isAwaitingWebhook());
-    return batch;
-  }
-
-  private void applyAnswers(Map<Digest, Action> answers) {
-    for (Deferral deferral : finishRequest()) {
-      Action answer = answers.get(deferral.proposal.id());
-      if (answer == null) {
-        omitted.add(deferral);
-      } else {
-        deferral.action = answer;
-        deferral.reason = "webhook";
-      }
-    }
-    retryDelayMs = MIN_RETRY_DELAY_MS;
-    lastError = null;
-    replica.reevaluateBallots().run();
     dispatch();
   }
 
-  private void scheduleRetry(String error) {
-    List<Deferral> batch = finishRequest();
-    if (batch.isEmpty()) {
+  void onTick() {
+    long nowMs = thread.getElapsedMs();
+    while (!laterQuestions.isEmpty()) {
+      Map.Entry<WebhookQuestion, Long> oldest = laterQuestions.entrySet().iterator().next();
+      boolean hasRoom = questionsByItem.size() <= MAX_PENDING_ITEM_COUNT;
+      if (hasRoom && oldest.getValue() > nowMs) {
+        break;
+      }
+      WebhookQuestion question = oldest.getKey();
+      laterQuestions.remove(question);
+      if (hasRoom && question.isDecided() && question.deadlineMs >= thread.getWallTimeMs()) {
+        laterQuestions.put(question, nowMs + LATER_TIMEOUT_MS);
+      } else {
+        withdrawQuestion(question, OMITTED_RETRY_DELAY_MS, question.isDecided());
+      }
+    }
+    dispatch();
+  }
+
+  Optional<String> findError() {
+    return Optional.ofNullable(error);
+  }
+
+  long getFailingMs() {
+    return window.getDownMs(thread.getElapsedMs());
+  }
+
+  /** Ignores the answers that are still to arrive. */
+  void close() {
+    isClosed = true;
+    client.close();
+  }
+
+  private void scheduleRetry(AwaitingBatch batch, long delayMs) {
+    if (retriedBatches.add(batch)) {
+      retries.add(new Retry(batch, thread.getElapsedMs() + delayMs));
+    }
+  }
+
+  private void dispatch() {
+    long nowMs = thread.getElapsedMs();
+    while (!isClosed && canSend(nowMs) && !freshBatches.isEmpty()) {
+      WebhookRequest request = createRequest();
+      for (int count = 0; count < MAX_BATCHES_PER_REQUEST && !freshBatches.isEmpty(); count++) {
+        if (!addBatch(request, freshBatches.element(), false)) {
+          break;
+        }
+        freshBatches.remove();
+      }
+      sendRequest(request);
+    }
+    if (!isClosed && canSend(nowMs) && nowMs >= nextRetryRequestMs && isRetryDue(nowMs)) {
+      nextRetryRequestMs = nowMs + RETRY_REQUEST_INTERVAL_MS;
+      thread.schedule(this::dispatch, RETRY_REQUEST_INTERVAL_MS);
+      sendRequest(createRetryRequest(nowMs));
+    }
+    if (!isClosed && !isPolling && !laterQuestions.isEmpty() && !window.isDown()) {
+      startPoll();
+    }
+    flushChoices();
+  }
+
+  private boolean canSend(long nowMs) {
+    return window.allowsRequest(runningCount, nowMs) && runningCharCount < MAX_CHARS_IN_FLIGHT;
+  }
+
+  private boolean isRetryDue(long nowMs) {
+    while (!retries.isEmpty() && retries.element().batch().isRemoved) {
+      retriedBatches.remove(retries.remove().batch());
+    }
+    return !retries.isEmpty() && retries.element().dueMs() <= nowMs;
+  }
+
+  private WebhookRequest createRequest() {
+    return new WebhookRequest(origin, ledger.listOffenders(), thread.getElapsedMs());
+  }
+
+  private WebhookRequest createRetryRequest(long nowMs) {
+    WebhookRequest request = createRequest();
+    for (int count = 0; count < MAX_BATCHES_PER_REQUEST && isRetryDue(nowMs); count++) {
+      Retry retry = retries.remove();
+      retriedBatches.remove(retry.batch());
+      if (!addBatch(request, retry.batch(), true)) {
+        retriedBatches.add(retry.batch());
+        retries.add(retry);
+        break;
+      }
+    }
+    return request;
+  }
+
+  /** Returns false if the request is full before the end of the batch. */
+  private boolean addBatch(WebhookRequest request, AwaitingBatch batch, boolean isRetry) {
+    List<SignedProposal> proposals = null;
+    for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
+      if (batch.getState(position) != State.WEBHOOK) {
+        continue;
+      }
+      try {
+        proposals = proposals != null ? proposals : replica.readProposals().apply(batch.height);
+      } catch (HistoryUnavailableException e) {
+        LOG.warn(
+            "The policy cannot read block {}, and will retry: {}", batch.height, e.getMessage());
+        scheduleRetry(batch, OMITTED_RETRY_DELAY_MS);
+        return true;
+      }
+      SignedProposal proposal = proposals.get(position);
+      if (proposal.proposal().deadlineMs() < thread.getWallTimeMs()) {
+        index.setState(batch, position, State.NONE);
+      } else if (request.hasRoomFor(proposal.proposal().changeCount())) {
+        addQuestion(request, new WebhookQuestion(batch, position, proposal, isRetry), proposal);
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Evaluates the rules again, so that they and the webhook see the same state of each key. */
+  private void addQuestion(
+      WebhookRequest request, WebhookQuestion question, SignedProposal proposal) {
+    List<PolicyInput> inputs = PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger);
+    boolean includesCurrent = endpoint.currentValueUse() != WebhookEndpoint.CurrentValueUse.NEVER;
+    for (int changeIndex = 0; changeIndex < inputs.size(); changeIndex++) {
+      PolicyInput input = inputs.get(changeIndex);
+      RuleSet.ChangeVerdict change = rules.evaluateChange(input);
+      if (change.verdict().action() == Action.WEBHOOK) {
+        Digest itemId = request.addChange(proposal, changeIndex, input, includesCurrent);
+        question.openItems.put(itemId, change.yesObstacle());
+        questionsByItem.put(itemId, question);
+      } else {
+        question.verdict = question.verdict.combine(change.verdict());
+      }
+    }
+    index.setState(question.batch, question.position, State.ANSWER);
+    if (question.openItems.isEmpty()) {
+      finishQuestion(question);
+    } else {
+      request.questions.add(question);
+    }
+  }
+
+  private void sendRequest(WebhookRequest request) {
+    if (request.questions.isEmpty()) {
       return;
     }
-    LOG.warn(
-        "Webhook request for {} proposals failed; retrying in {} ms: {}",
-        batch.size(),
-        retryDelayMs,
-        error);
-    queue.addAll(batch);
-    lastError = error;
-    nextRequestNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(retryDelayMs);
-    retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+    runningCount++;
+    runningCharCount += request.getCharCount();
+    callWebhook(
+        request,
+        response -> {
+          runningCount--;
+          runningCharCount -= request.getCharCount();
+          for (WebhookQuestion question : request.questions) {
+            if (response.isEmpty()) {
+              withdrawQuestion(question, WebhookWindow.MIN_RETRY_DELAY_MS, false);
+            } else if (!response.get().laterIds().containsAll(question.openItems.keySet())) {
+              // A decided proposal gets one more chance of a late ballot.
+              withdrawQuestion(
+                  question, OMITTED_RETRY_DELAY_MS, question.isRetry && question.isDecided());
+            } else if (!question.openItems.isEmpty()) {
+              laterQuestions.put(question, thread.getElapsedMs() + LATER_TIMEOUT_MS);
+            }
+          }
+        });
+  }
+
+  /** Sends a request without proposals, which the webhook holds until it has promised answers. */
+  private void startPoll() {
+    isPolling = true;
+    WebhookRequest request = createRequest();
+    request.body.put("wait_ms", endpoint.timeoutMs() / 2);
+    callWebhook(
+        request,
+        response -> {
+          if (response.isEmpty()) { // The lost response may have held any of the answers.
+            List.copyOf(laterQuestions.keySet())
+                .forEach(
+                    question ->
+                        withdrawQuestion(question, WebhookWindow.MIN_RETRY_DELAY_MS, false));
+          }
+          boolean isBusy = response.filter(votes -> !votes.actions().isEmpty()).isPresent();
+          long intervalMs = isBusy ? BUSY_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
+          thread.schedule(
+              () -> {
+                isPolling = false;
+                dispatch();
+              },
+              Math.max(0, request.startMs + intervalMs - thread.getElapsedMs()));
+        });
+  }
+
+  /** Applies the response's answers, and then passes it to {@code onEnd}; empty after a failure. */
+  private void callWebhook(WebhookRequest request, Consumer<Optional<WebhookClient.Votes>> onEnd) {
+    var _ =
+        client
+            .requestVotes(request.body)
+            .whenComplete(
+                (votes, failure) ->
+                    thread.execute(
+                        () -> {
+                          if (isClosed) {
+                            return;
+                          }
+                          if (failure == null) {
+                            applyVotes(votes);
+                          } else {
+                            recordFailure(request, failure);
+                          }
+                          onEnd.accept(Optional.ofNullable(votes));
+                          dispatch();
+                        }));
+  }
+
+  private void applyVotes(WebhookClient.Votes votes) {
+    window.onSuccess(thread.getElapsedMs());
+    error = null;
+    votes
+        .actions()
+        .forEach(
+            (itemId, action) -> {
+              WebhookQuestion question = questionsByItem.remove(itemId);
+              if (question != null) {
+                question.addAnswer(itemId, action);
+                if (question.openItems.isEmpty()) {
+                  finishQuestion(question);
+                }
+              }
+            });
+  }
+
+  private void finishQuestion(WebhookQuestion question) {
+    laterQuestions.remove(question);
+    if (!question.isAwaitingAnswer()) {
+      return;
+    }
+    Choice choice = question.verdict.action().toChoice();
+    if (choice == Choice.BLANK) {
+      index.defer(question.batch, question.position, question.verdict);
+    } else {
+      index.setState(question.batch, question.position, State.NONE);
+      choices.add(
+          new DeferredChoice(
+              question.proposalId,
+              question.batch.openingHash,
+              question.position,
+              question.deadlineMs,
+              choice));
+    }
+  }
+
+  /** Stops waiting for an answer. The proposal is sent again, unless {@code isLast}. */
+  private void withdrawQuestion(WebhookQuestion question, long retryDelayMs, boolean isLast) {
+    if (question.openItems.isEmpty()) {
+      return;
+    }
+    laterQuestions.remove(question);
+    question.openItems.keySet().forEach(itemId -> questionsByItem.remove(itemId, question));
+    question.openItems.clear();
+    if (question.isAwaitingAnswer()) {
+      index.setState(question.batch, question.position, isLast ? State.NONE : State.WEBHOOK);
+      if (!isLast) {
+        scheduleRetry(question.batch, retryDelayMs);
+      }
+    }
+  }
+
+  private void recordFailure(WebhookRequest request, Throwable failure) {
+    error = String.valueOf(failure.getMessage());
+    if (window.onFailure(request.startMs, thread.getElapsedMs())) {
+      LOG.warn(
+          "A webhook request for {} proposals failed, and is retried: {}",
+          request.questions.size(),
+          error);
+    }
+    while (window.isDown() && !freshBatches.isEmpty()) {
+      scheduleRetry(freshBatches.remove(), 0);
+    }
+  }
+
+  private void flushChoices() {
+    if (!choices.isEmpty()) {
+      replica.castBallots().accept(List.copyOf(choices));
+      choices.clear();
+    }
   }
 }

@@ -97,7 +97,7 @@ public final class ApiCluster implements AutoCloseable {
               dataDirectory,
               peerAddress,
               TestSupport.reserveAddress(resources))
-          .withPolicy(new PolicyConfig(policyFile, false))
+          .withPolicy(new PolicyConfig(policyFile))
           .write(configFile);
       configs.add(NodeConfig.read(configFile));
     }

@@ -69,7 +69,8 @@ class RefusalTest {
             real.dataDirectory(),
             real.peerBytesSent(),
             real.peerReleases(),
-            real.fetchReceiptFromPeers());
+            real.fetchReceiptFromPeers(),
+            real.ballotHealth());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =
         new ProposalIntake(

@@ -57,7 +57,7 @@ class NodeConfigTest {
           "api": {"listen_address": "localhost"} | api: listen_address must be host:port
           "replica": {"view_timeout_ms": 1}      | replica: view_timeout_ms must be
           "replica": {"view_timeout_ms": "x"}    | replica.view_timeout_ms
-          "policy": {"devnet": true, "file": "p"} | file and devnet
+          "policy": {"devnet": true} | policy: devnet is refused
           "signer": {"address": "localhost:1"}   | signer: tls_key_hash is missing
           """)
   void errorNamesTheField(String field, String expectedMessage) {

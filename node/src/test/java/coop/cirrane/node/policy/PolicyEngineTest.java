@@ -1,19 +1,26 @@
 package coop.cirrane.node.policy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.core.api.ApiException;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,108 +42,174 @@ class PolicyEngineTest {
     fixture.close();
   }
 
-  private Result castVote(SignedProposal proposal, Choice choice) {
-    return fixture
-        .await(fixture.engine.getManualVoting().castVotes(List.of(proposal.id()), choice))
-        .get(proposal.id());
-  }
-
-  private int countAwaiting() {
-    return fixture.await(fixture.engine.getManualVoting().listAwaiting(0, 1)).count();
+  private static List<String> listIds(ManualVoting.Listing listing) {
+    return listing.ballots().stream().map(ballot -> ballot.path("proposal_id").asText()).toList();
   }
 
   @Test
   void reloadAppliesToAwaitingProposalsOnceTheFileIsStable() throws IOException {
     SignedProposal proposal = fixture.commitProposal();
     Files.writeString(fixture.policyFile, APPROVE_ALL);
-    fixture.poll();
-    assertEquals(Choice.BLANK, fixture.ballots.get(proposal));
-    fixture.poll();
-    assertEquals(Choice.YES, fixture.ballots.get(proposal));
-    assertEquals(Result.NOT_AWAITING, castVote(proposal, Choice.NO));
+    fixture.advanceTime(500);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    fixture.advanceTime(500);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+    assertEquals(Result.NOT_AWAITING, fixture.castVote(proposal, Choice.NO));
   }
 
   @Test
-  void brokenOrDeletedPolicyStopsAutomaticBallots() throws IOException {
+  void brokenOrDeletedPolicyStopsAutomaticBallotsAndIsReported() throws IOException {
     fixture.reload(APPROVE_ALL);
     fixture.reload(APPROVE_ALL + "\nrules: [");
-    assertEquals(Choice.BLANK, fixture.ballots.get(fixture.commitProposal()));
-    assertTrue(fixture.engine.findPolicyError().isPresent());
+    assertEquals(Choice.BLANK, fixture.getBallot(fixture.commitProposal()));
+    assertTrue(fixture.engine.getStatus().toHealth().findFault().isPresent());
     fixture.reload(APPROVE_ALL);
-    assertTrue(fixture.engine.findPolicyError().isEmpty());
+    fixture.advanceTime(500);
+    assertEquals("", fixture.engine.getStatus().toHealth().explain());
     Files.delete(fixture.policyFile);
-    fixture.poll();
-    fixture.poll();
-    assertEquals(Choice.BLANK, fixture.ballots.get(fixture.commitProposal()));
-    assertEquals(1, countAwaiting());
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(fixture.commitProposal()));
+    assertEquals(1, fixture.listAwaiting().size());
+  }
+
+  @Test
+  void failingRuleAndUnansweredBallotsAreReported() throws IOException {
+    fixture.reload("version: 1\nrules: [{when: value.prise > 0, vote: yes}]");
+    fixture.commitProposal(new KeyChange(PolicyFixture.TYPE, "key", "{\"price\": 1}"));
+    fixture.advanceTime(90_000);
+    BallotHealth health = fixture.engine.getStatus().toHealth();
+    assertTrue(health.ruleFailed());
+    assertEquals(1, health.awaitingOperatorCount());
+    assertEquals(90_000, (double) health.oldestAwaitingMs(), 1_000);
   }
 
   @Test
   void manualVoteIsWriteOnceAndSurvivesRestartAndPolicyChange() throws IOException {
     SignedProposal proposal = fixture.commitProposal();
-    assertEquals(1, countAwaiting());
-    assertEquals(Result.ACCEPTED, castVote(proposal, Choice.NO));
-    assertEquals(Choice.NO, fixture.ballots.get(proposal));
-    assertEquals(0, countAwaiting());
+    assertEquals(1, fixture.listAwaiting().size());
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+    assertEquals(List.of(), fixture.listAwaiting());
     Files.writeString(fixture.policyFile, APPROVE_ALL);
     fixture.restart();
-    assertEquals(Choice.NO, fixture.ballots.get(proposal));
-    assertEquals(Result.ACCEPTED, castVote(proposal, Choice.NO));
-    assertEquals(Result.CONFLICTING, castVote(proposal, Choice.YES));
-  }
-
-  @Test
-  void reloadDuringTheWriteDoesNotOverrideAManualVote() throws IOException {
-    SignedProposal proposal = fixture.commitProposal();
-    Files.writeString(fixture.policyFile, APPROVE_ALL);
-    fixture.poll();
-    var results = fixture.engine.getManualVoting().castVotes(List.of(proposal.id()), Choice.NO);
-    fixture.engine.poll();
-    assertEquals(Result.ACCEPTED, fixture.await(results).get(proposal.id()));
-    assertEquals(Choice.NO, fixture.ballots.get(proposal));
+    fixture.runTasks();
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
+    assertEquals(Result.CONFLICTING, fixture.castVote(proposal, Choice.YES));
   }
 
   @Test
   void failedWriteCastsNoBallot() throws IOException {
     SignedProposal proposal = fixture.commitProposal();
-    Path obstacle = Files.createDirectory(directory.resolve(ManualVoteFile.FILE_NAME + ".tmp"));
-    assertThrows(CompletionException.class, () -> castVote(proposal, Choice.YES));
-    assertEquals(Choice.BLANK, fixture.ballots.get(proposal));
+    Path obstacle = Files.createFile(directory.resolve(ManualVoteStore.DIRECTORY_NAME));
+    assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.YES));
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
     Files.delete(obstacle);
-    assertEquals(Result.ACCEPTED, castVote(proposal, Choice.YES));
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  static byte[] encodeVoteFile(Digest proposalId, Choice choice, long deadlineMs) {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(1)
+            .writeCount(1)
+            .write(proposalId)
+            .writeEnum(choice)
+            .writeLong(deadlineMs);
+    return writer.write(writer.toDigest()).toBytes();
   }
 
   @Test
-  void detectsEveryCorruptedByteOfTheVoteFile() throws IOException {
-    assertEquals(Result.ACCEPTED, castVote(fixture.commitProposal(), Choice.NO));
-    Path path = directory.resolve(ManualVoteFile.FILE_NAME);
-    byte[] original = Files.readAllBytes(path);
-    for (int index = 0; index < original.length; index++) {
-      byte[] bytes = original.clone();
-      bytes[index] ^= 3;
-      Files.write(path, bytes);
-      assertThrows(IOException.class, fixture::restart);
-    }
+  void votesOfTheFirstReleaseAreKept() throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    Path file = directory.resolve(ManualVoteFile.FILE_NAME);
+    Files.write(file, encodeVoteFile(proposal.id(), Choice.NO, proposal.proposal().deadlineMs()));
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restart();
+    assertFalse(Files.exists(file));
+    fixture.restart();
+    fixture.runTasks();
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
   @Test
   void proposalAwaitsOnlyOnceItsBlockIsFinal() {
-    SignedProposal proposal = fixture.receiveProposal();
-    assertEquals(Result.NOT_AWAITING, castVote(proposal, Choice.YES));
-    fixture.engine.sweep();
-    fixture.finalProposals.add(proposal);
-    assertEquals(1, countAwaiting());
+    fixture.receiveBlock(fixture.createProposals(1));
+    assertEquals(List.of(), fixture.listAwaiting());
+    SignedProposal proposal = fixture.commitProposal();
+    assertEquals(
+        List.of(proposal.id().toHex()), listIds(fixture.listAwaiting(BallotCursor.START, 0, 10)));
   }
 
   @Test
-  void reportsAnEpochChangeInsteadOfAnEmptyList() {
-    fixture.commitProposal();
-    fixture.isChangingEpoch = true;
-    fixture.engine.sweep();
-    assertInstanceOf(
-        ApiException.class,
-        assertThrows(CompletionException.class, this::countAwaiting).getCause());
-    fixture.isChangingEpoch = false;
-    assertEquals(1, countAwaiting());
+  void operatorRecordsALateChoiceUntilTheDeadline() {
+    List<SignedProposal> proposals = Stream.generate(fixture::commitProposal).limit(3).toList();
+    proposals.forEach(fixture::passWithoutThisNode);
+    assertEquals(List.of(), fixture.listAwaiting());
+    assertEquals(Result.LATE, fixture.castVote(proposals.get(0), Choice.NO));
+    assertEquals(Result.CONFLICTING, fixture.castVote(proposals.get(0), Choice.YES));
+    fixture.advanceTime(2 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(Result.LATE, fixture.castVote(proposals.get(1), Choice.ABSTAIN));
+    fixture.advanceTime(3_600_000);
+    assertEquals(Result.DECIDED, fixture.castVote(proposals.get(2), Choice.NO));
+    assertEquals(
+        List.of(Choice.NO, Choice.ABSTAIN, Choice.BLANK),
+        Lists.transform(proposals, fixture::getBallot));
+  }
+
+  @Test
+  void acknowledgedVoteIsCastAgainIfTheOutcomeCameWhileTheNodeWasDown() throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(60_000);
+    fixture.chain.commitEmptyBlock();
+    assertEquals(0, fixture.chain.getState().getBatches().size());
+    fixture.restart();
+    fixture.advanceTime(10_000);
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void cursorSkipsAndRepeatsNothingWhileVotesAreCast() {
+    List<SignedProposal> proposals = fixture.createProposals(50);
+    Lists.partition(proposals, 7).forEach(fixture::commitBatch);
+    List<String> expectedIds = proposals.stream().map(proposal -> proposal.id().toHex()).toList();
+    assertEquals(
+        expectedIds.subList(16, 21), listIds(fixture.listAwaiting(BallotCursor.START, 16, 5)));
+    List<String> listedIds = new ArrayList<>();
+    Optional<BallotCursor> cursor = Optional.of(BallotCursor.START);
+    while (cursor.isPresent()) {
+      ManualVoting.Listing page = fixture.listAwaiting(cursor.get(), 0, 5);
+      fixture.castVote(proposals.get(listedIds.size()), Choice.YES);
+      listedIds.addAll(listIds(page));
+      cursor = page.next();
+    }
+    assertEquals(expectedIds, listedIds);
+  }
+
+  @Test
+  void backlogCostsOtherWorkNoBlockRead() throws IOException {
+    List<SignedProposal> backlog = fixture.createProposals(2_000);
+    Lists.partition(backlog, 10).forEach(fixture::commitBatch);
+    fixture.blockReadCount = 0;
+    fixture.advanceTime(60_000);
+    assertEquals(0, fixture.blockReadCount);
+    fixture.passWithoutThisNode(fixture.commitProposal());
+    assertEquals(1, fixture.blockReadCount);
+    assertEquals(20, fixture.listAwaiting(BallotCursor.START, 1_500, 20).ballots().size());
+    assertEquals(3, fixture.blockReadCount);
+    assertEquals(Result.ACCEPTED, fixture.castVote(backlog.get(1_234), Choice.NO));
+    assertEquals(4, fixture.blockReadCount);
+
+    // After a restart, the replica thread reads none of it, and a new proposal goes first.
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restart();
+    assertEquals(4, fixture.blockReadCount);
+    fixture.receiveBlock(fixture.createProposals(1));
+    assertEquals(1, fixture.ballots.size());
+    fixture.runTasks();
+    assertEquals(
+        1, backlog.stream().filter(proposal -> fixture.getBallot(proposal) != Choice.YES).count());
   }
 }

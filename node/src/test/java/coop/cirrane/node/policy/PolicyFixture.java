@@ -1,107 +1,240 @@
 package coop.cirrane.node.policy;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.reflect.Reflection;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.codec.RandomValues;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.policy.ManualVoting.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 
-/** Plays the replica for one engine, with the test's thread as the replica thread. */
+/**
+ * Plays the replica for one engine on a real ledger. The test's thread is the replica thread and
+ * the policy thread, whose clock moves only on request.
+ */
 final class PolicyFixture implements AutoCloseable {
-  final Path policyFile;
-  final List<SignedProposal> finalProposals = new ArrayList<>();
-  final Map<SignedProposal, Choice> ballots = new LinkedHashMap<>();
-  PolicyEngine engine;
-  boolean isChangingEpoch;
+  static final String TYPE = ProposalType.DISPATCH_RULE;
 
-  private final RandomValues values = new RandomValues(new Random(1));
+  final TestNetwork network = TestNetwork.createModelled(10, 30, 30, 30);
+  final TestChain chain = new TestChain(network);
+  final Path policyFile;
+
+  /** The first choice on each proposal. */
+  final Map<Digest, Choice> ballots = new HashMap<>();
+
+  final Map<Digest, DecidedProposals.Decision> decisions = new HashMap<>();
+  PolicyEngine engine;
+  int blockReadCount;
+
+  private record Timer(long dueMs, long sequence, Runnable task) {}
+
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::sequence));
   private final Path directory;
-  private final Epoch epoch;
-  private final LedgerState state = createState();
+  private long elapsedMs;
+  private long sequence;
 
   PolicyFixture(Path directory, String policy) throws IOException {
     this.directory = directory;
-    Snapshot snapshot = values.nextSnapshot();
-    epoch =
-        Epoch.createFirst(
-            new Genesis(
-                "test",
-                0,
-                ProposalType.DEFAULTS,
-                new Snapshot(0, snapshot.members(), snapshot.nodes())));
     policyFile = Files.writeString(directory.resolve("policy.yaml"), policy);
-    engine = createEngine();
+    startEngine();
   }
 
   /** Replaces the engine and forgets the ballots, as a restart before they were signed does. */
   void restart() throws IOException {
     engine.close();
     tasks.clear();
-    engine = createEngine();
-    ballots.replaceAll((proposal, _) -> engine.decide(proposal, state));
+    timers.clear();
+    ballots.clear();
+    startEngine();
+    chain.getState().getBatches().forEach(batch -> decide(batch, chain.getState()));
   }
 
-  SignedProposal receiveProposal() {
-    SignedProposal proposal = values.nextProposal();
-    ballots.put(proposal, engine.decide(proposal, state));
+  private void startEngine() throws IOException {
+    ReplicaAccess real =
+        ReplicaAccess.create(
+            chain.ledger(),
+            chain.store(),
+            choices ->
+                choices.forEach(
+                    choice -> ballots.putIfAbsent(choice.proposalId(), choice.choice())),
+            Assertions::fail);
+    engine =
+        new PolicyEngine(
+            new TestThread(),
+            new WebhookRequest.Origin(network.genesis().ledgerId(), TestNetwork.getNodeId(0)),
+            Optional.of(policyFile),
+            directory,
+            new ReplicaAccess(
+                real.finalizedState(),
+                real.findValue(),
+                height -> {
+                  blockReadCount++;
+                  return real.readProposals().apply(height);
+                },
+                real.castBallots(),
+                real.onFailure()),
+            id -> Optional.ofNullable(decisions.get(id)));
+    engine.onEpochStarted(chain.getState().epoch());
+    engine.start();
+  }
+
+  SignedProposal createProposal(KeyChange... changes) {
+    return network.createProposal(
+        List.of(changes), "", OptionalLong.empty(), chain.getTimeMs() + 3_600_000 + sequence++);
+  }
+
+  List<SignedProposal> createProposals(int count) {
+    return Stream.generate(() -> createProposal(new KeyChange(TYPE, "key", "1")))
+        .limit(count)
+        .toList();
+  }
+
+  /** Asks the engine about a block that is not final. */
+  ExecutedBlock receiveBlock(List<SignedProposal> proposals) {
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    proposals.forEach(proposal -> assertTrue(builder.addProposal(proposal)));
+    ExecutedBlock block = builder.build();
+    decide(block.openedBatch().orElseThrow(), block.state());
+    return block;
+  }
+
+  private void decide(Batch batch, LedgerState state) {
+    ChoiceVector choices = engine.decide(batch, ChoiceVector.createBlank(batch.size()), state);
+    for (int position = 0; position < batch.size(); position++) {
+      if (choices.get(position) != Choice.BLANK) {
+        ballots.put(batch.proposals().get(position).id(), choices.get(position));
+      }
+    }
+  }
+
+  Digest commitBatch(List<SignedProposal> proposals) {
+    ExecutedBlock block = chain.commit(receiveBlock(proposals));
+    engine.onCommitted(block, Optional.empty());
+    runTasks();
+    return block.state().blockHash();
+  }
+
+  SignedProposal commitProposal(KeyChange... changes) {
+    SignedProposal proposal =
+        changes.length == 0 ? createProposals(1).getFirst() : createProposal(changes);
+    commitBatch(List.of(proposal));
     return proposal;
   }
 
-  SignedProposal commitProposal() {
-    SignedProposal proposal = receiveProposal();
-    finalProposals.add(proposal);
-    return proposal;
+  /** The other nodes pass the proposal's whole batch. */
+  void passWithoutThisNode(SignedProposal proposal) {
+    OpenPosition open = chain.getState().findOpenPosition(proposal.id()).orElseThrow();
+    int size = chain.getState().findBatch(open.openingHash()).orElseThrow().size();
+    engine.onCommitted(chain.vote(open.openingHash(), "y".repeat(size), 1, 2, 3), Optional.empty());
+    decisions.put(
+        proposal.id(),
+        new DecidedProposals.Decision(
+            open.openingHash(),
+            open.position(),
+            proposal.proposal().deadlineMs(),
+            chain.getTimeMs(),
+            true));
+    runTasks();
   }
 
-  void poll() {
-    engine.poll();
-    runUntil(tasks::isEmpty);
+  Choice getBallot(SignedProposal proposal) {
+    return ballots.getOrDefault(proposal.id(), Choice.BLANK);
+  }
+
+  Result castVote(SignedProposal proposal, Choice choice) {
+    ManualVoting voting = engine.getManualVoting();
+    List<ManualVoting.Target> targets =
+        voting.createOpenTargets(
+            chain.getState().findOpenPosition(proposal.id()).stream().toList(), choice);
+    Optional.ofNullable(decisions.get(proposal.id()))
+        .ifPresent(
+            decision ->
+                targets.add(ManualVoting.createLateTarget(proposal.id(), decision, choice)));
+    return await(voting.castVotes(targets)).getOrDefault(proposal.id(), Result.NOT_AWAITING);
+  }
+
+  ManualVoting.Listing listAwaiting(BallotCursor after, int offset, int limit) {
+    ManualVoting voting = engine.getManualVoting();
+    return voting.describePage(await(voting.selectPage(after, offset, limit)));
+  }
+
+  List<ObjectNode> listAwaiting() {
+    return listAwaiting(BallotCursor.START, 0, 1_000).ballots();
   }
 
   void reload(String policy) throws IOException {
     Files.writeString(policyFile, policy);
-    poll();
-    poll();
+    advanceTime(1_000);
+  }
+
+  void advanceTime(long intervalMs) {
+    long endMs = elapsedMs + intervalMs;
+    runTasks();
+    while (!timers.isEmpty() && timers.element().dueMs() <= endMs) {
+      Timer timer = timers.remove();
+      chain.advanceTime(timer.dueMs() - elapsedMs);
+      elapsedMs = timer.dueMs();
+      timer.task().run();
+      runTasks();
+    }
+    chain.advanceTime(endMs - elapsedMs);
+    elapsedMs = endMs;
+  }
+
+  void runTasks() {
+    runUntil(tasks::isEmpty);
   }
 
   <T> T await(CompletableFuture<T> future) {
-    future.whenComplete((_, _) -> tasks.add(() -> {}));
     runUntil(future::isDone);
     return future.join();
   }
 
+  /** Runs the next task, which can be a response that is still on its way. */
+  void runNextTask() {
+    try {
+      Runnable task = tasks.poll(60, TimeUnit.SECONDS);
+      assertNotNull(task, "no task arrived");
+      task.run();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
-      try {
-        Runnable task = tasks.poll(60, TimeUnit.SECONDS);
-        assertNotNull(task, "the condition is false and no task arrived");
-        task.run();
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
-      }
+      runNextTask();
     }
   }
 
@@ -110,42 +243,34 @@ final class PolicyFixture implements AutoCloseable {
     engine.close();
   }
 
-  private PolicyEngine createEngine() throws IOException {
-    return new PolicyEngine(
-        epoch.snapshot().getNode(0).nodeId(),
-        Optional.of(policyFile),
-        directory,
-        new ReplicaAccess(tasks::add, () -> state, this::reevaluateBallots));
-  }
+  private final class TestThread implements PolicyThread {
+    private volatile boolean isClosed;
 
-  private void reevaluateBallots() {
-    ballots.replaceAll(
-        (proposal, choice) -> choice == Choice.BLANK ? engine.decide(proposal, state) : choice);
-  }
+    @Override
+    public void execute(Runnable task) {
+      if (!isClosed) {
+        tasks.add(task);
+      }
+    }
 
-  private LedgerState createState() {
-    Batch batch =
-        Reflection.newProxy(
-            Batch.class,
-            (_, method, _) ->
-                switch (method.getName()) {
-                  case "proposals" -> finalProposals;
-                  case "getRecordedChoices" -> ChoiceVector.createBlank(finalProposals.size());
-                  case "isDecided" -> false;
-                  default -> throw new UnsupportedOperationException(method.getName());
-                });
-    return Reflection.newProxy(
-        LedgerState.class,
-        (_, method, arguments) ->
-            switch (method.getName()) {
-              case "epoch" -> epoch;
-              case "timestampMs" -> 0L;
-              case "getBatches" -> isChangingEpoch ? List.of() : List.of(batch);
-              case "hasQueuedWork" -> isChangingEpoch;
-              case "containsProposal" -> finalProposals.contains((SignedProposal) arguments[0]);
-              case "findValue" -> Optional.empty();
-              case "hasOffense" -> false;
-              default -> throw new UnsupportedOperationException(method.getName());
-            });
+    @Override
+    public void schedule(Runnable task, long delayMs) {
+      timers.add(new Timer(elapsedMs + delayMs, sequence++, task));
+    }
+
+    @Override
+    public long getElapsedMs() {
+      return elapsedMs;
+    }
+
+    @Override
+    public long getWallTimeMs() {
+      return chain.getTimeMs();
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
   }
 }

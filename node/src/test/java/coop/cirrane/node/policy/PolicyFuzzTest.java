@@ -7,12 +7,13 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.PolicyFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -39,15 +40,15 @@ class PolicyFuzzTest {
         POLICY.getBytes(StandardCharsets.UTF_8),
         new Random(1),
         500,
-        input -> PolicyFile.parse(directory.resolve("policy.yaml"), input));
+        input -> PolicyFile.load(Files.write(directory.resolve("policy.yaml"), input)));
   }
 
   @Test
   void refusesEveryChangeOfTheManualVotes() throws IOException {
     ManualVoteFile votes = new ManualVoteFile(directory);
-    votes.write(List.of(new ManualVoteFile.Vote(Digest.ZERO, Choice.YES, 1)));
+
     Path file = directory.resolve(ManualVoteFile.FILE_NAME);
-    byte[] original = Files.readAllBytes(file);
+    byte[] original = PolicyEngineTest.encodeVoteFile(Digest.ZERO, Choice.YES, 1);
     Fuzzer.fuzzBinary(
         original,
         new Random(1),
@@ -69,7 +70,8 @@ class PolicyFuzzTest {
         input -> {
           try {
             assertTrue(
-                WebhookClient.parseVotes(200, input).values().stream().allMatch(Action.NO::equals));
+                WebhookClient.parseVotes(200, input).actions().values().stream()
+                    .allMatch(Action.NO::equals));
           } catch (IOException expected) {
             // The dispatcher treats invalid JSON as a failed request.
           }

@@ -1,15 +1,19 @@
 package coop.cirrane.node.policy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,10 +21,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,14 +32,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** The test answers each request itself, so that the order of all events is fixed. */
 class WebhookTest {
   @TempDir Path directory;
-  private final List<List<String>> requestedIds = new CopyOnWriteArrayList<>();
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private HttpServer server;
   private PolicyFixture fixture;
-  private volatile int status = 200;
-  private volatile String vote = "yes";
-  private volatile CountDownLatch bodyGate = new CountDownLatch(0);
+
+  private record Request(JsonNode body, HttpExchange exchange) {
+    List<String> listIds() {
+      return body.findValuesAsText("proposal_id");
+    }
+  }
 
   @BeforeEach
   void startServer() throws IOException {
@@ -44,108 +52,240 @@ class WebhookTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
-            this::answerRequest);
+            exchange ->
+                requests.add(
+                    new Request(Json.MAPPER.readTree(exchange.getRequestBody()), exchange)));
     server.start();
     Files.writeString(directory.resolve("token"), "secret\n");
-    fixture = new PolicyFixture(directory, createPolicy(60_000));
+    fixture = new PolicyFixture(directory, createPolicy("timeout_ms: 60000"));
   }
 
   @AfterEach
   void stopServer() {
-    bodyGate.countDown();
     fixture.close();
     server.stop(0);
   }
 
-  private String createPolicy(int timeoutMs) {
-    return "version: 1\ndefault: webhook\nwebhook: {url: 'http://localhost:%d/', token_file: token, timeout_ms: %d}"
-        .formatted(server.getAddress().getPort(), timeoutMs);
+  private String createPolicy(String fields) {
+    return "version: 1\ndefault: webhook\nwebhook: {url: 'http://localhost:%d/', token_file: token, %s}"
+        .formatted(server.getAddress().getPort(), fields);
   }
 
-  private void answerRequest(HttpExchange exchange) throws IOException {
-    JsonNode request = Json.MAPPER.readTree(exchange.getRequestBody());
-    List<String> ids = request.findValuesAsText("proposal_id");
-    String answer = vote;
-    requestedIds.add(ids);
-    String body =
-        ids.stream()
-            .filter(_ -> !answer.isEmpty())
-            .map(id -> "\"" + id + "\": \"" + answer + "\"")
-            .collect(Collectors.joining(",", "{\"votes\": {", "}}"));
-    boolean isAuthorized =
-        "Bearer secret".equals(exchange.getRequestHeaders().getFirst("Authorization"));
-    exchange.sendResponseHeaders(isAuthorized ? status : 401, 0);
+  private Request takeRequest() throws InterruptedException {
+    Request request = requests.poll(60, TimeUnit.SECONDS);
+    assertNotNull(request, "no request arrived");
+    assertEquals("Bearer secret", request.exchange().getRequestHeaders().getFirst("Authorization"));
+    return request;
+  }
+
+  /** Returns when the engine has handled the response. */
+  private void respond(Request request, int status, Map<String, String> votes) throws IOException {
+    try (HttpExchange exchange = request.exchange()) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(Json.toBytes(Map.of("votes", votes)));
+    }
+    fixture.runNextTask();
+  }
+
+  private void answerAll(Request request, String vote) throws IOException {
+    respond(request, 200, Maps.toMap(request.listIds(), _ -> vote));
+  }
+
+  private static KeyChange change(String key, long expectedVersion) {
+    return new KeyChange(PolicyFixture.TYPE, key, "1", expectedVersion);
+  }
+
+  @Test
+  void sendsFinalProposalsInSeveralRequestsAtOnce() throws Exception {
+    List<SignedProposal> notFinal = fixture.createProposals(1);
+    fixture.receiveBlock(notFinal);
+    List<SignedProposal> proposals = fixture.createProposals(4_500);
+    Lists.partition(proposals, 1_500).forEach(fixture::commitBatch);
+    List<Request> running = List.of(takeRequest(), takeRequest(), takeRequest(), takeRequest());
+    assertEquals(
+        List.of(500, 500, 1_000, 1_000),
+        running.stream().map(request -> request.listIds().size()).sorted().toList());
+    assertEquals(0, requests.size());
+    for (Request request : running) {
+      answerAll(request, "yes");
+    }
+    answerAll(takeRequest(), "yes");
+    answerAll(takeRequest(), "yes");
+    assertTrue(proposals.stream().allMatch(proposal -> fixture.getBallot(proposal) == Choice.YES));
+    assertEquals(Choice.BLANK, fixture.getBallot(notFinal.getFirst()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500,yes", "302,yes", "200,maybe", "200,webhook"})
+  void castsNothingOnABadResponseAndRetries(int status, String vote) throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), status, Map.of(proposal.id().toHex(), vote));
+    fixture.advanceTime(10_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+    answerAll(takeRequest(), "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+    fixture.advanceTime(500);
+    assertEquals(null, fixture.engine.getStatus().webhookError());
+    assertFalse(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @Test
+  void timeoutCoversTheResponseBody() throws Exception {
+    fixture.reload(createPolicy("timeout_ms: 1000"));
+    fixture.commitProposal();
+    HttpExchange exchange = takeRequest().exchange();
+    exchange.sendResponseHeaders(200, 0);
     exchange.getResponseBody().flush();
-    Uninterruptibles.awaitUninterruptibly(bodyGate);
-    try (exchange) {
-      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    fixture.runNextTask();
+    fixture.advanceTime(500);
+    assertTrue(
+        String.valueOf(fixture.engine.getStatus().webhookError()).contains("within 1000 ms"));
+  }
+
+  @Test
+  void oneFailureAmongSuccessesDelaysNoOtherProposal() throws Exception {
+    fixture.commitProposal();
+    Request failing = takeRequest();
+    fixture.advanceTime(100);
+    fixture.commitProposal();
+    answerAll(takeRequest(), "yes");
+    respond(failing, 500, Map.of());
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
+  }
+
+  @Test
+  void newProposalOvertakesTheBacklogOfAnOutage() throws Exception {
+    fixture.commitProposal();
+    respond(takeRequest(), 500, Map.of());
+    Lists.partition(fixture.createProposals(5_000), 500).forEach(fixture::commitBatch);
+    fixture.advanceTime(500);
+    answerAll(takeRequest(), "yes");
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
+    while (fixture.ballots.size() < 5_001) {
+      fixture.advanceTime(100);
+      answerAll(takeRequest(), "yes");
     }
   }
 
   @Test
-  void sendsFinalProposalsInBatches() {
-    SignedProposal notFinal = fixture.receiveProposal();
-    List<SignedProposal> proposals = Stream.generate(fixture::commitProposal).limit(1_500).toList();
-    fixture.poll();
-    fixture.runUntil(
-        () -> proposals.stream().allMatch(proposal -> fixture.ballots.get(proposal) == Choice.YES));
-    assertEquals(List.of(1_000, 500), requestedIds.stream().map(List::size).toList());
-    assertEquals(Choice.BLANK, fixture.ballots.get(notFinal));
+  void asksAgainAboutAnOmittedProposalWithinFiveSeconds() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), 200, Map.of());
+    fixture.advanceTime(5_000);
+    answerAll(takeRequest(), "abstain");
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void answerAfterTheOutcomeIsCast() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    Request request = takeRequest();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(20_000);
+    answerAll(request, "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void decidedProposalIsRepeatedOnlyOnce() throws Exception {
+    fixture.passWithoutThisNode(fixture.commitProposal());
+    respond(takeRequest(), 200, Map.of());
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 200, Map.of());
+    fixture.advanceTime(20_000);
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
+  }
+
+  @Test
+  void promisedAnswerArrivesInAPollEvenLongAfterTheOutcome() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takeRequest();
+    assertEquals(List.of(), poll.listIds());
+    assertEquals(30_000, poll.body().path("wait_ms").asInt());
+    respond(poll, 200, Map.of());
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(600_000);
+    respond(takeRequest(), 200, Map.of(proposal.id().toHex(), "no", Digest.ZERO.toHex(), "yes"));
+    assertEquals(Map.of(proposal.id(), Choice.NO), fixture.ballots);
+  }
+
+  @Test
+  void failedPollRepeatsThePromisedProposals() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    respond(takeRequest(), 500, Map.of());
+    fixture.advanceTime(1_000);
+    answerAll(takeRequest(), "yes");
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void operatorsVoteStandsAgainstALaterAnswer() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    Request request = takeRequest();
+    assertEquals(ManualVoting.Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
+    fixture.ballots.clear();
+    answerAll(request, "yes");
+    assertEquals(Map.of(), fixture.ballots);
+  }
+
+  @Test
+  void ignoresTheAnswerToAReplacedPolicy() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    takeRequest();
+    fixture.reload(createPolicy("timeout_ms: 59000"));
+    answerAll(takeRequest(), "no");
+    fixture.runUntil(() -> fixture.getBallot(proposal) != Choice.BLANK);
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
   @ParameterizedTest
-  @CsvSource({"500,yes", "302,yes", "200,maybe", "200,webhook", "200,\""})
-  void castsNothingOnABadResponseAndRetries(int badStatus, String badVote) {
-    status = badStatus;
-    vote = badVote;
-    SignedProposal proposal = fixture.commitProposal();
-    fixture.engine.start();
-    fixture.runUntil(() -> fixture.engine.findWebhookError().isPresent());
-    assertEquals(Choice.BLANK, fixture.ballots.get(proposal));
-    status = 200;
-    vote = "no";
-    fixture.runUntil(() -> fixture.ballots.get(proposal) != Choice.BLANK);
-    assertEquals(Choice.NO, fixture.ballots.get(proposal));
-    assertTrue(fixture.engine.findWebhookError().isEmpty());
+  @CsvSource({
+    "'', set, 1, YES",
+    "'', set, -1, BLANK",
+    "'', set, 0, BLANK",
+    "'', unset, -1, YES",
+    "true, unset, -1, BLANK",
+    "true, unset, 0, YES",
+    "false, set, -1, YES"
+  })
+  void yesThatSawTheCurrentValueNeedsItsVersion(
+      String readsCurrent, String key, long expectedVersion, Choice expected) throws Exception {
+    fixture.chain.approveProposals(fixture.createProposal(change("set", -1)));
+    fixture.reload(
+        createPolicy(
+            "timeout_ms: 59000"
+                + (readsCurrent.isEmpty() ? "" : ", reads_current_value: " + readsCurrent)));
+    SignedProposal proposal = fixture.commitProposal(change(key, expectedVersion));
+    Request request = takeRequest();
+    JsonNode item = request.body().at("/proposals/0");
+    assertEquals(!readsCurrent.equals("false"), item.has("current_value"));
+    assertEquals(item.has("current_value") && key.equals("set"), item.has("current_changed_ms"));
+    assertEquals(expectedVersion, item.path("expected_version").asLong(-1));
+    answerAll(request, "yes");
+    assertEquals(expected, fixture.getBallot(proposal));
+    if (expected == Choice.BLANK) {
+      assertTrue(
+          fixture.listAwaiting().getFirst().path("reason").asText().contains("expected_version"));
+    }
   }
 
-  @Test
-  void timeoutCoversTheResponseBody() throws IOException {
-    fixture.reload(createPolicy(200));
-    bodyGate = new CountDownLatch(1);
-    fixture.commitProposal();
-    fixture.poll();
-    fixture.runUntil(() -> fixture.engine.findWebhookError().isPresent());
-    assertTrue(fixture.engine.findWebhookError().orElseThrow().contains("within 200 ms"));
-  }
-
-  @Test
-  void asksAgainAboutAnOmittedProposal() {
-    vote = "";
-    SignedProposal proposal = fixture.commitProposal();
-    fixture.engine.start();
-    fixture.runUntil(() -> !requestedIds.isEmpty());
-    vote = "abstain";
-    fixture.runUntil(
-        () -> {
-          fixture.engine.sweep();
-          return fixture.ballots.get(proposal) != Choice.BLANK;
-        });
-    assertEquals(Choice.ABSTAIN, fixture.ballots.get(proposal));
-  }
-
-  @Test
-  void ignoresTheAnswerToAReplacedPolicy() throws IOException {
-    bodyGate = new CountDownLatch(1);
-    SignedProposal proposal = fixture.commitProposal();
-    fixture.engine.start();
-    fixture.runUntil(() -> !requestedIds.isEmpty());
-    vote = "no";
-    Files.writeString(fixture.policyFile, "broken");
-    fixture.runUntil(() -> fixture.engine.findPolicyError().isPresent());
-    bodyGate.countDown();
-    Files.writeString(fixture.policyFile, createPolicy(60_000));
-    fixture.runUntil(() -> fixture.ballots.get(proposal) != Choice.BLANK);
-    assertEquals(Choice.NO, fixture.ballots.get(proposal));
+  @ParameterizedTest
+  @CsvSource({"yes, YES", "abstain, ABSTAIN", "no, NO", "manual, BLANK", "later, BLANK"})
+  void webhookJudgesEachOfSeveralChanges(String secondVote, Choice expected) throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", -1), change("b", -1));
+    Request request = takeRequest();
+    assertEquals(List.of("a", "b"), request.body().findValuesAsText("key"));
+    List<String> ids = request.listIds();
+    respond(
+        request,
+        200,
+        Map.of(proposal.id().toHex(), "yes", ids.get(0), "yes", ids.get(1), secondVote));
+    assertEquals(expected, fixture.getBallot(proposal));
   }
 }

@@ -25,7 +25,6 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.node.policy.VotePattern;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -191,7 +190,7 @@ final class SyntheticLedger {
         typeDraw < 7
             ? ProposalType.DISPATCH_RULE
             : typeDraw < 9 ? ProposalType.TARIFF_PARAMETER : highThresholdType,
-        VotePattern.UNANIMOUS.getKeyPrefix() + (int) Math.pow(KEY_COUNT, random.nextDouble()),
+        "unanimous/" + (int) Math.pow(KEY_COUNT, random.nextDouble()),
         '"' + Base64.getEncoder().encodeToString(value) + '"',
         deadlineMs);
   }

@@ -1,67 +1,123 @@
 package coop.cirrane.testbed.bench;
 
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Quorums;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.VotePattern;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
-/** Computes the ballots that a vote pattern gives under one epoch's weights. */
+/** Computes the ballots that a vote pattern gives under one epoch's weights. Immutable. */
 final class BallotModel {
-  private record WeightedVoter(VotePattern.Voter voter, int weight) {}
+  private interface Chooser {
+    Choice getChoice(long proposalIdPrefix, int thresholdPercent);
+  }
 
-  private final VotePattern pattern;
+  private record WeightedVoter(Chooser chooser, int weight) {}
+
+  /** The time at which a node's webhook answered. */
+  record Answer(String nodeId, long timeMs) {}
+
   private final Map<String, WeightedVoter> votersByNodeId = new HashMap<>();
   private final List<WeightedVoter> voters;
   private final long totalWeight;
 
-  BallotModel(VotePattern pattern, WeightTable weights) {
-    this.pattern = pattern;
+  BallotModel(VotePattern pattern, WeightTable genesisWeights, WeightTable weights) {
+    var delayed = new DelayedPattern(genesisWeights);
     for (WeightTable.Row row : weights.rows()) {
-      votersByNodeId.put(
-          row.nodeId(),
-          new WeightedVoter(VotePattern.Voter.create(row.nodeId(), row.memberId()), row.weight()));
+      var voter = VotePattern.Voter.create(row.nodeId(), row.memberId());
+      Chooser chooser =
+          pattern == VotePattern.DELAYED
+              ? delayed
+                  .findNode(row.nodeId())
+                  .<Chooser>map(node -> node::getChoice)
+                  .orElse((_, _) -> Choice.BLANK)
+              : (prefix, _) -> pattern.isYes(prefix, voter) ? Choice.YES : Choice.NO;
+      votersByNodeId.put(row.nodeId(), new WeightedVoter(chooser, row.weight()));
     }
     voters = List.copyOf(votersByNodeId.values());
     totalWeight = weights.computeTotalWeight();
   }
 
+  Tally createTally(long proposalIdPrefix, int thresholdPercent) {
+    return new Tally(proposalIdPrefix, thresholdPercent);
+  }
+
   /** The ballots of all nodes on one proposal. */
   final class Tally {
     private final long proposalIdPrefix;
+    private final int thresholdPercent;
     private final long requiredWeight;
-    private long yesWeight;
+    private final Sum all = new Sum();
 
-    Tally(long proposalIdPrefix, int thresholdPercent) {
-      this.proposalIdPrefix = proposalIdPrefix;
-      requiredWeight = Quorums.computeRequiredWeight(totalWeight, thresholdPercent);
-      for (WeightedVoter node : voters) {
-        yesWeight += pattern.isYes(proposalIdPrefix, node.voter()) ? node.weight() : 0;
+    /** The weights of some of the ballots. */
+    private final class Sum {
+      long yesWeight;
+      long noWeight;
+
+      void addBallot(WeightedVoter node, int sign) {
+        Choice choice = node.chooser().getChoice(proposalIdPrefix, thresholdPercent);
+        yesWeight += choice == Choice.YES ? (long) sign * node.weight() : 0;
+        noWeight += choice == Choice.NO ? (long) sign * node.weight() : 0;
       }
+
+      Outcome getOutcome() {
+        if (yesWeight >= requiredWeight) {
+          return Outcome.PASSED;
+        }
+        return totalWeight - noWeight < requiredWeight ? Outcome.REJECTED : Outcome.EXPIRED;
+      }
+    }
+
+    private Tally(long proposalIdPrefix, int thresholdPercent) {
+      this.proposalIdPrefix = proposalIdPrefix;
+      this.thresholdPercent = thresholdPercent;
+      requiredWeight = Quorums.computeRequiredWeight(totalWeight, thresholdPercent);
+      voters.forEach(node -> all.addBallot(node, 1));
     }
 
     Outcome getExpectedOutcome() {
-      return yesWeight >= requiredWeight ? Outcome.PASSED : Outcome.REJECTED;
+      return all.getOutcome();
     }
 
-    /** Returns whether the other nodes form a commit quorum and their ballots give an outcome. */
+    /** Returns whether the other nodes form a commit quorum and their ballots give the outcome. */
     boolean isDecidableWithout(Set<String> stoppedNodeIds) {
-      long stoppedWeight = 0;
-      long stoppedYesWeight = 0;
+      Sum running = new Sum();
+      running.yesWeight = all.yesWeight;
+      running.noWeight = all.noWeight;
+      long runningWeight = totalWeight;
       for (String nodeId : stoppedNodeIds) {
         WeightedVoter node = votersByNodeId.get(nodeId);
         if (node != null) {
-          stoppedWeight += node.weight();
-          stoppedYesWeight += pattern.isYes(proposalIdPrefix, node.voter()) ? node.weight() : 0;
+          runningWeight -= node.weight();
+          running.addBallot(node, -1);
         }
       }
-      long certainYesWeight = yesWeight - stoppedYesWeight;
-      return totalWeight - stoppedWeight >= Quorums.computeCommitQuorum(totalWeight, 0)
-          && (certainYesWeight >= requiredWeight
-              || certainYesWeight + stoppedWeight < requiredWeight);
+      return runningWeight >= Quorums.computeCommitQuorum(totalWeight, 0)
+          && running.getOutcome() == all.getOutcome();
+    }
+
+    /** Returns the time of the first answer after which the answers so far give an outcome. */
+    OptionalLong findDecidingTimeMs(List<Answer> answers) {
+      Sum answered = new Sum();
+      for (Answer answer :
+          ImmutableList.sortedCopyOf(Comparator.comparingLong(Answer::timeMs), answers)) {
+        WeightedVoter node = votersByNodeId.get(answer.nodeId());
+        if (node != null) {
+          answered.addBallot(node, 1);
+        }
+        if (answered.getOutcome() != Outcome.EXPIRED) {
+          return OptionalLong.of(answer.timeMs());
+        }
+      }
+      return OptionalLong.empty();
     }
   }
 }

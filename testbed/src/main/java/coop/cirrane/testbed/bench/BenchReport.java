@@ -2,25 +2,31 @@ package coop.cirrane.testbed.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.testbed.votes.AnswerLog;
+import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Computes the result of a run from its recording. docs/benchmarking.md defines the fields. */
-final class BenchReport {
+public final class BenchReport {
   private static final long SECOND_US = 1_000_000;
   private static final int MAX_LISTED_OUTAGE_COUNT = 20;
 
@@ -33,11 +39,24 @@ final class BenchReport {
   private final boolean[] isUnreachable;
   private final boolean[] isWrong;
 
-  BenchReport(Recording recording) {
+  private final boolean[] isExpiring;
+
+  /** Whether latency counts from the deciding answer, which the logs hold for a sample only. */
+  private final boolean hasAnswers;
+
+  private final AnswerTimes answers;
+  private final int genesisNodeCount;
+
+  /** The time from which each proposal's latency counts. */
+  private final long[] originsUs;
+
+  public BenchReport(Recording recording, AnswerTimes answers, Outages outages) {
     this.recording = recording;
+    this.answers = answers;
+    this.outages = outages;
     settings = recording.settings();
     proposals = recording.proposals();
-    outages = new Outages(recording.nodes());
+
     lags = NodeReport.computeLags(recording.nodes());
     receiptTimesUs =
         proposals
@@ -48,10 +67,18 @@ final class BenchReport {
             .toArray();
     isUnreachable = new boolean[proposals.scheduledUs().length];
     isWrong = new boolean[isUnreachable.length];
+    isExpiring = new boolean[isUnreachable.length];
+    originsUs = proposals.scheduledUs().clone();
+    WeightTable genesisWeights = requireNonNull(recording.weightsByEpoch().get(0));
+    genesisNodeCount = genesisWeights.rows().size();
+    hasAnswers =
+        settings.votes() == VotePattern.DELAYED
+            && answers.covers(settings.ledgerId(), genesisWeights);
     Map<Integer, BallotModel> models =
         Map.copyOf(
             Maps.transformValues(
-                recording.weightsByEpoch(), weights -> new BallotModel(settings.votes(), weights)));
+                recording.weightsByEpoch(),
+                weights -> new BallotModel(settings.votes(), genesisWeights, weights)));
     proposals
         .streamIndexes()
         .parallel()
@@ -61,9 +88,17 @@ final class BenchReport {
   }
 
   private void classifyProposal(int index, BallotModel model) {
-    BallotModel.Tally tally =
-        model
-        .new Tally(proposals.proposalIdPrefixes()[index], proposals.thresholdPercents()[index]);
+    long idPrefix = proposals.proposalIdPrefixes()[index];
+    BallotModel.Tally tally = model.createTally(idPrefix, proposals.thresholdPercents()[index]);
+    isExpiring[index] =
+        settings.votes() == VotePattern.DELAYED
+            && DelayedPattern.classify(idPrefix) == DelayedPattern.Kind.EXPIRING;
+    if (hasAnswers && isSampled(index)) {
+      // Without a deciding answer, the latency counts from the submission.
+      tally
+          .findDecidingTimeMs(answers.listAnswers(idPrefix))
+          .ifPresent(timeMs -> originsUs[index] = (timeMs - settings.startTimeMs()) * 1000);
+    }
     isUnreachable[index] =
         outages.hasSegment(
             proposals.scheduledUs()[index] / 1000,
@@ -76,6 +111,45 @@ final class BenchReport {
             && !(isUnreachable[index] && result == Outcome.EXPIRED.ordinal());
   }
 
+  private boolean isSampled(int index) {
+    return !hasAnswers
+        || AnswerLog.isSampled(proposals.proposalIdPrefixes()[index], genesisNodeCount);
+  }
+
+  /** Returns the time from {@code getOriginUs} until the verified receipt. */
+  private Quantiles computeDelays(IntPredicate isSelected, IntToLongFunction getOriginUs) {
+    return new Quantiles(
+        proposals
+            .streamIndexes()
+            .filter(isSelected)
+            .mapToLong(
+                index ->
+                    proposals.isVerified(index)
+                        ? proposals.getCompletionUs(index) - getOriginUs.applyAsLong(index)
+                        : Samples.INFINITE_US));
+  }
+
+  /** Returns the latency fields of the selected proposals that get enough answers. */
+  private ObjectNode summarizeLatencies(IntPredicate isSelected) {
+    IntPredicate isDecided = isSelected.and(index -> !isExpiring[index]);
+    IntPredicate isCounted = isDecided.and(this::isSampled);
+    ObjectNode json = Output.createObject();
+    json.set("latency_ms", computeDelays(isCounted, index -> originsUs[index]).toJson());
+    if (settings.votes() == VotePattern.DELAYED) {
+      json.put("latency_sample_count", proposals.streamIndexes().filter(isCounted).count());
+      json.set("raw_latency_ms", computeLatencies(proposals, isDecided).toJson());
+    }
+    return json;
+  }
+
+  /** Returns the time from {@code timeMs} until the last receipt of a proposal scheduled before. */
+  public JsonNode computeDrainMs(long timeMs) {
+    return computeDelays(
+            index -> proposals.scheduledUs()[index] < timeMs * 1000 && !isExpiring[index],
+            _ -> timeMs * 1000)
+        .getQuantileMs(1000);
+  }
+
   /** Returns 1 after any wrong answer, 3 if no proposal got a receipt, and otherwise 0. */
   int getExitCode() {
     if (proposals.streamIndexes().anyMatch(index -> isWrong[index]) || countStaleHeads() > 0) {
@@ -86,7 +160,7 @@ final class BenchReport {
         : ExitCode.SUCCESS;
   }
 
-  ObjectNode toJson() {
+  public ObjectNode toJson() {
     IntPredicate isMeasured = index -> settings.isMeasured(proposals.scheduledUs()[index]);
     IntPredicate isReachable = isMeasured.and(index -> !isUnreachable[index]);
     ObjectNode json = summarizeCounts(proposals, isMeasured);
@@ -100,7 +174,17 @@ final class BenchReport {
         "ballots_recorded_per_second",
         Math.round(
             NodeReport.computeMedian(nodes, usage -> usage.computeRate(usage.ballotCount()))));
-    json.set("latency_ms", computeLatencies(proposals, isReachable).toJson());
+    json.setAll(summarizeLatencies(isReachable));
+    if (settings.votes() == VotePattern.DELAYED) {
+      json.put("latency_origin", hasAnswers ? "deciding_answer" : "submission");
+      json.set(
+          "expiry_delay_ms",
+          computeDelays(
+                  isReachable.and(index -> isExpiring[index]),
+                  index ->
+                      proposals.scheduledUs()[index] + DelayedPattern.EXPIRY_INTERVAL_MS * 1000)
+              .toJson());
+    }
     json.put(
         "max_commit_gap_ms",
         computeMaxGapMs(settings.getMeasuredStartUs(), settings.getMeasuredEndUs()));
@@ -123,13 +207,13 @@ final class BenchReport {
         .distinct()
         .sorted()
         .forEach(
-            percent ->
-                thresholds.set(
-                    Integer.toString(percent),
-                    summarizeSamples(
-                        proposals,
-                        isReachable.and(
-                            index -> proposals.thresholdPercents()[index] == percent))));
+            percent -> {
+              IntPredicate isSelected =
+                  isReachable.and(index -> proposals.thresholdPercents()[index] == percent);
+              thresholds.set(
+                  Integer.toString(percent),
+                  summarizeCounts(proposals, isSelected).setAll(summarizeLatencies(isSelected)));
+            });
     ObjectNode outcomeCounts = json.putObject("outcome_counts");
     Arrays.stream(Outcome.values())
         .forEach(
@@ -158,6 +242,7 @@ final class BenchReport {
           summarizeSamples(reads, index -> settings.isMeasured(reads.scheduledUs()[index]))
               .put("stale_count", countStaleHeads()));
     }
+    json.put("epoch_count", Arrays.stream(proposals.epochs()).distinct().count());
     json.put("observed_node_count", nodes.size());
     json.set("per_node", NodeReport.summarizeUsage(nodes));
     json.set("generators", Json.MAPPER.valueToTree(recording.generators()));
@@ -247,7 +332,7 @@ final class BenchReport {
       offeredCounts[second]++;
       if (isUnreachable[index]) {
         unreachableCounts[second]++;
-      } else {
+      } else if (!isExpiring[index]) {
         latenciesUs.get(second).add(proposals.getLatencyUs(index));
       }
     }

@@ -1,7 +1,7 @@
 package coop.cirrane.testbed.bench;
 
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.VotePattern;
 
 /**
  * The parameters that all shards of one run share. A run has a warm-up period, an idle period and
@@ -12,7 +12,7 @@ import coop.cirrane.node.policy.VotePattern;
  * @param headReadRate head reads per second, over all shards
  * @param startTimeMs milliseconds since the Unix epoch
  */
-record BenchSettings(
+public record BenchSettings(
     Digest ledgerId,
     double rate,
     VotePattern votes,

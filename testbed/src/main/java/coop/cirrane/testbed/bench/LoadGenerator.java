@@ -78,7 +78,7 @@ final class LoadGenerator {
     this.clock = clock;
     this.submitters = submitters;
     this.timeout = timeout;
-    workload = new Workload(settings);
+    workload = new Workload(settings, WeightTable.fromSnapshot(genesis.snapshot()));
     submitterSampler =
         new WeightedSampler(submitters.stream().mapToDouble(Submitter::share).toArray());
     shardRandom = new SplittableRandom(settings.seed() ^ (long) shardName.hashCode() << 32);

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,8 +36,8 @@ final class LoadOptions {
       names = "--votes",
       defaultValue = "unanimous",
       paramLabel = "PATTERN",
-      description = "unanimous (default), blocs or independent.")
-  private VotePattern votes;
+      description = "unanimous (default), blocs, independent or delayed.")
+  VotePattern votes;
 
   @Option(
       names = "--seed",

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * IDs, and a member's share is split evenly over its own nodes. A shard takes a subset of the
  * nodes, so a member with nodes in several regions submits from each of them.
  */
-record LoadPlan(List<Target> targets) {
+public record LoadPlan(List<Target> targets) {
   private static final int MAX_FAILOVER_NODE_COUNT = 7;
 
   /**
@@ -31,13 +31,13 @@ record LoadPlan(List<Target> targets) {
    * @param share its fraction of the run's total rate
    * @param urls its own URL, followed by the failover URLs
    */
-  record Target(DevnetNode node, double share, List<URI> urls) {}
+  public record Target(DevnetNode node, double share, List<URI> urls) {}
 
   /**
    * Selects the nodes of {@code region} (all nodes if null), splits them into {@code shardCount}
    * sets of about equal load, and returns the set at {@code shardIndex}.
    */
-  static LoadPlan create(
+  public static LoadPlan create(
       List<DevnetNode> nodes,
       int nodesPerMember,
       @Nullable String region,
@@ -74,6 +74,16 @@ record LoadPlan(List<Target> targets) {
         shardCount,
         regionNodes.size());
     return new LoadPlan(targets);
+  }
+
+  /** Returns a plan in which one member alone offers {@code share} of the rate. */
+  public static LoadPlan createForMember(List<DevnetNode> nodes, String memberId, double share) {
+    List<DevnetNode> ownNodes =
+        nodes.stream().filter(node -> node.memberId().equals(memberId)).toList();
+    return new LoadPlan(
+        ownNodes.stream()
+            .map(node -> new Target(node, share / ownNodes.size(), listUrls(node, nodes)))
+            .toList());
   }
 
   double computeTotalShare() {

@@ -1,5 +1,7 @@
 package coop.cirrane.testbed.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,15 +18,21 @@ import picocli.CommandLine.Parameters;
 final class MergeCommand implements Callable<Integer> {
   @Mixin private ReportOptions report;
 
-  @Parameters(arity = "1..*", paramLabel = "RECORDING", description = "Files from bench --record.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "RECORDING",
+      description = "Files from bench --record and bench-webhook --record.")
   private List<Path> recordingFiles;
 
   @Override
   public Integer call() throws IOException {
     List<Recording> shards = new ArrayList<>();
     for (Path file : recordingFiles) {
-      shards.add(Recording.read(file));
+      if (!AnswerTimes.isLogFile(file)) {
+        shards.add(Recording.read(file));
+      }
     }
+    checkArgument(!shards.isEmpty(), "expected at least one file from bench --record");
     Recording merged = Recording.merge(shards);
     double loadShare =
         merged.generators().stream().mapToDouble(Recording.GeneratorStatistics::loadShare).sum();
@@ -35,6 +43,7 @@ final class MergeCommand implements Callable<Integer> {
               "warning: a shard is missing; these offered %.1f%% of the load",
               100 * loadShare));
     }
-    return report.printReport(merged);
+    return report.printReport(
+        merged, AnswerTimes.read(recordingFiles.stream().filter(AnswerTimes::isLogFile).toList()));
   }
 }

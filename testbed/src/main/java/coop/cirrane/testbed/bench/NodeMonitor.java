@@ -6,6 +6,9 @@ import coop.cirrane.testbed.devnet.NodeProber;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes the diagnostics of a shard's nodes at a fixed interval, staggered over that interval. */
 final class NodeMonitor implements AutoCloseable {
+  /** A second, less the jitter of two probes. */
+  private static final long MIN_RATE_INTERVAL_MS = 900;
+
   private final BenchSettings settings;
   private final RunClock clock;
   private final NodeProber prober;
@@ -54,6 +60,9 @@ final class NodeMonitor implements AutoCloseable {
     private long previousTimeMs;
     private boolean isProbePending;
 
+    /** The bytes that the node had sent, by probe time, for about the last second. */
+    private final NavigableMap<Long, Long> sentByteCounts = new TreeMap<>();
+
     Tracer(DevnetNode node) {
       this.node = node;
     }
@@ -84,11 +93,28 @@ final class NodeMonitor implements AutoCloseable {
             && answer.cpuTimeMs() >= previousAnswer.cpuTimeMs()
             && settings.isMeasured(previousTimeMs * 1000)
             && settings.isMeasured(timeMs * 1000)) {
-          usage = usage.addInterval(timeMs - previousTimeMs, previousAnswer, answer);
+          usage =
+              usage.addInterval(
+                  timeMs - previousTimeMs,
+                  previousAnswer,
+                  answer,
+                  updateSendingRate(timeMs, answer));
         }
       }
       previousAnswer = answer;
       previousTimeMs = timeMs;
+    }
+
+    /** Returns the bytes per second since the newest probe that is about a second old, or 0. */
+    private long updateSendingRate(long timeMs, NodeDiagnostics answer) {
+      long byteCount = answer.peerBytesSent() + answer.apiBytesSent();
+      sentByteCounts.put(timeMs, byteCount);
+      Map.Entry<Long, Long> start = sentByteCounts.floorEntry(timeMs - MIN_RATE_INTERVAL_MS);
+      if (start == null) {
+        return 0;
+      }
+      sentByteCounts.headMap(start.getKey()).clear();
+      return (byteCount - start.getValue()) * 1000 / (timeMs - start.getKey());
     }
 
     synchronized NodeTrace getTrace() {

@@ -67,6 +67,7 @@ final class NodeReport {
         "peer_sent_mbit_per_second", usage -> usage.computeRate(usage.peerBytesSent()) * 8e-6);
     metrics.put(
         "api_sent_mbit_per_second", usage -> usage.computeRate(usage.apiBytesSent()) * 8e-6);
+    metrics.put("peak_sent_mbit_per_second", usage -> usage.peakSentBytesPerSecond() * 8e-6);
     metrics.put(
         "disk_growth_mb_per_second", usage -> usage.computeRate(usage.diskGrowthBytes()) / 1e6);
     ObjectNode json = Output.createObject();

@@ -40,10 +40,12 @@ record NodeTrace(String nodeId, List<Probe> probes, Usage usage) {
       long ballotCount,
       long blockCount,
       long nullifiedWindowCount,
-      long peakResidentBytes) {
-    static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0);
+      long peakResidentBytes,
+      long peakSentBytesPerSecond) {
+    static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
-    Usage addInterval(long intervalMs, NodeDiagnostics first, NodeDiagnostics second) {
+    Usage addInterval(
+        long intervalMs, NodeDiagnostics first, NodeDiagnostics second, long sentBytesPerSecond) {
       return new Usage(
           elapsedMs + intervalMs,
           cpuMs + second.cpuTimeMs() - first.cpuTimeMs(),
@@ -53,7 +55,8 @@ record NodeTrace(String nodeId, List<Probe> probes, Usage usage) {
           ballotCount + second.recordedBallotCount() - first.recordedBallotCount(),
           blockCount + second.finalizedHeight() - first.finalizedHeight(),
           nullifiedWindowCount + second.nullifiedWindowCount() - first.nullifiedWindowCount(),
-          Math.max(peakResidentBytes, second.residentBytes()));
+          Math.max(peakResidentBytes, second.residentBytes()),
+          Math.max(peakSentBytesPerSecond, sentBytesPerSecond));
     }
 
     double computeRate(long count) {

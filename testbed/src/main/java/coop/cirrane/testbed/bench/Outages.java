@@ -9,23 +9,29 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** The intervals in which nodes were not running, as far as the probes show. */
-final class Outages {
+/** The intervals in which nodes were not running. */
+public final class Outages {
   /**
    * The time between the last probe that found a node running and the next one that did.
    *
    * @param endMs {@link Long#MAX_VALUE} if the node did not return during the run
    */
-  record Outage(String nodeId, long startMs, long endMs) {}
+  public record Outage(String nodeId, long startMs, long endMs) {}
 
   /** An interval in which the set of stopped nodes is constant and not empty. */
   record Segment(long startMs, long endMs, Set<String> stoppedNodeIds) {}
 
-  private final List<Outage> outages = new ArrayList<>();
+  private final List<Outage> outages;
   private final NavigableMap<Long, Segment> segmentsByEnd = new TreeMap<>();
 
-  Outages(List<NodeTrace> nodes) {
-    nodes.forEach(this::addOutages);
+  static Outages fromProbes(List<NodeTrace> nodes) {
+    List<Outage> outages = new ArrayList<>();
+    nodes.forEach(node -> addOutages(node, outages));
+    return new Outages(outages);
+  }
+
+  public Outages(List<Outage> outages) {
+    this.outages = outages;
     long[] boundariesMs =
         outages.stream()
             .flatMapToLong(outage -> LongStream.of(outage.startMs(), outage.endMs()))
@@ -46,7 +52,7 @@ final class Outages {
     }
   }
 
-  private void addOutages(NodeTrace node) {
+  private static void addOutages(NodeTrace node, List<Outage> outages) {
     long lastRunningMs = 0;
     boolean isStopped = false;
     for (NodeTrace.Probe probe : node.probes()) {

@@ -5,12 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.json.JsonFormatException;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.ZipException;
 
 /**
  * Everything that one or more generators observed. A report is a function of a recording alone, so
@@ -29,7 +21,7 @@ import java.util.zip.ZipException;
  * @param weightsByEpoch the weights of every epoch that a sample names
  * @param errorCounts the failed requests by cause
  */
-record Recording(
+public record Recording(
     int formatVersion,
     BenchSettings settings,
     Samples proposals,
@@ -58,7 +50,7 @@ record Recording(
       double schedulingDelayP99Ms,
       double schedulingDelayMaxMs) {}
 
-  Recording {
+  public Recording {
     checkArgument(
         formatVersion == FORMAT_VERSION,
         "format_version of a recording must be %s, got %s",
@@ -70,22 +62,15 @@ record Recording(
         "a recording needs settings, proposals, head_reads, weights_by_epoch, error_counts, nodes and generators");
   }
 
-  static Recording read(Path file) throws IOException {
-    try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-      return Json.parse(input.readNBytes(Json.MAX_DOCUMENT_BYTES + 1), Recording.class);
-    } catch (ZipException | EOFException | JsonFormatException e) {
-      throw new IllegalArgumentException(
-          file + " is not a complete file from bench --record: " + e.getMessage(), e);
-    }
+  public static Recording read(Path file) throws IOException {
+    return CompressedJson.read(file, Recording.class, "bench --record");
   }
 
-  void write(Path file) throws IOException {
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
-      Json.MAPPER.writeValue(output, this);
-    }
+  public void write(Path file) throws IOException {
+    CompressedJson.write(file, this);
   }
 
-  static Recording merge(List<Recording> shards) {
+  public static Recording merge(List<Recording> shards) {
     BenchSettings settings = shards.getFirst().settings;
     Map<Integer, WeightTable> weightsByEpoch = new HashMap<>();
     Map<String, Long> errorCounts = new TreeMap<>();

@@ -22,8 +22,8 @@ final class ReportOptions {
   private @Nullable Path outputFile;
 
   /** Returns the command's exit code. */
-  int printReport(Recording recording) throws IOException {
-    BenchReport report = new BenchReport(recording);
+  int printReport(Recording recording, AnswerTimes answers) throws IOException {
+    BenchReport report = new BenchReport(recording, answers, Outages.fromProbes(recording.nodes()));
     ObjectNode json = report.toJson();
     if (outputFile != null) {
       Json.writeFile(outputFile, json);

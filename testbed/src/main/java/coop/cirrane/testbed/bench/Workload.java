@@ -1,9 +1,13 @@
 package coop.cirrane.testbed.bench;
 
+import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.testbed.devnet.DevnetTypes;
+import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.DevnetTypes;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.SplittableRandom;
@@ -18,8 +22,11 @@ final class Workload {
       new WeightedSampler(WeightedSampler.computeZipfProbabilities(KEY_COUNT));
   private final BenchSettings settings;
 
-  Workload(BenchSettings settings) {
+  private final BallotModel genesisModel;
+
+  Workload(BenchSettings settings, WeightTable genesisWeights) {
     this.settings = settings;
+    genesisModel = new BallotModel(settings.votes(), genesisWeights, genesisWeights);
   }
 
   /** Returns the times of a Poisson process that runs during the warm-up and measured periods. */
@@ -43,19 +50,41 @@ final class Workload {
 
   Proposal drawProposal(
       MemberInfo member, ProposalType type, long scheduledUs, SplittableRandom random) {
-    return new Proposal(
-        member.memberId(),
-        member.key(),
-        type.name(),
-        settings.votes().getKeyPrefix() + keySampler.drawIndex(random),
-        drawValue(random),
-        settings.startTimeMs() + scheduledUs / 1000 + DEADLINE_INTERVAL_MS,
-        Proposal.ANY_VERSION,
-        random.nextLong());
+    String key = settings.votes().getKeyPrefix() + keySampler.drawIndex(random);
+    String value = drawValue(random);
+    boolean isDelayed = settings.votes() == VotePattern.DELAYED;
+    boolean isExpiring = isDelayed && random.nextInt(100) < DelayedPattern.EXPIRING_PERCENT;
+    long deadlineMs =
+        settings.startTimeMs()
+            + scheduledUs / 1000
+            + (isExpiring ? DelayedPattern.EXPIRY_INTERVAL_MS : DEADLINE_INTERVAL_MS);
+    while (true) {
+      Proposal proposal =
+          new Proposal(
+              member.memberId(),
+              member.key(),
+              type.name(),
+              key,
+              value,
+              deadlineMs,
+              Proposal.ANY_VERSION,
+              random.nextLong());
+      if (!isDelayed || matchesDeadline(proposal.computeId().word0(), type, isExpiring)) {
+        return proposal;
+      }
+    }
+  }
+
+  /** The ID determines the answers, so a nonce is drawn until only short deadlines are reached. */
+  private boolean matchesDeadline(long proposalIdPrefix, ProposalType type, boolean isExpiring) {
+    return isExpiring
+        ? DelayedPattern.classify(proposalIdPrefix) == DelayedPattern.Kind.EXPIRING
+        : genesisModel.createTally(proposalIdPrefix, type.thresholdPercent()).getExpectedOutcome()
+            != Outcome.EXPIRED;
   }
 
   /** Returns a JSON string of random Base64 characters. Its size includes the quotes. */
-  private static String drawValue(SplittableRandom random) {
+  static String drawValue(SplittableRandom random) {
     int percentile = random.nextInt(100);
     int byteCount =
         percentile < 90

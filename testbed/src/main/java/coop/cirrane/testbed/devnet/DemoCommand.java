@@ -20,7 +20,7 @@ import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.config.MemberKey;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,10 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.config.PolicyConfig;
+import coop.cirrane.testbed.votes.DevnetPolicy;
+import coop.cirrane.testbed.votes.VotePattern;
+import coop.cirrane.testbed.votes.WebhookCertificate;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /** The directory of a network: its genesis, node list, keys and configuration files. */
 public final class Devnet {
@@ -16,8 +23,14 @@ public final class Devnet {
   private final Path directory;
 
   /** The contents of {@code devnet.json}, which is written last when a network is created. */
-  record Manifest(int formatVersion, boolean isLoopback, List<String> javaOptions) {
-    Manifest {
+  public record Manifest(
+      int formatVersion, boolean isLoopback, List<String> javaOptions, List<Host> hosts) {
+    public List<Host> listHosts(Host.Role role) {
+      return hosts.stream().filter(host -> host.role() == role).toList();
+    }
+
+    public Manifest {
+      hosts = Objects.requireNonNullElse(hosts, List.of());
       checkArgument(
           formatVersion == FORMAT_VERSION,
           "format_version must be %s, got %s",
@@ -43,7 +56,7 @@ public final class Devnet {
     return Files.exists(getManifestFile());
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return directory;
   }
 
@@ -71,7 +84,39 @@ public final class Devnet {
     return getConfigDirectory(nodeId).resolve("node.json");
   }
 
-  Manifest readManifest() throws IOException {
+  WebhookCertificate getWebhookCertificate() {
+    return new WebhookCertificate(
+        directory.resolve("webhook.crt"), directory.resolve("webhook.key"));
+  }
+
+  /** Returns whether the node follows the vote patterns, and not another policy file. */
+  public boolean hasVotePatterns(String nodeId) throws IOException {
+    return getConfigDirectory(nodeId)
+        .resolve(DevnetPolicy.FILE_NAME)
+        .equals(NodeConfig.read(getConfigFile(nodeId)).policy().file());
+  }
+
+  /** Writes the vote patterns of a node that joins the network. No webhook answers it. */
+  public PolicyConfig writePolicy(String nodeId, String memberId) throws IOException {
+    List<DevnetNode> nodes = readNodes();
+    return writePolicy(
+        nodeId, memberId, new WebhookPlan(nodes, readManifest()).getUrl(nodes.getFirst().nodeId()));
+  }
+
+  PolicyConfig writePolicy(DevnetNode node, WebhookPlan webhooks) throws IOException {
+    return writePolicy(node.nodeId(), node.memberId(), webhooks.getUrl(node.nodeId()));
+  }
+
+  private PolicyConfig writePolicy(String nodeId, String memberId, URI webhookUrl)
+      throws IOException {
+    return DevnetPolicy.write(
+        getConfigDirectory(nodeId),
+        VotePattern.Voter.create(nodeId, memberId),
+        webhookUrl,
+        getWebhookCertificate().certificateFile());
+  }
+
+  public Manifest readManifest() throws IOException {
     return Json.readFile(getManifestFile(), Manifest.class);
   }
 

@@ -152,7 +152,7 @@ final class DevnetCommand {
               names = "--hosts",
               required = true,
               paramLabel = "CSV",
-              description = "A table with the columns host and optionally region.")
+              description = "A table with the columns host and optionally region and role.")
           Path hostsFile,
       @Mixin CreationOptions creation)
       throws IOException {

@@ -6,37 +6,41 @@ import com.google.common.collect.ImmutableList;
 import coop.cirrane.cli.table.TableReader;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The machines of a network, and the assignment of nodes to them. */
 record HostTable(List<Host> hosts) {
-  static final String LOOPBACK = "127.0.0.1";
-
-  /** A machine. Without a region it takes nodes of any region. */
-  record Host(String name, @Nullable String region) {}
-
   static HostTable createLoopback() {
-    return new HostTable(List.of(new Host(LOOPBACK, null)));
+    return new HostTable(List.of(new Host(Host.LOOPBACK, null, Host.Role.NODE)));
   }
 
-  /** Reads the column {@code host} and optionally {@code region}. */
+  /** Reads the column {@code host} and optionally {@code region} and {@code role}. */
   static HostTable read(Path file) throws IOException {
     Map<String, Host> hosts = new LinkedHashMap<>();
-    for (TableRow row : TableReader.readRows(file, List.of("host"), List.of("region"))) {
+    for (TableRow row : TableReader.readRows(file, List.of("host"), List.of("region", "role"))) {
       String name = row.getIdentifier("host");
       String region = row.cells().containsKey("region") ? row.getIdentifier("region") : null;
-      if (hosts.put(name, new Host(name, region)) != null) {
+      if (hosts.put(name, new Host(name, region, readRole(row))) != null) {
         throw row.createError("host " + name + " appears more than once");
       }
     }
     return new HostTable(List.copyOf(hosts.values()));
+  }
+
+  private static Host.Role readRole(TableRow row) {
+    String name = row.cells().containsKey("role") ? row.getIdentifier("role") : "node";
+    return Arrays.stream(Host.Role.values())
+        .filter(role -> Json.toName(role).equals(name))
+        .findFirst()
+        .orElseThrow(() -> row.createError("role must be node, generator or webhook, got " + name));
   }
 
   /**
@@ -50,7 +54,7 @@ record HostTable(List<Host> hosts) {
     for (WeightTable.Row node :
         ImmutableList.sortedCopyOf(Comparator.comparingInt(row -> -row.weight()), weights.rows())) {
       hosts.stream()
-          .filter(host -> host.region() == null || host.region().equals(node.region()))
+          .filter(host -> host.role() == Host.Role.NODE && host.servesRegion(node.region()))
           .map(host -> requireNonNull(nodesByHost.get(host.name())))
           .min(
               Comparator.<List<WeightTable.Row>>comparingInt(List::size)

@@ -3,6 +3,7 @@ package coop.cirrane.testbed.devnet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import coop.cirrane.cli.weights.WeightTable;
@@ -15,7 +16,8 @@ import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.NodeInitializer;
 import coop.cirrane.node.config.PolicyConfig;
-import coop.cirrane.node.policy.PolicyFile;
+import coop.cirrane.node.policy.rules.PolicyFile;
+import coop.cirrane.testbed.votes.DevnetTypes;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts null for a loopback devnet, whose nodes get their data directories at once
  * @param portByIndex the ports of a host: first each node's API port, then each node's peer port
- * @param policyFile null for the devnet policy
+ * @param policyFile null for the vote patterns
  */
 record NetworkCreator(
     Devnet devnet,
@@ -80,10 +82,8 @@ record NetworkCreator(
   }
 
   private void writeFiles(List<Placement> placements) throws IOException {
-    PolicyConfig policy = PolicyConfig.DEVNET;
     if (policyFile != null) {
       PolicyFile.load(policyFile);
-      policy = new PolicyConfig(policyFile.toAbsolutePath(), false);
     }
     List<MemberInfo> members = new ArrayList<>();
     for (String memberId :
@@ -106,7 +106,7 @@ record NetworkCreator(
                   row.region(),
                   placement.host() + ":" + placement.peerPort())));
       Path dataDirectory = new StateDirectory(devnet.getDirectory()).getDataDirectory(row.nodeId());
-      writeConfig(placement, dataDirectory, policy, placements.size());
+
       if (hosts == null) {
         NodeInitializer.createJournal(dataDirectory);
       }
@@ -120,25 +120,40 @@ record NetworkCreator(
               URI.create("http://" + placement.host() + ":" + placement.apiPort()),
               hosts == null ? dataDirectory.toString() : null));
     }
+    var manifest =
+        new Devnet.Manifest(
+            Devnet.FORMAT_VERSION,
+            hosts == null,
+            overrides.getJavaOptions(),
+            hosts == null ? List.of() : hosts.hosts());
+    List<Host> webhookHosts = manifest.listHosts(Host.Role.WEBHOOK);
+    if (!webhookHosts.isEmpty()) {
+      devnet.getWebhookCertificate().generate(Lists.transform(webhookHosts, Host::name));
+    }
+    var webhooks = new WebhookPlan(nodes, manifest);
+    for (int index = 0; index < nodes.size(); index++) {
+      PolicyConfig policy =
+          policyFile == null
+              ? devnet.writePolicy(nodes.get(index), webhooks)
+              : new PolicyConfig(policyFile.toAbsolutePath());
+      writeConfig(placements.get(index), policy, nodes.size());
+    }
     Json.writeFile(
         devnet.getGenesisFile(),
         new Genesis("devnet", 0, DevnetTypes.ALL, new Snapshot(0, members, nodeInfos)));
     Json.writeFile(devnet.getNodeListFile(), nodes);
-    Json.writeFile(
-        devnet.getManifestFile(),
-        new Devnet.Manifest(Devnet.FORMAT_VERSION, hosts == null, overrides.getJavaOptions()));
+    Json.writeFile(devnet.getManifestFile(), manifest);
   }
 
-  private void writeConfig(
-      Placement placement, Path dataDirectory, PolicyConfig policy, int nodeCount)
+  private void writeConfig(Placement placement, PolicyConfig policy, int nodeCount)
       throws IOException {
     String nodeId = placement.row().nodeId();
-    String listenHost = hosts == null ? HostTable.LOOPBACK : "0.0.0.0";
+    String listenHost = hosts == null ? Host.LOOPBACK : "0.0.0.0";
     Path file = devnet.getConfigFile(nodeId);
     NodeConfig.createDefault(
             nodeId,
             devnet.getGenesisFile(),
-            dataDirectory,
+            new StateDirectory(devnet.getDirectory()).getDataDirectory(nodeId),
             listenHost + ":" + placement.peerPort(),
             listenHost + ":" + placement.apiPort())
         .withPolicy(policy)

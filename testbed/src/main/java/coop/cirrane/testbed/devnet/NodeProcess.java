@@ -14,7 +14,7 @@ import java.util.Optional;
  *
  * @param startTicks the field {@code starttime} of {@code /proc/PID/stat}
  */
-record NodeProcess(long pid, long startTicks) {
+public record NodeProcess(long pid, long startTicks) {
   // Indexes among the fields of /proc/PID/stat that follow the command name.
   private static final int STATE_INDEX = 0;
   private static final int THREAD_COUNT_INDEX = 17;
@@ -26,7 +26,7 @@ record NodeProcess(long pid, long startTicks) {
     STOPPED
   }
 
-  enum Signal {
+  public enum Signal {
     TERM,
     KILL,
     STOP,

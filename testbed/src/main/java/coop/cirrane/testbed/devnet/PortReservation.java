@@ -36,7 +36,7 @@ public final class PortReservation implements AutoCloseable {
       try {
         Socket socket = sockets.add(new Socket());
         socket.setReuseAddress(!isExclusive);
-        socket.bind(new InetSocketAddress(HostTable.LOOPBACK, port));
+        socket.bind(new InetSocketAddress(Host.LOOPBACK, port));
         socket.setReuseAddress(true);
         ports.add(socket.getLocalPort());
       } catch (IOException e) {

@@ -58,6 +58,7 @@ final class Supervisor {
     if (findProcess(node).isPresent()) {
       return;
     }
+    PolicyUpgrade.upgradeNode(devnet, node);
     String nodeId = node.nodeId();
     Path configFile = state.getEffectiveConfigFile(nodeId);
     Path logFile = state.getLogFile(nodeId);

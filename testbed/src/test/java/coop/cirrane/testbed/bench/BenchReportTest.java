@@ -12,7 +12,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.node.policy.VotePattern;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -60,9 +60,13 @@ class BenchReportTest {
         List.of());
   }
 
+  private static BenchReport createReport(Recording recording) {
+    return new BenchReport(recording, AnswerTimes.NONE, Outages.fromProbes(recording.nodes()));
+  }
+
   private static JsonNode computeReport(List<Row> rows, NodeTrace... nodes) {
     return Json.parse(
-        Json.toBytes(new BenchReport(createRecording(rows, nodes)).toJson()), JsonNode.class);
+        Json.toBytes(createReport(createRecording(rows, nodes)).toJson()), JsonNode.class);
   }
 
   private static NodeTrace createTrace(String nodeId, NodeTrace.Probe... probes) {
@@ -122,7 +126,7 @@ class BenchReportTest {
             new Row(1_000, 10, 67, Outcome.REJECTED.ordinal()),
             new Row(1_000, 10, 67, Outcome.EXPIRED.ordinal()));
     assertEquals(2, computeReport(rows).get("wrong_outcome_count").asInt());
-    assertEquals(ExitCode.NEGATIVE_RESULT, new BenchReport(createRecording(rows)).getExitCode());
+    assertEquals(ExitCode.NEGATIVE_RESULT, createReport(createRecording(rows)).getExitCode());
   }
 
   @Test

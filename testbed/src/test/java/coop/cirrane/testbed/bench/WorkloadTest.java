@@ -4,13 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.node.config.MemberKey;
-import coop.cirrane.node.policy.VotePattern;
 import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ class WorkloadTest {
       new BenchSettings(
           Digest.ZERO, 1000, VotePattern.BLOCS, 1, 1, 10, 0, 10_000, 5_000, 90_000, 1_000_000);
 
-  private final Workload workload = new Workload(SETTINGS);
+  private final Workload workload = new Workload(SETTINGS, WeightTable.createUniform(4));
   private final SplittableRandom random = new SplittableRandom(1);
 
   private static <T> double computeFraction(List<T> values, Predicate<T> predicate) {

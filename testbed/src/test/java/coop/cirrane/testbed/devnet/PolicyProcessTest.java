@@ -66,8 +66,10 @@ class PolicyProcessTest {
     devnet = Devnet.open(directory.resolve("net"));
     nodes = devnet.readNodes();
 
-    assertEquals("passed", awaitOutcome(propose("dispatch_rule", "price", 10)));
-    assertEquals("passed", awaitOutcome(propose("dispatch_rule", "price", 20)));
+    assertEquals(
+        "passed", awaitOutcome(propose("dispatch_rule", "price", 10, "--expected-version", 0)));
+    assertEquals(
+        "passed", awaitOutcome(propose("dispatch_rule", "price", 20, "--expected-version", 1)));
     assertEquals("rejected", awaitOutcome(propose("dispatch_rule", "price", 41)));
     assertEquals("passed", awaitOutcome(propose("dispatch_rule", "hook", 1)));
 
@@ -126,7 +128,7 @@ class PolicyProcessTest {
     }
   }
 
-  private String propose(String type, String key, int value) {
+  private String propose(String type, String key, int value, Object... options) {
     return runAtNodes(
             nodes,
             "propose",
@@ -140,7 +142,8 @@ class PolicyProcessTest {
             value,
             "--deadline",
             "30d",
-            "--no-wait")
+            "--no-wait",
+            List.of(options))
         .getJson()
         .path("proposal_id")
         .asText();

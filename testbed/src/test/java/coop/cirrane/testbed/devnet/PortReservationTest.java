@@ -21,7 +21,7 @@ class PortReservationTest {
     try (PortReservation reservation = PortReservation.reserveEphemeral(1);
         Socket client = new Socket();
         ServerSocket listener = new ServerSocket()) {
-      var address = new InetSocketAddress(HostTable.LOOPBACK, reservation.getPort(0));
+      var address = new InetSocketAddress(Host.LOOPBACK, reservation.getPort(0));
       assertThrows(BindException.class, () -> client.bind(address));
       listener.bind(address);
       String message =

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -192,6 +193,16 @@ public final class RocksDatabase implements AutoCloseable {
           }
           return true;
         });
+  }
+
+  /** Like {@link #write}, for a database that has no {@link BufferedDatabase} in front of it. */
+  public void writeChanges(Table table, List<StateChange> changes, boolean isSynced) {
+    WriteBuffer empty = WriteBuffer.createEmpty(0);
+    write(
+        Arrays.stream(Table.values())
+            .map(other -> other == table ? empty.apply(changes) : empty)
+            .toList(),
+        isSynced);
   }
 
   private static void addRows(WriteBuffer buffer, ColumnFamilyHandle handle, WriteBatch batch)

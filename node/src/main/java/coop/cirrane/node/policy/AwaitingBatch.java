@@ -1,0 +1,69 @@
+package coop.cirrane.node.policy;
+
+import com.google.common.collect.ImmutableList;
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.BitSet;
+
+/**
+ * The positions of one final batch on which this node has made no choice, in about 3 bytes each.
+ * The proposals stay in their block. Only {@link AwaitingIndex} changes the states.
+ */
+final class AwaitingBatch {
+  private static final ImmutableList<State> STATES = ImmutableList.copyOf(State.values());
+
+  /** What a position waits for. */
+  enum State {
+    /** Nothing: the node has made its choice, or can make none. */
+    NONE,
+    RULES,
+    OPERATOR,
+    /** A request to the webhook. */
+    WEBHOOK,
+    /** The webhook's answer. */
+    ANSWER
+  }
+
+  final Digest openingHash;
+  final long height;
+  final long openedMs;
+
+  /** A decided position can still get a late ballot. */
+  final BitSet decidedPositions = new BitSet();
+
+  final byte[] states;
+  final char[] reasonIndexes;
+
+  /** The positions that wait for something and have no outcome. */
+  int openCount;
+
+  boolean isListed;
+  boolean isRemoved;
+
+  AwaitingBatch(Digest openingHash, long height, long openedMs, int size) {
+    this.openingHash = openingHash;
+    this.height = height;
+    this.openedMs = openedMs;
+    states = new byte[size];
+    reasonIndexes = new char[size];
+  }
+
+  int size() {
+    return states.length;
+  }
+
+  State getState(int position) {
+    return STATES.get(states[position]);
+  }
+
+  boolean isOpenAndAwaiting(int position) {
+    return getState(position) != State.NONE && !decidedPositions.get(position);
+  }
+
+  DeferredChoice createChoice(int position, SignedProposal proposal, Choice choice) {
+    return new DeferredChoice(
+        proposal.id(), openingHash, position, proposal.proposal().deadlineMs(), choice);
+  }
+}

@@ -1,0 +1,200 @@
+package coop.cirrane.node.policy;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * The ballots that the rules have deferred, in the order of the chain. It is rebuilt after a
+ * restart. An operation costs in proportion to the positions that it names or returns.
+ */
+final class AwaitingIndex {
+  /** How long a batch without open positions stays, for late ballots. */
+  static final long LATE_RETENTION_MS = 60_000;
+
+  /** A failed rule's message can quote a proposal, so the reasons need a bound. */
+  private static final int MAX_REASON_COUNT = 2_048;
+
+  private static final int MAX_REASON_LENGTH = 400;
+  private static final String UNKNOWN_REASON = "not stored; policy test shows it";
+
+  private final NavigableMap<Long, AwaitingBatch> openBatches = new TreeMap<>();
+  private final Map<Digest, AwaitingBatch> batchesByHash = new HashMap<>();
+
+  /** The removal times of the batches without open positions, earliest first. */
+  private final Map<AwaitingBatch, Long> closedBatches = new LinkedHashMap<>();
+
+  private final int[] openCounts = new int[State.values().length];
+  private final List<String> reasons = Lists.newArrayList(UNKNOWN_REASON);
+  private final Map<String, Integer> reasonIndexes = new HashMap<>();
+  private final LongSupplier clockMs;
+
+  /** An open position, as the operator sees it. */
+  record Item(BallotCursor cursor, State state, String reason) {}
+
+  AwaitingIndex(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
+  /** Adds positions that await the rules. Those that it holds already keep their state. */
+  AwaitingBatch addPositions(AwaitingBatch candidate, BitSet positions) {
+    AwaitingBatch batch = batchesByHash.computeIfAbsent(candidate.openingHash, _ -> candidate);
+    candidate.decidedPositions.stream().forEach(position -> markDecided(batch, position));
+    positions.stream()
+        .filter(position -> batch.getState(position) == State.NONE)
+        .forEach(position -> setState(batch, position, State.RULES));
+    return batch;
+  }
+
+  Optional<AwaitingBatch> findBatch(Digest openingHash) {
+    return Optional.ofNullable(batchesByHash.get(openingHash));
+  }
+
+  /** Returns the first batch with an open position above {@code height}. */
+  Optional<AwaitingBatch> findOpenBatchAfter(long height) {
+    return Optional.ofNullable(openBatches.higherEntry(height)).map(Map.Entry::getValue);
+  }
+
+  List<AwaitingBatch> listClosedBatches() {
+    return List.copyOf(closedBatches.keySet());
+  }
+
+  long getLastOpenHeight() {
+    return openBatches.isEmpty() ? 0 : openBatches.lastKey();
+  }
+
+  void defer(AwaitingBatch batch, int position, Verdict verdict) {
+    setState(batch, position, verdict.action() == Action.WEBHOOK ? State.WEBHOOK : State.OPERATOR);
+    batch.reasonIndexes[position] = (char) storeReason(verdict.reason());
+  }
+
+  private int storeReason(String fullReason) {
+    String reason = Ascii.truncate(fullReason, MAX_REASON_LENGTH, "...");
+    Integer index = reasonIndexes.get(reason);
+    if (index == null && reasons.size() < MAX_REASON_COUNT) {
+      index = reasons.size();
+      reasons.add(reason);
+      reasonIndexes.put(reason, index);
+    }
+    return index == null ? 0 : index;
+  }
+
+  void setState(AwaitingBatch batch, int position, State state) {
+    countPosition(batch, position, -1);
+    batch.states[position] = (byte) state.ordinal();
+    countPosition(batch, position, 1);
+    updateMembership(batch);
+  }
+
+  void markDecided(AwaitingBatch batch, int position) {
+    countPosition(batch, position, -1);
+    batch.decidedPositions.set(position);
+    countPosition(batch, position, 1);
+    updateMembership(batch);
+  }
+
+  private void countPosition(AwaitingBatch batch, int position, int increment) {
+    if (batch.isOpenAndAwaiting(position)) {
+      batch.openCount += increment;
+      openCounts[batch.states[position]] += increment;
+    }
+  }
+
+  private void updateMembership(AwaitingBatch batch) {
+    if (batch.isRemoved || (batch.isListed && batch.openCount > 0)) {
+      return;
+    }
+    batch.isListed = batch.openCount > 0;
+    if (batch.isListed) {
+      closedBatches.remove(batch);
+      openBatches.put(batch.height, batch);
+    } else if (!closedBatches.containsKey(batch)) {
+      openBatches.remove(batch.height);
+      closedBatches.put(batch, clockMs.getAsLong() + LATE_RETENTION_MS);
+    }
+  }
+
+  void removeOpenPositions() {
+    for (AwaitingBatch batch : List.copyOf(openBatches.values())) {
+      IntStream.range(0, batch.size())
+          .filter(batch::isOpenAndAwaiting)
+          .forEach(position -> setState(batch, position, State.NONE));
+    }
+  }
+
+  /** Forgets the batches that have had no open position for {@link #LATE_RETENTION_MS}. */
+  void removeClosedBatches() {
+    long nowMs = clockMs.getAsLong();
+    for (var iterator = closedBatches.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<AwaitingBatch, Long> entry = iterator.next();
+      if (entry.getValue() > nowMs) {
+        break;
+      }
+      entry.getKey().isRemoved = true;
+      batchesByHash.remove(entry.getKey().openingHash);
+      iterator.remove();
+    }
+    if (batchesByHash.isEmpty() && !reasonIndexes.isEmpty()) {
+      reasons.subList(1, reasons.size()).clear();
+      reasonIndexes.clear();
+    }
+  }
+
+  int countOpen(State state) {
+    return openCounts[state.ordinal()];
+  }
+
+  int countOpen() {
+    return Arrays.stream(openCounts).sum();
+  }
+
+  /**
+   * Returns up to {@code limit} open positions that follow {@code after} and {@code offset} more.
+   */
+  List<Item> listOpen(BallotCursor after, int offset, int limit) {
+    List<Item> items = new ArrayList<>();
+    int skipCount = offset;
+    for (AwaitingBatch batch : openBatches.tailMap(after.height(), true).values()) {
+      boolean isPartial = batch.height == after.height();
+      if (!isPartial && skipCount >= batch.openCount) {
+        skipCount -= batch.openCount;
+        continue;
+      }
+      for (int position = isPartial ? after.position() + 1 : 0;
+          position < batch.size();
+          position++) {
+        if (!batch.isOpenAndAwaiting(position)) {
+          continue;
+        }
+        if (skipCount > 0) {
+          skipCount--;
+          continue;
+        }
+        items.add(
+            new Item(
+                new BallotCursor(batch.height, position),
+                batch.getState(position),
+                reasons.get(batch.reasonIndexes[position])));
+        if (items.size() == limit) {
+          return items;
+        }
+      }
+    }
+    return items;
+  }
+}

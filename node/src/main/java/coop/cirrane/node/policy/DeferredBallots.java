@@ -1,0 +1,211 @@
+package coop.cirrane.node.policy;
+
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.LedgerView;
+import coop.cirrane.node.policy.rules.RuleSet;
+import coop.cirrane.node.policy.rules.Verdict;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the rules to the final batches on which this node has blank positions, and routes each
+ * position to the replica, the webhook or the operator. A rule's decision to defer stands until the
+ * policy changes. The policy thread owns all of it.
+ */
+final class DeferredBallots {
+  private static final Logger LOG = LoggerFactory.getLogger(DeferredBallots.class);
+
+  /** An older batch is part of a backlog, which is evaluated between the tasks of new ones. */
+  private static final long MAX_FRESH_AGE_MS = 10_000;
+
+  private static final long UNREADABLE_RETRY_MS = 5_000;
+
+  final AwaitingIndex index;
+  private final PolicyThread thread;
+  private final ReplicaAccess replica;
+  private final LedgerView ledger;
+  private final ManualVoteStore votes;
+  private final WebhookRequest.Origin origin;
+  private final RuleFailures ruleFailures;
+  private final Queue<AwaitingBatch> backlog = new ArrayDeque<>();
+  private RuleSet rules;
+  private Optional<WebhookDispatcher> webhook;
+
+  /** The open batches above the first height and up to the second still follow earlier rules. */
+  private long reloadedHeight;
+
+  private long lastReloadHeight;
+  private boolean isBacklogScheduled;
+
+  DeferredBallots(
+      PolicyThread thread,
+      ReplicaAccess replica,
+      LedgerView ledger,
+      ManualVoteStore votes,
+      RuleFailures ruleFailures,
+      WebhookRequest.Origin origin,
+      RuleSet rules) {
+    this.thread = thread;
+    this.replica = replica;
+    this.ledger = ledger;
+    this.votes = votes;
+    this.ruleFailures = ruleFailures;
+    this.rules = rules;
+    index = new AwaitingIndex(thread::getElapsedMs);
+    this.origin = origin;
+    webhook = createDispatcher();
+  }
+
+  private Optional<WebhookDispatcher> createDispatcher() {
+    return rules
+        .findWebhook()
+        .map(_ -> new WebhookDispatcher(thread, replica, ledger, index, origin, rules));
+  }
+
+  void close() {
+    webhook.ifPresent(WebhookDispatcher::close);
+  }
+
+  void addBatch(AwaitingBatch candidate, BitSet blankPositions) {
+    AwaitingBatch batch = index.addPositions(candidate, blankPositions);
+    if (ledger.getTimeMs() - batch.openedMs <= MAX_FRESH_AGE_MS) {
+      evaluateBatch(batch, true, state -> state == State.RULES);
+    } else {
+      addToBacklog(batch);
+    }
+  }
+
+  void onEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.content() instanceof Entry.Decision decision) {
+        index
+            .findBatch(decision.openingHash())
+            .ifPresent(batch -> index.markDecided(batch, decision.position()));
+      }
+    }
+  }
+
+  void replaceRules(RuleSet newRules) {
+    rules = newRules;
+    close();
+    webhook = createDispatcher();
+    reloadedHeight = -1;
+    lastReloadHeight = index.getLastOpenHeight();
+    for (AwaitingBatch batch : index.listClosedBatches()) {
+      IntStream.range(0, batch.size())
+          .filter(position -> batch.getState(position) != State.NONE)
+          .forEach(position -> index.setState(batch, position, State.RULES));
+      backlog.add(batch);
+    }
+    scheduleBacklog();
+  }
+
+  private void addToBacklog(AwaitingBatch batch) {
+    backlog.add(batch);
+    scheduleBacklog();
+  }
+
+  private void scheduleBacklog() {
+    if (!isBacklogScheduled) {
+      isBacklogScheduled = true;
+      thread.execute(this::evaluateBacklogBatch);
+    }
+  }
+
+  private void evaluateBacklogBatch() {
+    isBacklogScheduled = false;
+    AwaitingBatch stale =
+        reloadedHeight < lastReloadHeight
+            ? index
+                .findOpenBatchAfter(reloadedHeight)
+                .filter(batch -> batch.height <= lastReloadHeight)
+                .orElse(null)
+            : null;
+    if (stale != null) {
+      reloadedHeight = stale.height;
+      evaluateBatch(stale, false, state -> state != State.NONE);
+    } else if (!backlog.isEmpty()) {
+      evaluateBatch(backlog.remove(), false, state -> state == State.RULES);
+    } else {
+      lastReloadHeight = reloadedHeight;
+      return;
+    }
+    scheduleBacklog();
+  }
+
+  private void evaluateBatch(AwaitingBatch batch, boolean isFresh, Predicate<State> isSelected) {
+    int[] positions =
+        IntStream.range(0, batch.size())
+            .filter(position -> isSelected.test(batch.getState(position)))
+            .toArray();
+    if (positions.length == 0 || batch.isRemoved) {
+      return;
+    }
+    List<SignedProposal> proposals;
+    try {
+      proposals = replica.readProposals().apply(batch.height);
+    } catch (HistoryUnavailableException e) {
+      LOG.warn("The policy cannot read block {}, and will retry: {}", batch.height, e.getMessage());
+      Arrays.stream(positions).forEach(position -> index.setState(batch, position, State.RULES));
+      thread.schedule(() -> addToBacklog(batch), UNREADABLE_RETRY_MS);
+      return;
+    }
+    List<DeferredChoice> choices = new ArrayList<>();
+    boolean needsWebhook = false;
+    for (int position : positions) {
+      SignedProposal proposal = proposals.get(position);
+      Choice choice = votes.getChoice(proposal.id());
+      if (choice == Choice.BLANK) {
+        Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), ledger);
+        ruleFailures.recordVerdict(rules, verdict);
+        choice = verdict.action().toChoice();
+        if (choice == Choice.BLANK) {
+          index.defer(batch, position, verdict);
+          needsWebhook |= verdict.action() == Action.WEBHOOK;
+          continue;
+        }
+      }
+      index.setState(batch, position, State.NONE);
+      choices.add(batch.createChoice(position, proposal, choice));
+    }
+    if (!choices.isEmpty()) {
+      replica.castBallots().accept(choices);
+    }
+    if (needsWebhook) {
+      webhook.orElseThrow().enqueue(batch, isFresh);
+    }
+  }
+
+  /** Does the work that time alone makes due. */
+  void onTick() {
+    index.removeClosedBatches();
+    webhook.ifPresent(WebhookDispatcher::onTick);
+  }
+
+  PolicyStatus getStatus() {
+    long nowMs = thread.getWallTimeMs();
+    return new PolicyStatus(
+        rules.findLoadError().orElse(null),
+        ruleFailures.findLatest().orElse(null),
+        webhook.flatMap(WebhookDispatcher::findError).orElse(null),
+        webhook.map(WebhookDispatcher::getFailingMs).orElse(0L),
+        index.countOpen(State.OPERATOR),
+        index.countOpen(State.WEBHOOK) + index.countOpen(State.ANSWER),
+        index.findOpenBatchAfter(-1).map(batch -> Math.max(0, nowMs - batch.openedMs)).orElse(0L));
+  }
+}

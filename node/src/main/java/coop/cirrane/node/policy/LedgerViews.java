@@ -1,0 +1,68 @@
+package coop.cirrane.node.policy;
+
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.node.policy.rules.LedgerView;
+import java.util.List;
+import java.util.Optional;
+
+/** The ledger as rules see it on the replica thread, and on other threads. */
+final class LedgerViews {
+  private LedgerViews() {}
+
+  /** The state after one block, for the replica thread. */
+  record BlockView(LedgerState state) implements LedgerView {
+    @Override
+    public Optional<KeyValue> findValue(String type, String key) {
+      return state.findValue(type, key);
+    }
+
+    @Override
+    public List<String> listOffenders() {
+      return state.epoch().snapshot().nodes().stream()
+          .map(NodeInfo::nodeId)
+          .filter(state::hasOffense)
+          .toList();
+    }
+
+    @Override
+    public long getTimeMs() {
+      return state.timestampMs();
+    }
+  }
+
+  /** The finalized state, for any thread. The replica thread updates it. */
+  static final class FinalView implements LedgerView {
+    private final ReplicaAccess replica;
+    private volatile List<String> offenders = List.of();
+    private volatile long timeMs;
+
+    FinalView(ReplicaAccess replica) {
+      this.replica = replica;
+    }
+
+    void updateTime(LedgerState state) {
+      timeMs = state.timestampMs();
+    }
+
+    void updateOffenders(LedgerState state) {
+      offenders = new BlockView(state).listOffenders();
+    }
+
+    @Override
+    public Optional<KeyValue> findValue(String type, String key) {
+      return replica.findValue().apply(type, key);
+    }
+
+    @Override
+    public List<String> listOffenders() {
+      return offenders;
+    }
+
+    @Override
+    public long getTimeMs() {
+      return timeMs;
+    }
+  }
+}

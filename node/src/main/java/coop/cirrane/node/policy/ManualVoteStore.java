@@ -1,0 +1,154 @@
+package coop.cirrane.node.policy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.storage.database.RocksDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The operator's votes by proposal ID, on disk until their deadlines. The database is created with
+ * the first vote. One thread writes, and any thread reads.
+ */
+final class ManualVoteStore implements AutoCloseable {
+  static final String DIRECTORY_NAME = "manual-votes.db";
+
+  private static final int ROW_VERSION = 1;
+  private static final long CACHE_BYTES = 1 << 20;
+  private static final RocksDatabase.Table TABLE = RocksDatabase.Table.STATE;
+
+  private final Path directory;
+  private volatile @Nullable RocksDatabase database;
+
+  /** {@code isRecorded} is set once the ledger holds a ballot of this node and the outcome. */
+  record Vote(Digest proposalId, Choice choice, long deadlineMs, boolean isRecorded) {
+    private static Vote decode(byte[] key, byte[] row) {
+      return ByteReader.decode(
+          row,
+          reader -> {
+            int version = reader.readByte();
+            checkArgument(
+                version == ROW_VERSION, "version must be %s, got %s", ROW_VERSION, version);
+            return new Vote(
+                ByteReader.decode(key, Digest::read),
+                reader.readEnum(Choice.values()),
+                reader.readLong(),
+                reader.readBoolean());
+          });
+    }
+
+    private StateChange toPut() {
+      return new StateChange.Put(
+          toKey(proposalId),
+          new ByteWriter()
+              .writeByte(ROW_VERSION)
+              .writeEnum(choice)
+              .writeLong(deadlineMs)
+              .writeBoolean(isRecorded)
+              .toBytes());
+    }
+  }
+
+  /** Opens the database if it exists, and moves the votes of a {@link ManualVoteFile} into it. */
+  ManualVoteStore(Path dataDirectory) throws IOException {
+    directory = dataDirectory.resolve(DIRECTORY_NAME);
+    ManualVoteFile file = new ManualVoteFile(dataDirectory);
+    List<Vote> fileVotes = file.read();
+    if (Files.exists(directory)) {
+      openDatabase();
+    }
+    writeVotes(fileVotes);
+    file.delete();
+  }
+
+  @CanIgnoreReturnValue
+  private RocksDatabase openDatabase() throws IOException {
+    RocksDatabase opened = database;
+    if (opened == null) {
+      try {
+        DurableFiles.createDirectories(directory);
+        opened = new RocksDatabase(directory, CACHE_BYTES, _ -> {});
+      } catch (RocksDBException e) {
+        throw new IOException(
+            directory
+                + " is unreadable ("
+                + e.getMessage()
+                + "); delete it, start the node and cast the open votes again",
+            e);
+      }
+      database = opened;
+    }
+    return opened;
+  }
+
+  private static byte[] toKey(Digest proposalId) {
+    return new ByteWriter().write(proposalId).toBytes();
+  }
+
+  Choice getChoice(Digest proposalId) {
+    RocksDatabase opened = database;
+    if (opened == null) {
+      return Choice.BLANK;
+    }
+    byte[] key = toKey(proposalId);
+    byte[] row = opened.getReader(TABLE).getState(key);
+    return row == null ? Choice.BLANK : Vote.decode(key, row).choice();
+  }
+
+  /** Returns when the votes are durable. */
+  void writeVotes(List<Vote> votes) throws IOException {
+    if (!votes.isEmpty()) {
+      openDatabase().writeChanges(TABLE, Lists.transform(votes, Vote::toPut), true);
+    }
+  }
+
+  /** Changes votes without a sync, as the next scan would change them again. */
+  void updateVotes(List<Vote> changedVotes, List<Digest> removedIds) {
+    List<StateChange> changes = new ArrayList<>(Lists.transform(changedVotes, Vote::toPut));
+    removedIds.forEach(id -> changes.add(new StateChange.Delete(toKey(id))));
+    if (!changes.isEmpty()) {
+      requireNonNull(database).writeChanges(TABLE, changes, false);
+    }
+  }
+
+  /** Returns up to {@code limit} votes whose IDs follow {@code afterId}. */
+  List<Vote> listVotes(Optional<Digest> afterId, int limit) {
+    List<Vote> votes = new ArrayList<>();
+    RocksDatabase opened = database;
+    if (opened != null) {
+      byte[] endKey = new byte[Digest.LENGTH + 1];
+      Arrays.fill(endKey, (byte) 0xff);
+      opened
+          .getReader(TABLE)
+          .scanState(
+              afterId.map(id -> Arrays.copyOf(toKey(id), Digest.LENGTH + 1)).orElse(new byte[0]),
+              endKey,
+              (key, row) -> votes.add(Vote.decode(key, row)) && votes.size() < limit);
+    }
+    return votes;
+  }
+
+  @Override
+  public void close() {
+    RocksDatabase opened = database;
+    if (opened != null) {
+      opened.close();
+    }
+  }
+}

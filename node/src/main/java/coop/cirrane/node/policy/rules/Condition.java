@@ -1,0 +1,60 @@
+package coop.cirrane.node.policy.rules;
+
+import dev.cel.bundle.Cel;
+import dev.cel.bundle.CelBuilder;
+import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelOptions;
+import dev.cel.common.CelValidationException;
+import dev.cel.common.types.SimpleType;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
+
+/** A compiled CEL expression. CEL is loaded only if a policy has one. Thread-safe. */
+final class Condition {
+  private static final int MAX_EXPRESSION_LENGTH = 16_384;
+  private static final int MAX_ITERATION_COUNT = 10_000;
+  private static final int MAX_REGEX_PROGRAM_SIZE = 1_000;
+  private static final Cel CEL = createCel();
+
+  private final CelRuntime.Program program;
+
+  /** Throws {@link IllegalArgumentException} for a syntax or type error. */
+  Condition(String expression) {
+    try {
+      program = CEL.createProgram(CEL.compile(expression, "when").getAst());
+    } catch (CelValidationException | CelEvaluationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static Cel createCel() {
+    CelBuilder builder =
+        CelFactory.plannerCelBuilder()
+            .setOptions(
+                CelOptions.current()
+                    .enableHeterogeneousNumericComparisons(true)
+                    .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
+                    .comprehensionMaxIterations(MAX_ITERATION_COUNT)
+                    .maxRegexProgramSize(MAX_REGEX_PROGRAM_SIZE)
+                    .build())
+            .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+            .setResultType(SimpleType.BOOL);
+    RuleVariables.TYPES.forEach(builder::addVar);
+    return builder.build();
+  }
+
+  /** Throws {@link IllegalArgumentException} if the evaluation fails or yields another type. */
+  boolean evaluate(RuleVariables variables) {
+    Object result;
+    try {
+      result = program.eval(variables);
+    } catch (CelEvaluationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    if (result instanceof Boolean isMatch) {
+      return isMatch;
+    }
+    throw new IllegalArgumentException("the condition's result is not a bool");
+  }
+}

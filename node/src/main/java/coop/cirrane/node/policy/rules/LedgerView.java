@@ -1,0 +1,16 @@
+package coop.cirrane.node.policy.rules;
+
+import coop.cirrane.ledger.table.KeyValue;
+import java.util.List;
+import java.util.Optional;
+
+/** The ledger data that a policy can read. */
+public interface LedgerView {
+  Optional<KeyValue> findValue(String type, String key);
+
+  /** Returns the IDs of the nodes against which the ledger holds evidence. */
+  List<String> listOffenders();
+
+  /** Returns the time of the newest block. No later block has an earlier time. */
+  long getTimeMs();
+}

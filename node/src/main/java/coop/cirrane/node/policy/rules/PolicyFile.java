@@ -1,0 +1,168 @@
+package coop.cirrane.node.policy.rules;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.node.policy.rules.PolicyJson.checkFields;
+import static coop.cirrane.node.policy.rules.PolicyJson.getText;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Parses the YAML policy format of docs/policy.md. */
+public final class PolicyFile {
+  static final int VERSION = 2;
+  private static final int MAX_BYTE_COUNT = 1 << 20;
+  private static final int MAX_RULE_COUNT = 256;
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder()
+          .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private PolicyFile() {}
+
+  /** Throws {@link IllegalArgumentException}, naming the rule and the cause, if it is invalid. */
+  public static RuleSet load(Path path) throws IOException {
+    return parse(path, readBytes(path));
+  }
+
+  static byte[] readBytes(Path path) throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      return input.readNBytes(MAX_BYTE_COUNT + 1);
+    }
+  }
+
+  static RuleSet parse(Path path, byte[] bytes) {
+    try {
+      checkArgument(
+          bytes.length <= MAX_BYTE_COUNT, "file must have at most %s bytes", MAX_BYTE_COUNT);
+      checkNoTags(bytes);
+      return parseRuleSet(path, YAML.readTree(bytes));
+    } catch (JsonProcessingException e) {
+      JsonLocation location = e.getLocation();
+      String line = location == null ? "" : ", line " + location.getLineNr();
+      throw new IllegalArgumentException(
+          "policy " + path + line + ": " + e.getOriginalMessage(), e);
+    } catch (IllegalArgumentException | IOException e) {
+      throw new IllegalArgumentException("policy " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** YAML reads a leading "!" as a tag, which would silently remove a condition's negation. */
+  private static void checkNoTags(byte[] bytes) throws IOException {
+    try (JsonParser parser = YAML.createParser(bytes)) {
+      while (parser.nextToken() != null) {
+        checkArgument(
+            parser.getTypeId() == null,
+            "line %s: a value that starts with \"!\" must be quoted",
+            parser.currentTokenLocation().getLineNr());
+      }
+    }
+  }
+
+  private static RuleSet parseRuleSet(Path path, JsonNode root) {
+    checkFields("the file", root, List.of("version", "rules", "default", "webhook"));
+    String versionText = getText(root, "version");
+    checkArgument(versionText.matches("[12]"), "version must be 1 or 2, got %s", versionText);
+    int version = Integer.parseInt(versionText);
+    Optional<WebhookEndpoint> webhook =
+        Optional.ofNullable(root.get("webhook")).map(node -> parseWebhook(path, version, node));
+    JsonNode ruleNodes = root.path("rules");
+    checkArgument(
+        ruleNodes.isMissingNode() || (ruleNodes.isArray() && ruleNodes.size() <= MAX_RULE_COUNT),
+        "rules must be a list of at most %s rules",
+        MAX_RULE_COUNT);
+    List<RuleSet.Rule> rules = new ArrayList<>();
+    for (JsonNode node : ruleNodes) {
+      String name =
+          node.has("name") ? "\"" + getText(node, "name") + "\"" : String.valueOf(rules.size() + 1);
+      try {
+        checkFields("a rule", node, List.of("name", "when", "vote"));
+        var verdict = new Verdict(parseAction(node, "vote", webhook), "rule " + name, false);
+        rules.add(new RuleSet.Rule(name, new Condition(getText(node, "when")), verdict));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("rule " + name + ": " + e.getMessage(), e);
+      }
+    }
+    Action defaultAction =
+        root.has("default") ? parseAction(root, "default", webhook) : Action.MANUAL;
+    return new RuleSet(version, rules, new Verdict(defaultAction, "default", false), webhook);
+  }
+
+  private static Action parseAction(
+      JsonNode node, String field, Optional<WebhookEndpoint> webhook) {
+    Action action = Action.parse(field, getText(node, field), Action.WEBHOOK);
+    checkArgument(
+        action != Action.WEBHOOK || webhook.isPresent(),
+        "%s is webhook, but the file has no webhook section",
+        field);
+    return action;
+  }
+
+  private static WebhookEndpoint parseWebhook(Path path, int version, JsonNode node) {
+    checkFields(
+        "webhook",
+        node,
+        List.of(
+            "url",
+            "timeout_ms",
+            "token_file",
+            "ca_file",
+            "max_requests_in_flight",
+            "reads_current_value"));
+    JsonNode readsCurrent = node.path("reads_current_value");
+    checkArgument(
+        readsCurrent.isMissingNode() || readsCurrent.isBoolean(),
+        "webhook.reads_current_value must be true or false, got %s",
+        readsCurrent);
+    WebhookEndpoint.CurrentValueUse currentValueUse =
+        readsCurrent.asBoolean()
+            ? WebhookEndpoint.CurrentValueUse.ALWAYS
+            : WebhookEndpoint.CurrentValueUse.NEVER;
+    return new WebhookEndpoint(
+        URI.create(getText(node, "url")),
+        getInteger(node, "timeout_ms", WebhookEndpoint.DEFAULT_TIMEOUT_MS),
+        findPath(path, node, "token_file"),
+        findPath(path, node, "ca_file"),
+        getInteger(
+            node,
+            "max_requests_in_flight",
+            version == RuleSet.FIRST_VERSION
+                ? WebhookEndpoint.FIRST_VERSION_REQUESTS_IN_FLIGHT
+                : WebhookEndpoint.DEFAULT_REQUESTS_IN_FLIGHT),
+        readsCurrent.isMissingNode()
+            ? WebhookEndpoint.CurrentValueUse.UNDECLARED
+            : currentValueUse);
+  }
+
+  private static int getInteger(JsonNode webhook, String field, int defaultValue) {
+    JsonNode number = webhook.path(field);
+    checkArgument(
+        number.isMissingNode() || number.isInt(),
+        "webhook.%s must be an integer, got %s",
+        field,
+        number);
+    return number.asInt(defaultValue);
+  }
+
+  private static Optional<Path> findPath(Path policyPath, JsonNode webhook, String field) {
+    return webhook.has(field)
+        ? Optional.of(policyPath.resolveSibling(getText(webhook, field)))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,70 @@
+package coop.cirrane.node.policy.rules;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Detects changes of a policy file by its contents. One thread at a time calls it. */
+public final class PolicyWatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(PolicyWatcher.class);
+
+  private final Path path;
+  private @Nullable Contents loadedContents;
+  private @Nullable Contents previousContents;
+
+  private record Contents(ByteBuffer bytes, Optional<String> readError) {}
+
+  public PolicyWatcher(Path path) {
+    this.path = path;
+  }
+
+  public RuleSet load() {
+    return compile(readContents());
+  }
+
+  /**
+   * Returns the new rules once two consecutive polls have read the same changed contents. A file
+   * that is still being written could be a valid policy with another meaning.
+   */
+  public Optional<RuleSet> pollChange() {
+    Contents contents = readContents();
+    boolean isStable = contents.equals(previousContents);
+    previousContents = contents;
+    return isStable && !contents.equals(loadedContents)
+        ? Optional.of(compile(contents))
+        : Optional.empty();
+  }
+
+  private Contents readContents() {
+    try {
+      return new Contents(ByteBuffer.wrap(PolicyFile.readBytes(path)), Optional.empty());
+    } catch (IOException e) {
+      return new Contents(
+          ByteBuffer.allocate(0),
+          Optional.of("cannot read policy " + path + ": " + e.getClass().getSimpleName()));
+    }
+  }
+
+  private RuleSet compile(Contents contents) {
+    loadedContents = contents;
+    if (contents.readError().isPresent()) {
+      return reportError(contents.readError().get());
+    }
+    try {
+      RuleSet rules = PolicyFile.parse(path, contents.bytes().array());
+      LOG.info("Loaded policy {} with {} rules", path, rules.countRules());
+      return rules;
+    } catch (RuntimeException e) {
+      return reportError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static RuleSet reportError(String message) {
+    LOG.error("Every ballot needs a manual vote until the policy is valid: {}", message);
+    return RuleSet.createManual(message, true);
+  }
+}

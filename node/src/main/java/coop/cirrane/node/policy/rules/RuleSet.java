@@ -1,0 +1,172 @@
+package coop.cirrane.node.policy.rules;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A compiled policy file. For each change, the first rule whose condition holds decides. Immutable.
+ */
+public final class RuleSet {
+  /** Files of this version predate effective times and charter changes. */
+  static final int FIRST_VERSION = 1;
+
+  private static final Verdict EFFECTIVE_TIME =
+      Verdict.createManual("the proposal has an effective time, which a version 1 policy predates");
+  private static final Verdict CHARTER_CHANGE =
+      Verdict.createManual("the proposal is a charter_change, which a version 1 policy predates");
+  private static final Verdict FUTURE_VERSION =
+      Verdict.createManual("the webhook cannot see the version that expected_version names");
+  private static final Verdict INEXACT_NUMBER =
+      Verdict.createManual("the vote depends on digits that a double cannot hold");
+  private static final Verdict MANY_INEXACT_NUMBERS =
+      Verdict.createManual(
+          "the rules read more than "
+              + JsonValues.MAX_INEXACT_COUNT
+              + " numbers that a double cannot hold");
+
+  private final int version;
+  private final List<Rule> rules;
+  private final Verdict defaultVerdict;
+  private final Optional<WebhookEndpoint> webhook;
+
+  record Rule(String name, Condition condition, Verdict verdict) {}
+
+  /**
+   * The verdict on one change.
+   *
+   * @param yesObstacle if the action is webhook, what makes its yes a manual ballot
+   */
+  public record ChangeVerdict(Verdict verdict, Optional<Verdict> yesObstacle) {}
+
+  RuleSet(
+      int version, List<Rule> rules, Verdict defaultVerdict, Optional<WebhookEndpoint> webhook) {
+    this.version = version;
+    this.rules = List.copyOf(rules);
+    this.defaultVerdict = defaultVerdict;
+    this.webhook = webhook;
+  }
+
+  /** Returns the substitute for an absent or invalid policy, which casts no ballot. */
+  public static RuleSet createManual(String reason, boolean isError) {
+    return new RuleSet(
+        PolicyFile.VERSION,
+        List.of(),
+        new Verdict(Action.MANUAL, reason, isError),
+        Optional.empty());
+  }
+
+  public int countRules() {
+    return rules.size();
+  }
+
+  public Verdict evaluate(Proposal proposal, Digest proposalId, LedgerView ledger) {
+    List<PolicyInput> inputs = PolicyInput.createAll(proposal, proposalId, ledger);
+    Verdict verdict = evaluateChange(inputs.getFirst()).verdict();
+    for (PolicyInput input : inputs.subList(1, inputs.size())) {
+      verdict = verdict.combine(evaluateChange(input).verdict());
+    }
+    return verdict;
+  }
+
+  public ChangeVerdict evaluateChange(PolicyInput input) {
+    if (version == FIRST_VERSION && input.getProposal().effectiveMs().isPresent()) {
+      return new ChangeVerdict(EFFECTIVE_TIME, Optional.empty());
+    }
+    if (version == FIRST_VERSION && input.getChange().type().equals(ProposalType.CHARTER_CHANGE)) {
+      return new ChangeVerdict(CHARTER_CHANGE, Optional.empty());
+    }
+    var variables = new RuleVariables(input);
+    Verdict verdict = evaluateAllRoundings(variables);
+    Optional<Verdict> yesObstacle = Optional.empty();
+    if (verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK) {
+      if (variables.hasReadCurrent()) {
+        yesObstacle = checkCurrentIsPinned(input, "the rules read the key's current state");
+      } else if (verdict.action() == Action.WEBHOOK) {
+        yesObstacle = checkWebhookInput(input);
+      }
+    }
+    // An answer to this version must not be taken for one to the later version that is expected.
+    boolean isAhead =
+        yesObstacle.isPresent() && input.getChange().expectedVersion() > input.getCurrentVersion();
+    if (verdict.action() == Action.WEBHOOK && isAhead) {
+      return new ChangeVerdict(FUTURE_VERSION, Optional.empty());
+    }
+    return verdict.action() == Action.YES
+        ? new ChangeVerdict(yesObstacle.orElse(verdict), Optional.empty())
+        : new ChangeVerdict(verdict, yesObstacle);
+  }
+
+  private Optional<Verdict> checkWebhookInput(PolicyInput input) {
+    return switch (webhook.orElseThrow().currentValueUse()) {
+      case NEVER -> Optional.empty();
+      case ALWAYS -> checkCurrentIsPinned(input, "the webhook reads current_value");
+      case UNDECLARED ->
+          input.findCurrent().isEmpty() && input.getChange().expectedVersion() <= 0
+              ? Optional.empty()
+              : checkCurrentIsPinned(
+                  input,
+                  "the webhook saw current_value (set webhook.reads_current_value to false if it ignores that)");
+    };
+  }
+
+  /** Returns a manual verdict if the proposal could pass against another state of its key. */
+  private Optional<Verdict> checkCurrentIsPinned(PolicyInput input, String cause) {
+    long expectedVersion = input.getChange().expectedVersion();
+    String problem;
+    if (expectedVersion == Proposal.ANY_VERSION) {
+      problem = "the proposal has no expected_version";
+    } else if (expectedVersion != input.getCurrentVersion()) {
+      problem = "expected_version is not the version that was read";
+    } else if (version == FIRST_VERSION && isCurrentScheduled(input)) {
+      problem = "that value is not in force yet";
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(Verdict.createManual("would be yes, but " + cause + " and " + problem));
+  }
+
+  private static boolean isCurrentScheduled(PolicyInput input) {
+    return input.findCurrent().map(current -> current.effectiveMs().orElse(0)).orElse(0L)
+        > input.getLedger().getTimeMs();
+  }
+
+  private Verdict evaluateAllRoundings(RuleVariables variables) {
+    Verdict verdict = findFirstMatch(variables);
+    while (!verdict.isError() && variables.selectNextRounding()) {
+      if (variables.hasTooManyInexactNumbers()) {
+        return MANY_INEXACT_NUMBERS;
+      }
+      if (findFirstMatch(variables).action() != verdict.action()) {
+        return INEXACT_NUMBER;
+      }
+    }
+    return verdict;
+  }
+
+  private Verdict findFirstMatch(RuleVariables variables) {
+    for (Rule rule : rules) {
+      try {
+        if (rule.condition().evaluate(variables)) {
+          return rule.verdict();
+        }
+      } catch (RuntimeException e) {
+        // Skipping a failed rule that votes no would let a later rule vote yes.
+        return new Verdict(
+            Action.MANUAL, "rule " + rule.name() + " failed: " + e.getMessage(), true);
+      }
+    }
+    return defaultVerdict;
+  }
+
+  public Optional<WebhookEndpoint> findWebhook() {
+    return webhook;
+  }
+
+  /** Returns why the policy file could not be loaded, if it could not. */
+  public Optional<String> findLoadError() {
+    return defaultVerdict.isError() ? Optional.of(defaultVerdict.reason()) : Optional.empty();
+  }
+}

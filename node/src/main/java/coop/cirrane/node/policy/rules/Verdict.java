@@ -1,0 +1,24 @@
+package coop.cirrane.node.policy.rules;
+
+import com.google.common.collect.ImmutableList;
+
+/**
+ * The action for one change or for a whole proposal.
+ *
+ * @param reason the rule that matched, or what deferred the ballot
+ * @param isError whether a rule failed, or the policy file is not in force
+ */
+public record Verdict(Action action, String reason, boolean isError) {
+  /** A proposal takes the last of these that any of its changes has. */
+  private static final ImmutableList<Action> PRECEDENCE =
+      ImmutableList.of(Action.YES, Action.ABSTAIN, Action.WEBHOOK, Action.MANUAL, Action.NO);
+
+  public static Verdict createManual(String reason) {
+    return new Verdict(Action.MANUAL, reason, false);
+  }
+
+  /** Returns the verdict on two changes that apply together. It is yes only if both are. */
+  public Verdict combine(Verdict other) {
+    return PRECEDENCE.indexOf(other.action) > PRECEDENCE.indexOf(action) ? other : this;
+  }
+}

@@ -1,0 +1,78 @@
+package coop.cirrane.testbed.devnet;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import coop.cirrane.testbed.votes.WebhookServer;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Where the nodes send the requests of the delayed pattern. It follows from the node list and the
+ * hosts, so a network stores nothing about it.
+ */
+public final class WebhookPlan {
+  /** A loopback network's nodes listen on 127.0.0.1 only, so their ports are free here. */
+  private static final String LOOPBACK_ADDRESS = "127.0.0.2";
+
+  private final Map<String, Server> serversByNodeId = new LinkedHashMap<>();
+
+  /** A webhook server, and the machine that runs it. */
+  private record Server(String host, URI url) {}
+
+  WebhookPlan(List<DevnetNode> nodes, Devnet.Manifest manifest) {
+    int firstPort = nodes.stream().mapToInt(node -> node.apiUrl().getPort()).min().orElseThrow();
+    List<Host> webhookHosts = manifest.listHosts(Host.Role.WEBHOOK);
+    Multiset<String> nodeCounts = HashMultiset.create();
+    for (DevnetNode node : nodes) {
+      Server server;
+      if (manifest.isLoopback()) {
+        server = new Server(Host.LOOPBACK, createUrl("http", LOOPBACK_ADDRESS, firstPort));
+      } else if (webhookHosts.isEmpty()) {
+        server = new Server(node.host(), createUrl("http", Host.LOOPBACK, firstPort - 1));
+      } else {
+        String name =
+            Collections.min(
+                    webhookHosts,
+                    Comparator.comparing((Host host) -> !host.servesRegion(node.region()))
+                        .thenComparingInt(host -> nodeCounts.count(host.name())))
+                .name();
+        nodeCounts.add(name);
+        server = new Server(name, createUrl("https", name, firstPort - 1));
+      }
+      serversByNodeId.put(node.nodeId(), server);
+    }
+  }
+
+  private static URI createUrl(String scheme, String host, int port) {
+    return URI.create(scheme + "://" + host + ":" + port + "/");
+  }
+
+  URI getUrl(String nodeId) {
+    return requireNonNull(serversByNodeId.get(nodeId)).url();
+  }
+
+  /** Starts the server of {@code host}, if any node sends its requests there. */
+  public static Optional<WebhookServer> startServer(Devnet devnet, String host) throws IOException {
+    var plan = new WebhookPlan(devnet.readNodes(), devnet.readManifest());
+    List<String> nodeIds =
+        List.copyOf(
+            Maps.filterValues(plan.serversByNodeId, server -> server.host().equals(host)).keySet());
+    return nodeIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new WebhookServer(
+                devnet.readGenesis(),
+                nodeIds,
+                plan.getUrl(nodeIds.getFirst()),
+                devnet.getWebhookCertificate()));
+  }
+}

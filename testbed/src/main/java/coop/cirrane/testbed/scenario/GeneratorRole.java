@@ -1,0 +1,199 @@
+package coop.cirrane.testbed.scenario;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
+import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.testbed.bench.BenchSettings;
+import coop.cirrane.testbed.bench.LoadPlan;
+import coop.cirrane.testbed.bench.Shard;
+import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.Host;
+import coop.cirrane.testbed.votes.VotePattern;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Offers one generator's part of each step's load. A step starts on time even if an earlier one
+ * still waits for receipts.
+ */
+final class GeneratorRole {
+  static final String RECORDING_SUFFIX = ".recording.gz";
+  static final String FLOOD_SUFFIX = "-extra";
+
+  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(70);
+  private static final Duration FLOOD_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+  private static final int FLOOD_FACTOR = 4;
+
+  /** The time to draw a step's arrivals, and to connect before the first step. */
+  private static final long PREPARATION_MS = 1_000;
+
+  private static final long CONNECTION_MS = 5_000;
+
+  private final Timetable timetable;
+  private final Devnet devnet;
+  private final Digest ledgerId;
+  private final List<Host> generators;
+  private final Host host;
+  private final Path outputDirectory;
+  private final RunLog log;
+
+  GeneratorRole(
+      Timetable timetable,
+      Devnet devnet,
+      List<Host> generators,
+      Host host,
+      Path outputDirectory,
+      RunLog log)
+      throws IOException {
+    this.timetable = timetable;
+    this.devnet = devnet;
+    this.generators = generators;
+    this.host = host;
+    this.outputDirectory = outputDirectory;
+    this.log = log;
+    ledgerId = devnet.readGenesis().ledgerId();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the generators cover each node once. */
+  static void checkRegions(List<Host> generators, List<DevnetNode> nodes) {
+    Set<String> regions =
+        generators.stream().map(Host::region).filter(Objects::nonNull).collect(Collectors.toSet());
+    for (DevnetNode node : nodes) {
+      checkArgument(
+          regions.isEmpty() || regions.contains(node.region()),
+          "no generator host is in region %s",
+          node.region());
+    }
+  }
+
+  void run(Consumer<String> progress) throws IOException, InterruptedException {
+    List<Host> peers =
+        generators.stream().filter(other -> Objects.equals(other.region(), host.region())).toList();
+    LoadPlan plan =
+        LoadPlan.create(
+            devnet.readNodes(),
+            Limits.MAX_NODE_COUNT,
+            host.region(),
+            peers.indexOf(host),
+            peers.size());
+    try (Shard shard = new Shard(devnet, plan, host.name(), progress)) {
+      shard.warmUp();
+      long firstMs = timetable.steps().getFirst().startMs();
+      boolean hasBacklog = timetable.backlogStartMs() != 0;
+      Timetable.sleepUntil(
+          (hasBacklog ? Math.min(firstMs, timetable.backlogStartMs()) : firstMs) - CONNECTION_MS);
+      List<Thread> threads = new ArrayList<>();
+      threads.add(log.startTask("", shard::connect));
+      if (hasBacklog) {
+        threads.add(log.startTask("backlog", () -> fillBacklog(shard)));
+      }
+      for (Step step : timetable.steps()) {
+        Timetable.sleepUntil(step.startMs() - PREPARATION_MS);
+        threads.add(log.startTask(step.name(), () -> offerLoad(shard, step)));
+        if (step.fault() == Step.Fault.FLOOD) {
+          threads.add(log.startTask(step.name(), () -> offerFlood(shard, step)));
+        } else if (step.fault() == Step.Fault.EPOCH_CHANGE && host.equals(generators.getFirst())) {
+          threads.add(log.startTask(step.name(), () -> changeWeight(shard, step)));
+        }
+      }
+      RunLog.joinAll(threads);
+    }
+  }
+
+  private void fillBacklog(Shard shard) throws InterruptedException, TimeoutException {
+    Timetable.sleepUntil(timetable.backlogStartMs());
+    shard.fillBacklog(timetable.backlogCount(), MAX_TIMEOUT);
+    long lateMs =
+        System.currentTimeMillis()
+            - timetable.steps().stream()
+                .filter(step -> step.votes() == VotePattern.DELAYED)
+                .findFirst()
+                .orElseThrow()
+                .startMs();
+    if (lateMs > 0) {
+      log.addNote("backlog", "complete " + lateMs + " ms after the first delayed step began");
+    }
+  }
+
+  private BenchSettings createSettings(Step step, double rate, long startMs, long endMs) {
+    return new BenchSettings(
+        ledgerId,
+        rate,
+        step.votes(),
+        startMs ^ (long) rate << 44,
+        1,
+        Limits.MAX_NODE_COUNT,
+        0,
+        0,
+        0,
+        endMs - startMs,
+        startMs);
+  }
+
+  private void offerLoad(Shard shard, Step step)
+      throws IOException, InterruptedException, ExecutionException {
+    Duration timeout =
+        Comparators.min(MAX_TIMEOUT, Duration.ofMillis(timetable.endMs() - step.getEndMs()));
+    shard
+        .recordLoad(
+            createSettings(step, step.rate(), step.startMs(), step.getEndMs()),
+            step.fault() == Step.Fault.FLOOD ? Set.of(timetable.getFloodingMemberId()) : Set.of(),
+            timeout,
+            PROBE_INTERVAL)
+        .write(getRecordingFile(step.name()));
+  }
+
+  private void offerFlood(Shard shard, Step step)
+      throws IOException, InterruptedException, ExecutionException {
+    shard
+        .recordExtraLoad(
+            createSettings(
+                step, FLOOD_FACTOR * step.rate(), step.getFaultStartMs(), step.getFaultEndMs()),
+            LoadPlan.createForMember(
+                devnet.readNodes(), timetable.getFloodingMemberId(), 1.0 / generators.size()),
+            FLOOD_TIMEOUT)
+        .write(getRecordingFile(step.name() + FLOOD_SUFFIX));
+  }
+
+  private Path getRecordingFile(String name) {
+    return outputDirectory.resolve(name + "." + host.name() + RECORDING_SUFFIX);
+  }
+
+  /** A change by 1 keeps the tallies of the delayed pattern, and never exceeds the weight limit. */
+  private void changeWeight(Shard shard, Step step) throws InterruptedException {
+    Timetable.sleepUntil(step.getFaultStartMs());
+    WeightTable.Row node = timetable.listAffectedNodes(step).getFirst();
+    int weight = shard.fetchWeight(node.nodeId(), MAX_TIMEOUT).join();
+    int otherWeight = node.weight() == Limits.MAX_WEIGHT ? node.weight() - 1 : node.weight() + 1;
+    int newWeight = weight == node.weight() ? otherWeight : node.weight();
+    Outcome outcome =
+        shard
+            .propose(
+                ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(newWeight), MAX_TIMEOUT)
+            .join()
+            .outcome();
+    checkState(
+        outcome == Outcome.PASSED,
+        "the weight change is %s, expected passed",
+        Json.toName(outcome));
+    log.addFault(step, "changed the weight of " + node.nodeId() + " to " + newWeight);
+  }
+}

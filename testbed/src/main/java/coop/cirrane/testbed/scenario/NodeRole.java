@@ -1,0 +1,125 @@
+package coop.cirrane.testbed.scenario;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.HostNodes;
+import coop.cirrane.testbed.devnet.NodeProber;
+import coop.cirrane.testbed.devnet.NodeProcess;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Starts the nodes of one host, causes their part of each fault, and stops them. */
+record NodeRole(
+    Timetable timetable,
+    Genesis genesis,
+    HostNodes host,
+    Optional<String> delayCommand,
+    RunLog log) {
+  private static final int THROTTLE_PERCENT = 40;
+  private static final int DELAY_MS = 500;
+
+  void run(boolean keepsNodes) throws IOException, InterruptedException {
+    Timetable.sleepUntil(timetable.startMs());
+    host.startNodes(host.getNodes());
+    try {
+      for (Step step : timetable.steps()) {
+        log.startTask(step.name(), () -> runStep(step)).join();
+      }
+      Timetable.sleepUntil(timetable.endMs());
+    } finally {
+      if (!keepsNodes) {
+        host.signalNodes(NodeProcess.Signal.TERM, host.getNodes());
+      }
+    }
+  }
+
+  private void runStep(Step step) throws IOException, InterruptedException {
+    List<String> affectedIds =
+        Lists.transform(timetable.listAffectedNodes(step), WeightTable.Row::nodeId);
+    List<DevnetNode> nodes =
+        host.getNodes().stream().filter(node -> affectedIds.contains(node.nodeId())).toList();
+    if (step.fault() == Step.Fault.KILL_LEADER) {
+      killLeaders(step);
+    } else if (!nodes.isEmpty()) {
+      Timetable.sleepUntil(step.getFaultStartMs());
+      causeFault(step, nodes);
+    }
+    Timetable.sleepUntil(step.getEndMs());
+    // The later steps are meant to measure a whole network.
+    for (DevnetNode node : host.listStoppedNodes()) {
+      log.addError(step.name(), node.nodeId() + " has exited, and is started again");
+      host.startNodes(List.of(node));
+    }
+  }
+
+  private void causeFault(Step step, List<DevnetNode> nodes)
+      throws IOException, InterruptedException {
+    switch (step.fault()) {
+      case PAUSE -> {
+        host.signalNodes(NodeProcess.Signal.STOP, nodes);
+        holdFault(step, "paused", nodes);
+        host.signalNodes(NodeProcess.Signal.CONT, nodes);
+      }
+      case THROTTLE -> {
+        try (var _ = host.throttleNodes(nodes, THROTTLE_PERCENT)) {
+          holdFault(step, "throttled", nodes);
+        }
+      }
+      case DELAY -> {
+        runDelayCommand(DELAY_MS);
+        holdFault(step, "delayed", nodes);
+        runDelayCommand(0);
+      }
+      default -> {}
+    }
+  }
+
+  private void holdFault(Step step, String verb, List<DevnetNode> nodes)
+      throws InterruptedException {
+    nodes.forEach(node -> log.addFault(step, verb + " " + node.nodeId()));
+    Timetable.sleepUntil(step.getFaultEndMs());
+  }
+
+  private void runDelayCommand(int delayMs) throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder(delayCommand.orElseThrow(), Integer.toString(delayMs))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start()
+            .waitFor();
+    if (exitCode != 0) {
+      throw new IOException("--delay-command " + delayMs + " exited with " + exitCode);
+    }
+  }
+
+  /** All hosts ask their own nodes at the same time, and the one that has the leader kills it. */
+  private void killLeaders(Step step) throws IOException, InterruptedException {
+    long intervalMs = (step.getFaultEndMs() - step.getFaultStartMs()) / Step.KILL_COUNT;
+    try (NodeProber prober = new NodeProber(genesis)) {
+      // The first request loads classes and connects, which would delay the first kill.
+      var _ = prober.probeNodes(host.getNodes());
+      for (int index = 0; index < Step.KILL_COUNT; index++) {
+        long killTimeMs = step.getFaultStartMs() + index * intervalMs;
+        Timetable.sleepUntil(killTimeMs);
+        Set<String> leaderIds =
+            prober.probeNodes(host.getNodes()).values().stream()
+                .filter(NodeProber::isReady)
+                .map(NodeDiagnostics::leaderId)
+                .limit(1)
+                .collect(Collectors.toSet());
+        List<DevnetNode> leaders =
+            host.getNodes().stream().filter(node -> leaderIds.contains(node.nodeId())).toList();
+        host.signalNodes(NodeProcess.Signal.KILL, leaders);
+        leaders.forEach(node -> log.addFault(step, "killed " + node.nodeId()));
+        Timetable.sleepUntil(killTimeMs + intervalMs / 5);
+        host.startNodes(leaders);
+      }
+    }
+  }
+}

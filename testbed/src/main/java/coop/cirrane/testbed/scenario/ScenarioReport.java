@@ -1,0 +1,183 @@
+package coop.cirrane.testbed.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMap;
+import coop.cirrane.cli.Output;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.Stream;
+
+/** Puts the figures of a run beside their targets, which are for 600 nodes. */
+final class ScenarioReport {
+  private static final double MAX_PEAK_P99_MS = 1_000;
+
+  private final RunResults results;
+  private final ArrayNode figures = Output.createArray();
+
+  ScenarioReport(RunResults results) {
+    this.results = results;
+    addLatency(1, "unanimous", 350, 250);
+    addLatency(2, "independent", 500, 350);
+    addLatency(2, "blocs", 500, 350);
+    addLatency(3, "delayed", 700, 400);
+    addField(4, "delayed", "p99 of expiry delay, ms", "/expiry_delay_ms/p99", 1_000, 500);
+    addField(5, "epoch-change", "longest gap, ms", "/max_commit_gap_ms", 1_000, 500);
+    List<String> pauses =
+        List.of("pause-unanimous", "pause-blocs", "pause-independent", "pause-delayed");
+    pauses.forEach(step -> addLatency(6, step, 800, 500));
+    pauses.forEach(
+        step -> addField(7, step, "resume to last receipt, ms", "/drain_ms", 8_000, 3_000));
+    List.of("throttle", "delay", "kill-leader").forEach(step -> addLatency(8, step, 800, 500));
+    addLatency(9, "flood", 800, 500);
+    addLatency(10, "cold", 1_000, 500);
+    addLatency(12, "mean-rate", 250, 200);
+    addPeakRate();
+    addWorst(
+        14,
+        List.of("unanimous", "independent", "blocs", "delayed"),
+        "peak_sent_mbit_per_second",
+        100,
+        50);
+    addWorst(15, List.copyOf(results.resultsByStep().keySet()), "peak_resident_mb", 512, 350);
+  }
+
+  private Optional<ObjectNode> findResult(String step) {
+    return Optional.ofNullable(results.resultsByStep().get(step));
+  }
+
+  private static OptionalDouble findMaximum(Stream<JsonNode> values) {
+    return values.filter(JsonNode::isNumber).mapToDouble(JsonNode::doubleValue).max();
+  }
+
+  /** Returns the highest p99 of any threshold. */
+  private OptionalDouble findP99Ms(String step) {
+    return findMaximum(
+        findResult(step).stream()
+            .flatMap(result -> result.path("by_threshold").valueStream())
+            .map(threshold -> threshold.at("/latency_ms/p99")));
+  }
+
+  private void addLatency(int scenario, String step, int required, int goal) {
+    addFigure(scenario, step, "p99 of the worst threshold, ms", findP99Ms(step), required, goal);
+  }
+
+  private void addField(
+      int scenario, String step, String figure, String pointer, int required, int goal) {
+    addFigure(
+        scenario,
+        step,
+        figure,
+        findMaximum(findResult(step).stream().map(result -> result.at(pointer))),
+        required,
+        goal);
+  }
+
+  private void addWorst(int scenario, List<String> steps, String metric, int required, int goal) {
+    String worstStep = "";
+    OptionalDouble worst = OptionalDouble.empty();
+    for (String step : steps) {
+      OptionalDouble value =
+          findMaximum(
+              findResult(step).stream().map(result -> result.at("/per_node/" + metric + "/worst")));
+      if (value.orElse(-1) > worst.orElse(-1)) {
+        worst = value;
+        worstStep = step;
+      }
+    }
+    addFigure(scenario, worstStep, metric + " of any node", worst, required, goal);
+  }
+
+  private void addPeakRate() {
+    List<Step> peaks =
+        results.timetable().steps().stream()
+            .filter(step -> step.isPeak() && findResult(step.name()).isPresent())
+            .toList();
+    OptionalDouble rate =
+        peaks.stream()
+            .mapToDouble(
+                step ->
+                    findP99Ms(step.name()).orElse(MAX_PEAK_P99_MS) < MAX_PEAK_P99_MS
+                        ? step.rate()
+                        : 0)
+            .max();
+    addFigure(13, "peak-*", "highest tried rate with a p99 under 1 s", rate, 10_000, 20_000);
+  }
+
+  /** A goal above the required value means that more is better. */
+  private void addFigure(
+      int scenario, String step, String figure, OptionalDouble value, int required, int goal) {
+    int sign = goal > required ? -1 : 1;
+    String verdict;
+    if (value.isEmpty()) {
+      verdict = "not measured";
+    } else if (sign * value.getAsDouble() <= sign * goal) {
+      verdict = "goal";
+    } else {
+      verdict = sign * value.getAsDouble() <= sign * required ? "met" : "MISSED";
+    }
+    figures
+        .addObject()
+        .put("scenario", scenario)
+        .put("step", step)
+        .put("figure", figure)
+        .put("measured", value.isPresent() ? Double.valueOf(value.getAsDouble()) : null)
+        .put("required", required)
+        .put("goal", goal)
+        .put("verdict", verdict);
+  }
+
+  ObjectNode toJson() {
+    ObjectNode json =
+        Output.createObject().put("node_count", results.timetable().weights().rows().size());
+    json.set("figures", figures);
+    ArrayNode steps = json.putArray("steps");
+    results
+        .resultsByStep()
+        .forEach((name, result) -> describeStep(steps.addObject().put("step", name), result));
+    ArrayNode events = json.putArray("events");
+    results.events().stream()
+        .filter(event -> event.kind() != RunLog.Kind.ERROR)
+        .forEach(
+            event ->
+                events
+                    .addObject()
+                    .put("time_s", (event.timeMs() - results.timetable().startMs()) / 1e3)
+                    .put("step", event.step())
+                    .put("event", event.text()));
+    ArrayNode problems = json.putArray("problems");
+    results.problems().forEach(problem -> problems.addObject().put("problem", problem));
+    return json;
+  }
+
+  private static void describeStep(ObjectNode row, ObjectNode result) {
+    ImmutableMap.<String, String>builder()
+        .put("offered", "/offered_count")
+        .put("failed", "/failed_count")
+        .put("wrong", "/wrong_outcome_count")
+        .put("p50_ms", "/latency_ms/p50")
+        .put("p99_ms", "/latency_ms/p99")
+        .put("raw_p99_ms", "/raw_latency_ms/p99")
+        .put("lag_ms", "/max_node_lag_ms")
+        .put("ballots_per_s", "/ballots_recorded_per_second")
+        .put("cpu", "/per_node/cpu_cores/median")
+        .put("cpu_worst", "/per_node/cpu_cores/worst")
+        .put("mb", "/per_node/peak_resident_mb/median")
+        .put("mbit_worst", "/per_node/peer_sent_mbit_per_second/worst")
+        .put("disk_mb_per_s", "/per_node/disk_growth_mb_per_second/median")
+        .buildOrThrow()
+        .forEach(
+            (column, pointer) ->
+                row.set(column, result.at(pointer).isMissingNode() ? null : result.at(pointer)));
+    row.put(
+        "generator_delay_ms",
+        findMaximum(
+                result
+                    .path("generators")
+                    .valueStream()
+                    .map(generator -> generator.path("scheduling_delay_p99_ms")))
+            .orElse(0));
+  }
+}

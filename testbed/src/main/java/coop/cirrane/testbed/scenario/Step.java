@@ -1,0 +1,56 @@
+package coop.cirrane.testbed.scenario;
+
+import coop.cirrane.testbed.votes.VotePattern;
+
+/**
+ * One load of the run, with the fault that goes with it.
+ *
+ * @param startMs milliseconds since the Unix epoch
+ */
+record Step(
+    String name, VotePattern votes, double rate, Fault fault, long startMs, long durationMs) {
+  static final int KILL_COUNT = 3;
+  static final String PEAK_PREFIX = "peak-";
+
+  /** A fault lasts from one fraction of its step's duration to another. */
+  enum Fault {
+    NONE(0, 0),
+    /** The three heaviest nodes pause. */
+    PAUSE(0.1, 0.7),
+    /** The three heaviest nodes get 40% of their time. */
+    THROTTLE(0, 1),
+    /** The heaviest node's messages are delayed by 500 ms. */
+    DELAY(0, 1),
+    /** The leader is killed three times, and restarts after a fifth of the interval. */
+    KILL_LEADER(0.1, 1),
+    /** The member with the least load adds four times the rate. */
+    FLOOD(0.1, 0.9),
+    /** The weight of the heaviest node changes by 1. */
+    EPOCH_CHANGE(0.4, 0.4);
+
+    private final double startFraction;
+    private final double endFraction;
+
+    Fault(double startFraction, double endFraction) {
+      this.startFraction = startFraction;
+      this.endFraction = endFraction;
+    }
+  }
+
+  /** Returns whether the step searches for the highest rate, and so may overload the network. */
+  boolean isPeak() {
+    return name.startsWith(PEAK_PREFIX);
+  }
+
+  long getEndMs() {
+    return startMs + durationMs;
+  }
+
+  long getFaultStartMs() {
+    return startMs + Math.round(fault.startFraction * durationMs);
+  }
+
+  long getFaultEndMs() {
+    return startMs + Math.round(fault.endFraction * durationMs);
+  }
+}

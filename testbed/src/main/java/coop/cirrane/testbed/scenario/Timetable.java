@@ -1,0 +1,155 @@
+package coop.cirrane.testbed.scenario;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.Host;
+import coop.cirrane.testbed.scenario.Step.Fault;
+import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.VotePattern;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The times of a run. Every host computes the same ones from the same options, so no host needs to
+ * hear from another. Times are milliseconds since the Unix epoch.
+ *
+ * @param backlogStartMs when the generators start to submit the backlog of the delayed pattern
+ * @param weights the genesis weights
+ * @param shardCount the number of generators
+ */
+record Timetable(
+    int formatVersion,
+    long startMs,
+    List<Step> steps,
+    long backlogStartMs,
+    int backlogCount,
+    long endMs,
+    WeightTable weights,
+    int shardCount) {
+  static final int FORMAT_VERSION = 1;
+  static final String FILE_NAME = "timetable.json";
+
+  private static final int MEAN_RATE = 7;
+  private static final int BACKLOG_SECONDS = 30;
+
+  /** Lets the last proposals of the delayed pattern expire, whatever the time scale. */
+  private static final long DRAIN_MS = DelayedPattern.EXPIRY_INTERVAL_MS + 5_000;
+
+  /** A step at the time scale 1. {@code gapSeconds} without load follow it. */
+  private record Template(
+      String name, VotePattern votes, double rate, Fault fault, int seconds, int gapSeconds) {}
+
+  Timetable {
+    checkArgument(
+        formatVersion == FORMAT_VERSION,
+        "format_version of a timetable must be %s, got %s",
+        FORMAT_VERSION,
+        formatVersion);
+    checkArgument(steps != null && weights != null, "a timetable needs steps and weights");
+  }
+
+  /** The steps that can overload the network for good come last. */
+  private static List<Template> listTemplates(ScheduleOptions options) {
+    double rate = options.rate;
+    VotePattern unanimous = VotePattern.UNANIMOUS;
+    VotePattern delayed = VotePattern.DELAYED;
+    List<Template> templates =
+        Lists.newArrayList(
+            new Template("cold", unanimous, rate, Fault.NONE, 30, 5),
+            new Template("unanimous", unanimous, rate, Fault.NONE, 30, 2),
+            new Template("blocs", VotePattern.BLOCS, rate, Fault.NONE, 25, 2),
+            new Template("independent", VotePattern.INDEPENDENT, rate, Fault.NONE, 25, 3),
+            new Template("mean-rate", unanimous, MEAN_RATE, Fault.NONE, 30, 1),
+            new Template("throttle", unanimous, rate, Fault.THROTTLE, 25, 5),
+            new Template("delay", unanimous, rate, Fault.DELAY, 20, 5),
+            new Template("kill-leader", unanimous, rate, Fault.KILL_LEADER, 33, 12),
+            new Template("pause-unanimous", unanimous, rate, Fault.PAUSE, 50, 4),
+            new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 4),
+            new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 4),
+            new Template("flood", unanimous, rate, Fault.FLOOD, 25, 10),
+            new Template("delayed", delayed, rate, Fault.NONE, 40, 0),
+            new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 12),
+            new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 14));
+    for (int peakRate : options.peakRates) {
+      templates.add(
+          new Template(Step.PEAK_PREFIX + peakRate, unanimous, peakRate, Fault.NONE, 60, 5));
+    }
+    return templates;
+  }
+
+  static Timetable create(ScheduleOptions options, Devnet devnet, long startMs) throws IOException {
+    List<Template> templates = listTemplates(options);
+    List<String> names = Lists.transform(templates, Template::name);
+    for (String name : options.stepNames) {
+      checkArgument(names.contains(name), "--steps must be among %s, got %s", names, name);
+    }
+    checkArgument(
+        options.delayCommand != null || !options.stepNames.contains("delay"),
+        "the step delay needs --delay-command");
+    List<Step> steps = new ArrayList<>();
+    long timeMs = startMs + options.startup.toMillis();
+    long backlogStartMs = 0;
+    for (Template template : templates) {
+      if ((!options.stepNames.isEmpty() && !options.stepNames.contains(template.name()))
+          || (template.fault() == Fault.DELAY && options.delayCommand == null)) {
+        continue;
+      }
+      if (template.votes() == VotePattern.DELAYED && backlogStartMs == 0) {
+        backlogStartMs = timeMs;
+        timeMs += options.scaleToMs(BACKLOG_SECONDS);
+      }
+      long durationMs = options.scaleToMs(template.seconds());
+      steps.add(
+          new Step(
+              template.name(),
+              template.votes(),
+              template.rate(),
+              template.fault(),
+              timeMs,
+              durationMs));
+      timeMs += durationMs + options.scaleToMs(template.gapSeconds());
+    }
+    Devnet.Manifest manifest = devnet.readManifest();
+    return new Timetable(
+        FORMAT_VERSION,
+        startMs,
+        steps,
+        backlogStartMs,
+        options.backlogCount,
+        steps.getLast().getEndMs() + DRAIN_MS,
+        WeightTable.fromSnapshot(devnet.readGenesis().snapshot()),
+        manifest.isLoopback() ? 1 : manifest.listHosts(Host.Role.GENERATOR).size());
+  }
+
+  /** Returns the nodes that the step's fault acts on, if they are known in advance. */
+  List<WeightTable.Row> listAffectedNodes(Step step) {
+    int count =
+        switch (step.fault()) {
+          case PAUSE, THROTTLE -> 3;
+          case DELAY, EPOCH_CHANGE -> 1;
+          case NONE, KILL_LEADER, FLOOD -> 0;
+        };
+    return weights.rows().stream()
+        .sorted(
+            Comparator.comparingInt(WeightTable.Row::weight)
+                .reversed()
+                .thenComparing(WeightTable.Row::nodeId))
+        .limit(count)
+        .toList();
+  }
+
+  /** Returns the member with the least load of its own. */
+  String getFloodingMemberId() {
+    return Collections.max(Lists.transform(weights.rows(), WeightTable.Row::memberId));
+  }
+
+  static void sleepUntil(long timeMs) throws InterruptedException {
+    Thread.sleep(Math.max(0, timeMs - System.currentTimeMillis()));
+  }
+}
