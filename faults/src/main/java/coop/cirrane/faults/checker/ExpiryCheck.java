@@ -1,5 +1,7 @@
 package coop.cirrane.faults.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -36,10 +38,15 @@ final class ExpiryCheck {
     record Lifetime(long firstSecond, long lastSecond) {}
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     Map<Long, Set<String>> voterIdsBySecond = new HashMap<>();
+    // A receipt that is read again later says nothing about the lifetime.
+    Map<Digest, Long> receiptTimesNs = new HashMap<>();
+    history.forEachAnswer(
+        Answer.Decided.class,
+        (reply, decided) -> receiptTimesNs.merge(decided.proposalId(), reply.endNs(), Math::min));
     Map<Answer.Decided, Lifetime> expiries = new HashMap<>();
     history.forEachAnswer(
         Answer.Decided.class,
-        (reply, decided) -> {
+        (_, decided) -> {
           Long submitTimeNs = submitTimesNs.get(decided.proposalId());
           if (submitTimeNs == null
               || !ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())) {
@@ -48,7 +55,8 @@ final class ExpiryCheck {
           var lifetime =
               new Lifetime(
                   TimeUnit.NANOSECONDS.toSeconds(submitTimeNs),
-                  TimeUnit.NANOSECONDS.toSeconds(reply.endNs()));
+                  TimeUnit.NANOSECONDS.toSeconds(
+                      requireNonNull(receiptTimesNs.get(decided.proposalId()))));
           if (isExpired(ledger.getItem(decided.ledgerIndex()))) {
             if (lifetime.lastSecond - lifetime.firstSecond >= MIN_LIFETIME_SECONDS) {
               expiries.putIfAbsent(decided, lifetime);

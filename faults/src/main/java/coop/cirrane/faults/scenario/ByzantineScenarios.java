@@ -2,23 +2,25 @@ package coop.cirrane.faults.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
-import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.faults.byzantine.Attack;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 
 /** Scenarios in which the nodes without an honest process run the simulator's behaviors. */
 final class ByzantineScenarios {
-  private static final Duration MIN_ATTACK_TIME = Duration.ofSeconds(10);
+  /** Lets the processes start and catch up. */
+  private static final Duration START_TIME = Duration.ofSeconds(8);
+
   private static final int MIN_FAULTY_WINDOW_COUNT = 3;
 
   /** For a proposal that needs no ballot of a faulty node. */
@@ -29,7 +31,8 @@ final class ByzantineScenarios {
   static void attackAsLeaders(Run run) throws Exception {
     for (Attack attack :
         List.of(
-            Attack.SLOW_LEADER,
+            Attack.DELAYING_LEADER,
+            Attack.ADAPTIVE_LEADER,
             Attack.CENSORING_LEADER,
             Attack.EQUIVOCATING_LEADER,
             Attack.INVALID_BLOCKS,
@@ -79,21 +82,21 @@ final class ByzantineScenarios {
               }
             });
     try (ByzantineProcesses processes = new ByzantineProcesses(run, faultyIds, attack)) {
-      Thread.sleep(MIN_ATTACK_TIME);
-      Set<EpochView> faultyWindows = new HashSet<>();
+      run.awaitCommits();
+      Thread.sleep(START_TIME);
+      long firstWindow = getWindow(run);
+      Epoch epoch = run.recorder.getLatestEpoch();
+      Schedule schedule = new Schedule(epoch);
       run.waitUntil(
           "faulty nodes have led " + MIN_FAULTY_WINDOW_COUNT + " windows with " + attack,
           () -> {
             processes.checkRunning();
-            run.probeNode(run.nodeIds.getFirst())
-                .filter(status -> faultyIds.contains(status.leaderId()))
-                .ifPresent(
-                    status ->
-                        faultyWindows.add(
-                            new EpochView(
-                                status.epoch(),
-                                Views.getFirstView(Views.getWindow(status.view())))));
-            return faultyWindows.size() >= MIN_FAULTY_WINDOW_COUNT;
+            return LongStream.range(firstWindow + 1, getWindow(run))
+                    .mapToObj(
+                        window -> epoch.snapshot().getNode(schedule.getLeader(window)).nodeId())
+                    .filter(faultyIds::contains)
+                    .count()
+                >= MIN_FAULTY_WINDOW_COUNT;
           });
       run.awaitBallots(run.nodeIds);
       processes.checkRunning();
@@ -107,6 +110,10 @@ final class ByzantineScenarios {
         attack,
         maxLatency,
         MAX_DECISION_TIME);
+  }
+
+  private static long getWindow(Run run) {
+    return Views.getWindow(run.probeNode(run.nodeIds.getFirst()).orElseThrow().view());
   }
 
   private static void requireOffense(Run run, OffenseKind kind) throws Exception {

@@ -1,23 +1,29 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps its windows for as long as the other nodes tolerate, with valid blocks that decide nothing.
- * It slows down while its blocks are notarized, and backs off when it loses a window early.
  */
 public final class AdaptiveLeader implements Behavior {
   /** Who gets the last block that the leader proposes in a window. */
@@ -38,23 +43,67 @@ public final class AdaptiveLeader implements Behavior {
     NOBODY
   }
 
+  /** When the leader proposes its next block. */
+  public enum Pace {
+    /** It hurries to the end of the window. */
+    FAST,
+    /** It slows down while its blocks are notarized, and backs off when it loses a window. */
+    PROBING,
+    /** It takes most of the timeout that its own replica has. */
+    STEADY
+  }
+
+  /** What the leader puts into its blocks. */
+  public enum Content {
+    NOTHING,
+    /** Proposals but no ballots, so that its blocks look useful. */
+    PROPOSALS,
+    /** The inputs with which just enough monitors test it. */
+    MONITORED_INPUTS
+  }
+
   /**
-   * The choices of the leader.
+   * The choices of the leader for one window.
    *
-   * @param isSlow whether it paces its blocks, or hurries to the end of the window
-   * @param opensProposals whether it omits only the ballots, so that its blocks look useful
+   * @param blockCount the number of blocks that it proposes
    * @param blockTimeOffsetMs added to the time of its blocks
    */
   public record Strategy(
-      boolean isSlow, boolean opensProposals, LastBlock lastBlock, long blockTimeOffsetMs) {
+      Pace pace, Content content, int blockCount, LastBlock lastBlock, long blockTimeOffsetMs) {
     static Strategy draw(Adversary adversary) {
+      if (adversary.drawInt(4) == 0) {
+        return planLongestDelay(adversary);
+      }
       return new Strategy(
-          adversary.drawBoolean(),
-          adversary.drawBoolean(),
+          adversary.drawBoolean()
+              ? Pace.FAST
+              : Pace.values()[adversary.drawInt(Pace.values().length)],
+          Content.values()[adversary.drawInt(Content.values().length)],
+          Views.WINDOW_LENGTH,
           adversary.drawBoolean()
               ? LastBlock.SUCCESSOR
               : LastBlock.values()[adversary.drawInt(LastBlock.values().length)],
           adversary.drawInt(4) != 0 ? 0 : adversary.drawInt(8_000) - 6_000);
+    }
+
+    /**
+     * The worst strategy found; see journal/worst-byzantine-strategy.md. Between two faulty
+     * leaders, one fails before its views restore the timeout, which doubles that of the next.
+     */
+    public static Strategy planLongestDelay(Adversary adversary) {
+      long window = Views.getWindow(adversary.getStatus().view());
+      String previousId = adversary.getLeaderId(Math.max(0, window - 1));
+      boolean raisesTimeout =
+          adversary.isFaulty(previousId)
+              && !previousId.equals(adversary.process().getNodeId())
+              && adversary.isFaulty(adversary.getLeaderId(window + 1))
+              && adversary.isFaulty(adversary.getLeaderId(window + 2));
+      return new Strategy(
+          Pace.STEADY,
+          Content.MONITORED_INPUTS,
+          raisesTimeout ? Tuning.GOOD_VIEW_COUNT / 2 : Views.WINDOW_LENGTH,
+          LastBlock.NOBODY,
+          0);
     }
   }
 
@@ -63,11 +112,16 @@ public final class AdaptiveLeader implements Behavior {
   private static final long HEARTBEAT_INTERVAL_MS = 150;
   private static final double MIN_DELAY_MS = 100;
   private static final int MAX_PROPOSAL_COUNT = 64;
+  private static final int IGNORED_MONITOR_PERCENT = 15;
+
+  /** The time from a block to its notarization in the reference network, with a margin. */
+  private static final long VIEW_TIME_MS = 220;
 
   private final Function<Adversary, Strategy> selectStrategy;
   private final BlockForger forger = new BlockForger();
   private final Deque<SignedProposal> proposals = new ArrayDeque<>();
-  private Strategy strategy = new Strategy(true, false, LastBlock.ALL_NODES, 0);
+  private final List<BlockBody> monitoredInputs = new ArrayList<>();
+  private Strategy strategy = new Strategy(Pace.FAST, Content.NOTHING, 0, LastBlock.ALL_NODES, 0);
   private EpochView view = new EpochView(0, Views.BASE_VIEW);
   private @Nullable Block lastBlock;
   private @Nullable Certificate notarization;
@@ -78,11 +132,11 @@ public final class AdaptiveLeader implements Behavior {
 
   /** Draws a strategy for each window. */
   public AdaptiveLeader() {
-    selectStrategy = Strategy::draw;
+    this(Strategy::draw);
   }
 
-  public AdaptiveLeader(Strategy strategy) {
-    selectStrategy = _ -> strategy;
+  public AdaptiveLeader(Function<Adversary, Strategy> selectStrategy) {
+    this.selectStrategy = selectStrategy;
   }
 
   @Override
@@ -108,18 +162,21 @@ public final class AdaptiveLeader implements Behavior {
     boolean isNewWindow =
         newView.epoch() != view.epoch()
             || Views.getWindow(newView.view()) != Views.getWindow(view.view());
-    if (lastBlock != null && strategy.isSlow() && !isNewWindow) {
+    if (lastBlock != null && strategy.pace() == Pace.PROBING && !isNewWindow) {
       delayMs = Math.min(1.2 * delayMs, 0.9 * refusedDelayMs);
       refusedDelayMs *= 1.02;
     } else if (lastBlock != null
-        && strategy.isSlow()
+        && strategy.pace() == Pace.PROBING
         && view.view() < Views.getLastView(Views.getWindow(view.view()))) {
       refusedDelayMs = Math.max(MIN_DELAY_MS, delayMs);
       delayMs = 0.8 * refusedDelayMs;
     }
     if (isNewWindow) {
       lastBlock = null;
-      strategy = selectStrategy.apply(adversary);
+      monitoredInputs.clear();
+      if (adversary.isLeader()) {
+        strategy = selectStrategy.apply(adversary);
+      }
     }
     view = newView;
     viewStartMs = adversary.process().getWallTimeMs();
@@ -135,25 +192,56 @@ public final class AdaptiveLeader implements Behavior {
     }
     long nextView = lastBlock == null ? view.view() : lastBlock.view() + 1;
     boolean isDue =
-        strategy.isSlow()
-            ? nextView == view.view() && nowMs - viewStartMs >= delayMs
-            : nextView < view.view() + 4;
-    if (isDue && Views.getWindow(nextView) == Views.getWindow(view.view())) {
+        switch (strategy.pace()) {
+          case FAST -> nextView < view.view() + 4;
+          case PROBING -> nextView == view.view() && nowMs - viewStartMs >= delayMs;
+          case STEADY ->
+              nextView == view.view() && nowMs - viewStartMs >= getSteadyDelayMs(adversary);
+        };
+    if (isDue
+        && nextView < Views.getFirstView(Views.getWindow(view.view())) + strategy.blockCount()) {
       forger
           .buildChild(
               adversary,
               findParentHash(process),
               nextView,
               nowMs + strategy.blockTimeOffsetMs(),
-              builder -> {
-                while (strategy.opensProposals()
-                    && !proposals.isEmpty()
-                    && !builder.addProposal(proposals.getFirst())) {
-                  proposals.removeFirst();
-                }
-              })
+              this::addContent)
           .ifPresent(block -> propose(adversary, block));
     }
+  }
+
+  private static long getSteadyDelayMs(Adversary adversary) {
+    return adversary.getStatus().viewTimeoutMs() - VIEW_TIME_MS;
+  }
+
+  private void addContent(BlockBuilder builder) {
+    switch (strategy.content()) {
+      case NOTHING -> {}
+      case PROPOSALS -> {
+        while (!proposals.isEmpty() && !builder.addProposal(proposals.getFirst())) {
+          proposals.removeFirst();
+        }
+      }
+      case MONITORED_INPUTS -> {
+        monitoredInputs.forEach(builder::addInputs);
+        monitoredInputs.clear();
+      }
+    }
+  }
+
+  /** The lightest monitors may nullify, since their votes alone move no other node. */
+  private static boolean isMonitorIgnored(Adversary adversary, String peerId) {
+    Snapshot snapshot = adversary.getEpoch().snapshot();
+    int peerIndex = snapshot.indexOf(peerId);
+    long lighterWeight =
+        new Schedule(adversary.getEpoch())
+            .streamMonitors()
+            .filter(index -> !adversary.isFaulty(snapshot.getNode(index).nodeId()))
+            .mapToLong(snapshot::getWeight)
+            .filter(weight -> peerIndex < 0 || weight <= snapshot.getWeight(peerIndex))
+            .sum();
+    return 100 * lighterWeight <= IGNORED_MONITOR_PERCENT * snapshot.totalWeight();
   }
 
   private Digest findParentHash(NodeProcess process) {
@@ -200,6 +288,13 @@ public final class AdaptiveLeader implements Behavior {
       while (proposals.size() > MAX_PROPOSAL_COUNT) {
         proposals.removeFirst();
       }
+    }
+    if (message instanceof Message.Escalation escalation) {
+      // As a monitor, the replica would stop voting for the blocks of a faulty leader.
+      if (escalation.isForLeader() && !isMonitorIgnored(new Adversary(process), peerId)) {
+        monitoredInputs.add(escalation.input());
+      }
+      return;
     }
     process.deliver(peerId, message);
   }

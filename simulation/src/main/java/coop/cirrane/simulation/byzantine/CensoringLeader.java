@@ -21,6 +21,7 @@ public final class CensoringLeader implements Behavior {
   public void receive(NodeProcess process, String peerId, Message message) {
     boolean isCensored =
         message instanceof Claims
+            || message instanceof Message.Escalation
             || (censorsSubmissions ? message instanceof Submission : message instanceof SheetVote);
     if (!isCensored) {
       Behavior.super.receive(process, peerId, message);

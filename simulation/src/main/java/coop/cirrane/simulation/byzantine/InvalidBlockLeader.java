@@ -2,6 +2,7 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -56,6 +57,7 @@ public final class InvalidBlockLeader implements Behavior {
     Adversary adversary = new Adversary(process);
     if (message instanceof BlockProposal proposal
         && adversary.isOwnBlock(proposal)
+        && proposal.block().block().getBodyByteCount() < Limits.MAX_BODY_BYTES
         && adversary.drawInt(3) == 0) {
       corruptBlock(adversary, proposal.block().block())
           .ifPresent(

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.simulation.cluster.Behavior;
-import coop.cirrane.simulation.invariant.Violation;
 
 /** The Byzantine behaviors. */
 public enum BehaviorKind {
@@ -32,7 +31,8 @@ public enum BehaviorKind {
   FILLS_QUOTAS,
   FRAGMENTS_BALLOTS,
   LARGE_ANCESTORS,
-  ADAPTIVE_LEADER;
+  ADAPTIVE_LEADER,
+  DELAYING_LEADER;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -68,11 +68,8 @@ public enum BehaviorKind {
       case FILLS_QUOTAS -> new QuotaFiller();
       case FRAGMENTS_BALLOTS -> new BallotFragmenter();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
-      // Its windows can outlast the liveness timeout while their length is a known fault.
-      case ADAPTIVE_LEADER ->
-          Violation.Kind.PROPOSAL_DELAY.isEnforced() || Violation.Kind.LOST_WINDOW.isEnforced()
-              ? new AdaptiveLeader()
-              : new StallingLeader();
+      case ADAPTIVE_LEADER -> new AdaptiveLeader();
+      case DELAYING_LEADER -> new AdaptiveLeader(AdaptiveLeader.Strategy::planLongestDelay);
     };
   }
 }

@@ -44,8 +44,7 @@ public final class Violation extends AssertionError {
           Kind.PROPOSAL_DELAY,
           Kind.EXPIRY_DELAY,
           Kind.EVIDENCE_DELAY,
-          Kind.LOST_WINDOW,
-          Kind.IDLE_WRITES);
+          Kind.LOST_WINDOW);
 
   private static final String REQUESTED_FAULTS =
       System.getenv().getOrDefault("CIRRANE_KNOWN_FAULTS", "");
