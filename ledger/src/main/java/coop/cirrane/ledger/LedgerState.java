@@ -89,6 +89,9 @@ public interface LedgerState {
   /** Returns whether carry-over proposals or an epoch boundary wait for a block. */
   boolean hasQueuedWork();
 
+  /** Returns whether a child block with this time may hold a node's request for a new epoch. */
+  boolean acceptsEpochRequest(long timestampMs);
+
   /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
   boolean hasDueExpiry(long timestampMs);
 

@@ -34,6 +34,7 @@ record PeerBootstrap(
             new LedgerSync(
                 storage.getLedger(),
                 storage.getStore(),
+                storage.getArchive()::proveConsistency,
                 config.nodeId(),
                 bootstrapPeerIds,
                 LedgerSync.Settings.DEFAULT,

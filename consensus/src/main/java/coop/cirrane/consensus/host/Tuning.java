@@ -116,6 +116,9 @@ public final class Tuning {
 
   public static final long REJOIN_INTERVAL_MS = 1_000;
 
+  /** Most proposals are decided within this time, so a choice that cannot be signed waits first. */
+  public static final long EPOCH_REQUEST_DELAY_MS = 5_000;
+
   static {
     checkState(
         RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,

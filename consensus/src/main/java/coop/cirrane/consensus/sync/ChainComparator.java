@@ -90,7 +90,10 @@ public final class ChainComparator {
     Head lastHead = ledger.findClosingHead(announced.epoch()).orElse(latestHead);
     if (lastHead.header().excludes(announced)) {
       // The proof at the announced height also convinces the nodes of a shorter branch.
-      return findRivalBlock(announced)
+      // Above the closing head it would be of an epoch that those nodes cannot verify.
+      return Optional.of(announced)
+          .filter(header -> header.height() <= lastHead.header().height())
+          .flatMap(this::findRivalBlock)
           .or(() -> Optional.of(new Message.HeadAnnouncement(lastHead)));
     }
     if (announcement.headers().stream().anyMatch(latestHead.header()::excludes)) {

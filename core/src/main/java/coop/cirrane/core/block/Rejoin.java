@@ -15,6 +15,9 @@ import coop.cirrane.crypto.SignatureScheme;
  * A restarted node's fresh nonce. Its finalization bounds what the node signed before the restart.
  */
 public record Rejoin(int nodeIndex, Digest nonce, Ed25519Signature signature) implements Encodable {
+  /** From rules version 2 on, a record with this nonce asks for a new epoch instead. */
+  public static final Digest EPOCH_REQUEST_NONCE = new Digest(-1, -1, -1, -1);
+
   public static byte[] toSignedBytes(EpochId epochId, Digest nonce) {
     return epochId.startMessage(Domain.REJOIN).write(nonce).toBytes();
   }

@@ -70,7 +70,7 @@ final class BlockAssembler implements BlockBuilder {
 
   @Override
   public boolean isBoundary() {
-    return isUpgrade || parent.hasPendingChanges();
+    return isUpgrade || parent.isBoundaryDue();
   }
 
   @Override
@@ -141,6 +141,9 @@ final class BlockAssembler implements BlockBuilder {
         || rejoinsByNode.containsKey(rejoin.nodeIndex())) {
       return false;
     }
+    if (!parent.epoch().isVersion1() && rejoin.nonce().equals(Rejoin.EPOCH_REQUEST_NONCE)) {
+      return addEpochRequest(rejoin);
+    }
     byte[] key = StateKeys.forRejoin(snapshot.getNode(rejoin.nodeIndex()).nodeId());
     byte[] row = new ByteWriter().writeLong(snapshot.epoch()).write(rejoin.nonce()).toBytes();
     if (Arrays.equals(overlay.getState(key), row)) {
@@ -148,6 +151,17 @@ final class BlockAssembler implements BlockBuilder {
     }
     overlay.insertRow(key, row);
     rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
+    return true;
+  }
+
+  private boolean addEpochRequest(Rejoin request) {
+    byte[] key = StateKeys.forEpochRequests();
+    if (!parent.acceptsEpochRequest(timestampMs) || overlay.getRows().containsKey(key)) {
+      return false;
+    }
+    overlay.insertRow(
+        key, parent.getEpochRequests().takeToken(parent.epoch().number(), timestampMs).encode());
+    rejoinsByNode.put(request.nodeIndex(), request);
     return true;
   }
 
@@ -198,7 +212,7 @@ final class BlockAssembler implements BlockBuilder {
     }
     for (Rejoin rejoin : body.rejoins()) {
       require(
-          addRejoin(rejoin), "a rejoin is a duplicate, names no node, or is in a boundary block");
+          addRejoin(rejoin), "a rejoin is a duplicate, names no node, requests an epoch too early, or is in a boundary block");
     }
     BlockExecution execution = executeInputs();
     BlockHeader expected = execution.createHeader(view, block.header().bodyHash());

@@ -51,6 +51,9 @@ public final class ChainState implements LedgerState {
   /** Created on first use, and never charged. */
   private @Nullable Admissions admissions;
 
+  /** Read on first use. */
+  private @Nullable EpochRequests epochRequests;
+
   /** Where an open proposal is. */
   public record Location(BatchSummary batch, int position, String memberId) {}
 
@@ -319,7 +322,7 @@ public final class ChainState implements LedgerState {
 
   @Override
   public boolean hasQueuedWork() {
-    return needsUpgrade() || hasPendingChanges() || hasVoidBatch();
+    return needsUpgrade() || isBoundaryDue() || hasVoidBatch();
   }
 
   @Override
@@ -327,8 +330,24 @@ public final class ChainState implements LedgerState {
     return batches.hasDeadlineBefore(timestampMs);
   }
 
-  public boolean hasPendingChanges() {
-    return !root.pendingChanges().isEmpty();
+  /** Returns whether a passed change or a node's request makes the next block a boundary. */
+  public boolean isBoundaryDue() {
+    return !root.pendingChanges().isEmpty() || getEpochRequests().requestedEpoch() == epoch.number();
+  }
+
+  @Override
+  public boolean acceptsEpochRequest(long timestampMs) {
+    return !epoch.isVersion1()
+        && !isBoundaryDue()
+        && getOpenProposalCount() > 0
+        && getEpochRequests().hasToken(timestampMs);
+  }
+
+  public EpochRequests getEpochRequests() {
+    if (epochRequests == null) {
+      epochRequests = EpochRequests.decodeRow(overlay.getState(StateKeys.forEpochRequests()));
+    }
+    return epochRequests;
   }
 
   /** Returns whether the batch belongs to an earlier epoch, so that no ballot counts for it. */

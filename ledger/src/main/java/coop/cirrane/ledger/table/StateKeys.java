@@ -82,6 +82,10 @@ public final class StateKeys {
     return new byte[] {BUDGETS};
   }
 
+  public static byte[] forEpochRequests() {
+    return new byte[] {BUDGETS, 1};
+  }
+
   public static byte[] forBatch(long height) {
     return createKey(BATCH, height);
   }

@@ -1,5 +1,9 @@
 package coop.cirrane.node.sync;
 
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -47,13 +51,16 @@ record CheckpointFetcher(
   boolean fetchIfBehind(Duration probeTimeout) {
     Set<String> failedPeerIds = new HashSet<>();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      Set<String> peerIds = findPeersFarAhead(probeTimeout, failedPeerIds);
+      Map<String, SyncMessage.Status> statuses =
+          requestStatuses(ledger.getFinalizedState().height(), probeTimeout, failedPeerIds);
+      boolean isHistoryPruned = statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
+      Set<String> peerIds = findPeersFarAhead(statuses, isHistoryPruned);
       if (peerIds.isEmpty()) {
         return false;
       }
       List<String> askedPeerIds = List.copyOf(peerIds);
       for (PeerOffer offer : requestOffers(peerIds)) {
-        if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds)) {
+        if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds, isHistoryPruned)) {
           return true;
         }
       }
@@ -63,12 +70,8 @@ record CheckpointFetcher(
     return false;
   }
 
-  private Set<String> findPeersFarAhead(Duration timeout, Set<String> failedPeerIds) {
+  private Set<String> findPeersFarAhead(Map<String, SyncMessage.Status> statuses, boolean isHistoryPruned) {
     LedgerState state = ledger.getFinalizedState();
-    Map<String, SyncMessage.Status> statuses =
-        requestStatuses(state.height(), timeout, failedPeerIds);
-    boolean isHistoryPruned =
-        statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
     return statuses.entrySet().stream()
         .filter(entry -> entry.getValue().height() > state.height())
         .filter(
@@ -133,7 +136,42 @@ record CheckpointFetcher(
     return offers;
   }
 
-  private boolean importOffer(PeerOffer offer, Set<String> peerIds) {
+  /**
+   * A node on another branch must keep its own, so that the replica finds the fork and halts. Only
+   * if no peer can serve the next block either does it go on without the proof.
+   */
+  private void checkExtendsLocalLedger(PeerOffer offer, boolean isHistoryPruned)
+      throws CheckpointException {
+    BlockHeader local = ledger.findLatestHead().map(Head::header).orElse(null);
+    if (local == null || local.ledgerSize() == 0) {
+      return;
+    }
+    BlockHeader offered = offer.offer.head().header();
+    Optional<List<Digest>> path =
+        client
+            .sendRequest(
+                offer.peerId,
+                new SyncMessage.ConsistencyRequest(local.ledgerSize(), offered.ledgerSize()),
+                SyncMessage.Consistency.class)
+            .join()
+            .flatMap(SyncMessage.Consistency::path);
+    boolean isAccepted =
+        path.map(
+                hashes ->
+                    MerkleProofs.verifyConsistency(
+                        local.ledgerSize(),
+                        local.ledgerRoot(),
+                        offered.ledgerSize(),
+                        offered.ledgerRoot(),
+                        hashes))
+            .orElse(isHistoryPruned);
+    if (!isAccepted) {
+      throw new CheckpointException(
+          "it did not prove that the checkpoint extends the local ledger of size " + local.ledgerSize());
+    }
+  }
+
+  private boolean importOffer(PeerOffer offer, Set<String> peerIds, boolean isHistoryPruned) {
     long height = offer.offer.height();
     LOG.info(
         "fetching the checkpoint at height {} from peer {}; the local height is {}",
@@ -143,6 +181,7 @@ record CheckpointFetcher(
     PeerCheckpointSource source = new PeerCheckpointSource(client, offer.peerId, height, peerIds);
     long startTimeNs = System.nanoTime();
     try {
+      checkExtendsLocalLedger(offer, isHistoryPruned);
       CheckpointImport.importCheckpoint(ledger, offer.offer, source);
     } catch (CheckpointException e) {
       LOG.warn("bypassing peer {} and its checkpoint: {}", offer.peerId, e.getMessage());

@@ -1,5 +1,6 @@
 package coop.cirrane.node.sync;
 
+import coop.cirrane.core.codec.Digest;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
@@ -47,10 +48,17 @@ public final class LedgerSync implements AutoCloseable {
     public static final Settings DEFAULT = new Settings(200_000, Duration.ofSeconds(4));
   }
 
+  /** Builds Merkle consistency proofs, like {@code LedgerArchive.proveConsistency}. */
+  @FunctionalInterface
+  public interface ConsistencyProver {
+    List<Digest> proveConsistency(long oldSize, long newSize);
+  }
+
   /** {@code send} sends a frame to one peer, from any thread. */
   public LedgerSync(
       StateMachine ledger,
       LedgerStore store,
+      ConsistencyProver prover,
       String nodeId,
       List<String> bootstrapPeerIds,
       Settings settings,
@@ -58,7 +66,7 @@ public final class LedgerSync implements AutoCloseable {
     this.ledger = ledger;
     this.settings = settings;
     client = new SyncClient(send, new PendingRequests<>(settings.requestTimeout));
-    server = new SyncServer(store, send);
+    server = new SyncServer(store, prover, send);
     peers = new PeerChooser(ledger, nodeId, bootstrapPeerIds);
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.sync;
 
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.ByteReader;
@@ -15,6 +16,7 @@ import java.util.Optional;
 record SyncMessage(long requestId, Body body) implements Encodable {
   static final int MAX_ROW_COUNT = 4_096;
   static final int MAX_TRANSITION_COUNT = 256;
+  private static final int MAX_PATH_LENGTH = 2 * Long.SIZE;
 
   /** A response ends with the first item that reaches this size. */
   static final int RESPONSE_BYTES = 1 << 20;
@@ -22,7 +24,7 @@ record SyncMessage(long requestId, Body body) implements Encodable {
   static SyncMessage read(ByteReader reader) {
     long requestId = reader.readLong();
     Body body =
-        switch (reader.readTag(10)) {
+        switch (reader.readTag(12)) {
           case 0 -> new StatusRequest(reader.readLong());
           case 1 -> new Status(reader.readLong(), reader.readLong(), reader.readBoolean());
           case 2 -> new OfferRequest();
@@ -35,7 +37,9 @@ record SyncMessage(long requestId, Body body) implements Encodable {
               new Rows(
                   reader.readList(MAX_ROW_COUNT, input -> input.readBytes(Message.MAX_BYTE_COUNT)));
           case 8 -> new ChainRequest(reader.readLong());
-          default -> new Chain(reader.readOptional(ChainSegment::read));
+          case 9 -> new Chain(reader.readOptional(ChainSegment::read));
+          case 10 -> new ConsistencyRequest(reader.readLong(), reader.readLong());
+          default -> new Consistency(reader.readOptional(input -> input.readList(MAX_PATH_LENGTH, Digest::read)));
         };
     return new SyncMessage(requestId, body);
   }
@@ -60,6 +64,9 @@ record SyncMessage(long requestId, Body body) implements Encodable {
       }
       case ChainRequest(long fromHeight) -> writer.writeByte(8).writeLong(fromHeight);
       case Chain(Optional<ChainSegment> segment) -> writer.writeByte(9).writeOptional(segment);
+      case ConsistencyRequest(long oldSize, long newSize) -> writer.writeByte(10).writeLong(oldSize).writeLong(newSize);
+      case Consistency(Optional<List<Digest>> path) ->
+          writer.writeByte(11).writeOptional(path.<Encodable>map(hashes -> output -> output.writeList(hashes)));
     }
   }
 
@@ -89,6 +96,12 @@ record SyncMessage(long requestId, Body body) implements Encodable {
 
   /** The values of the first rows of a request; empty for a row that the sender lacks. */
   record Rows(List<byte[]> values) implements Response {}
+
+  /** Asks for the proof that the ledger of one size extends that of another. */
+  record ConsistencyRequest(long oldSize, long newSize) implements Request {}
+
+  /** No path if the sender lacks that part of the history. */
+  record Consistency(Optional<List<Digest>> path) implements Response {}
 
   record ChainRequest(long fromHeight) implements Request {}
 

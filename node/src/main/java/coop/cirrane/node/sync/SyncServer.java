@@ -1,5 +1,7 @@
 package coop.cirrane.node.sync;
 
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.core.codec.Digest;
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.EpochTransition;
@@ -42,6 +44,7 @@ final class SyncServer implements AutoCloseable {
   private static final Duration MAX_EXPORT_AGE = Duration.ofHours(1);
 
   private final LedgerStore store;
+  private final LedgerSync.ConsistencyProver prover;
   private final BiConsumer<String, Encodable> send;
 
   private final RateLimiter rateLimiter = RateLimiter.create(BYTES_PER_SECOND);
@@ -62,8 +65,9 @@ final class SyncServer implements AutoCloseable {
     }
   }
 
-  SyncServer(LedgerStore store, BiConsumer<String, Encodable> send) {
+  SyncServer(LedgerStore store, LedgerSync.ConsistencyProver prover, BiConsumer<String, Encodable> send) {
     this.store = store;
+    this.prover = prover;
     this.send = send;
     thread.scheduleWithFixedDelay(this::closeUnusedExports, 10, 10, TimeUnit.SECONDS);
   }
@@ -87,9 +91,21 @@ final class SyncServer implements AutoCloseable {
           new SyncMessage.Offer(openExport().map(open -> open.export.getOffer()));
       case SyncMessage.TransitionsRequest(long fromEpoch) -> readTransitions(fromEpoch);
       case SyncMessage.RowsRequest(long height, List<RowRequest> rows) -> readRows(height, rows);
+      case SyncMessage.ConsistencyRequest(long oldSize, long newSize) -> new SyncMessage.Consistency(findConsistencyPath(oldSize, newSize));
       case SyncMessage.ChainRequest(long fromHeight) ->
           new SyncMessage.Chain(store.readChain(fromHeight, SyncMessage.RESPONSE_BYTES));
     };
+  }
+
+  private Optional<List<Digest>> findConsistencyPath(long oldSize, long newSize) {
+    if (oldSize < 1 || oldSize > newSize || newSize > store.findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(prover.proveConsistency(oldSize, newSize));
+    } catch (HistoryUnavailableException e) {
+      return Optional.empty();
+    }
   }
 
   private SyncMessage.Status createStatus(long peerHeight) {

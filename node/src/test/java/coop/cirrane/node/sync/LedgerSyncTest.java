@@ -1,5 +1,7 @@
 package coop.cirrane.node.sync;
 
+import coop.cirrane.core.merkle.MerkleTree;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -124,7 +126,7 @@ class LedgerSyncTest {
 
   private void startPeer(
       String peerId,
-      LedgerStore store,
+      InMemoryLedgerStore store,
       Function<SyncMessage.Body, Optional<SyncMessage.Body>> alterBody) {
     BiConsumer<String, Encodable> send =
         (_, frame) -> {
@@ -144,7 +146,7 @@ class LedgerSyncTest {
         new StateMachine(inputs.network().genesis(), inputs.network().scheme(), store);
     endpoints.put(
         peerId,
-        peerResources.add(new LedgerSync(ledger, store, peerId, List.of(), SETTINGS, send)));
+        peerResources.add(new LedgerSync(ledger, store, (oldSize, newSize) -> new MerkleTree(store.listEntries()).proveConsistency(oldSize, newSize), peerId, List.of(), SETTINGS, send)));
   }
 
   private void startHonestPeers() {
@@ -165,7 +167,7 @@ class LedgerSyncTest {
     sync =
         nodeResources.add(
             new LedgerSync(
-                storage.getLedger(), storage.getStore(), OWN_ID, PEER_IDS, SETTINGS, send));
+                storage.getLedger(), storage.getStore(), storage.getArchive()::proveConsistency, OWN_ID, PEER_IDS, SETTINGS, send));
     endpoints.put(OWN_ID, sync);
   }
 
@@ -267,6 +269,35 @@ class LedgerSyncTest {
     followChain();
   }
 
+  /** The heads of the two branches are far apart, so that they alone show no conflict. */
+  @ParameterizedTest(name = "isOnSameBranch={0}, withholdsProof={1}")
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void adoptsOnlyACheckpointThatProvablyExtendsItsLedger(
+      boolean isOnSameBranch, boolean withholdsProof) throws Exception {
+    InMemoryLedgerStore rivalStore = new InMemoryLedgerStore();
+    TestChain rival = new TestChain(inputs.network(), rivalStore);
+    chain.approveProposals(chain.createProposal("dispatch_rule", "key", "1"));
+    rival.approveProposals(rival.createProposal("dispatch_rule", "key", "2"));
+    restartNode();
+    followChain();
+    TestChain served = isOnSameBranch ? chain : rival;
+    for (int count = 0; count < 30; count++) {
+      served.approveProposals(served.createProposal("dispatch_rule", "key-" + count, "1"));
+    }
+    for (String peerId : PEER_IDS) {
+      startPeer(
+          peerId,
+          isOnSameBranch ? chainStore : rivalStore,
+          body ->
+              Optional.of(
+                  withholdsProof && body instanceof SyncMessage.Consistency
+                      ? new SyncMessage.Consistency(Optional.empty())
+                      : body));
+    }
+    assertEquals(
+        isOnSameBranch && !withholdsProof, sync.fetchCheckpointIfBehind(Duration.ofSeconds(1)));
+  }
+
   @Test
   void replaysSmallLag() throws Exception {
     extendChain(5);
@@ -290,6 +321,8 @@ class LedgerSyncTest {
             new SyncMessage.Transitions(List.of(chainStore.findTransition(0).orElseThrow())),
             new SyncMessage.RowsRequest(4, List.of(new RowRequest(new byte[3], Digest.ZERO))),
             new SyncMessage.Rows(List.of(new byte[0], new byte[5])),
+            new SyncMessage.ConsistencyRequest(1, 2),
+            new SyncMessage.Consistency(Optional.of(List.of(Digest.ZERO))),
             new SyncMessage.ChainRequest(5),
             new SyncMessage.Chain(chainStore.readChain(1, 0)))) {
       byte[] frame = new SyncMessage(7, body).encode();
