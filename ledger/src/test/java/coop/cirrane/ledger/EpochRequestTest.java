@@ -14,7 +14,8 @@ class EpochRequestTest {
   private int keyCount;
 
   private Rejoin createRequest(int nodeIndex) {
-    byte[] message = Rejoin.toSignedBytes(chain.getState().epoch().id(), Rejoin.EPOCH_REQUEST_NONCE);
+    byte[] message =
+        Rejoin.toSignedBytes(chain.getState().epoch().id(), Rejoin.EPOCH_REQUEST_NONCE);
     return new Rejoin(
         nodeIndex,
         Rejoin.EPOCH_REQUEST_NONCE,

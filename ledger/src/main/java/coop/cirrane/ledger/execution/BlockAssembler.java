@@ -212,7 +212,8 @@ final class BlockAssembler implements BlockBuilder {
     }
     for (Rejoin rejoin : body.rejoins()) {
       require(
-          addRejoin(rejoin), "a rejoin is a duplicate, names no node, requests an epoch too early, or is in a boundary block");
+          addRejoin(rejoin),
+          "a rejoin is a duplicate, names no node, requests an epoch too early, or is in a boundary block");
     }
     BlockExecution execution = executeInputs();
     BlockHeader expected = execution.createHeader(view, block.header().bodyHash());

@@ -332,7 +332,8 @@ public final class ChainState implements LedgerState {
 
   /** Returns whether a passed change or a node's request makes the next block a boundary. */
   public boolean isBoundaryDue() {
-    return !root.pendingChanges().isEmpty() || getEpochRequests().requestedEpoch() == epoch.number();
+    return !root.pendingChanges().isEmpty()
+        || getEpochRequests().requestedEpoch() == epoch.number();
   }
 
   @Override

@@ -1,12 +1,12 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.core.merkle.MerkleProofs;
-import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.Digest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
 import coop.cirrane.ledger.checkpoint.CheckpointImport;
@@ -53,7 +53,8 @@ record CheckpointFetcher(
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       Map<String, SyncMessage.Status> statuses =
           requestStatuses(ledger.getFinalizedState().height(), probeTimeout, failedPeerIds);
-      boolean isHistoryPruned = statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
+      boolean isHistoryPruned =
+          statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
       Set<String> peerIds = findPeersFarAhead(statuses, isHistoryPruned);
       if (peerIds.isEmpty()) {
         return false;
@@ -70,7 +71,8 @@ record CheckpointFetcher(
     return false;
   }
 
-  private Set<String> findPeersFarAhead(Map<String, SyncMessage.Status> statuses, boolean isHistoryPruned) {
+  private Set<String> findPeersFarAhead(
+      Map<String, SyncMessage.Status> statuses, boolean isHistoryPruned) {
     LedgerState state = ledger.getFinalizedState();
     return statuses.entrySet().stream()
         .filter(entry -> entry.getValue().height() > state.height())
@@ -167,7 +169,8 @@ record CheckpointFetcher(
             .orElse(isHistoryPruned);
     if (!isAccepted) {
       throw new CheckpointException(
-          "it did not prove that the checkpoint extends the local ledger of size " + local.ledgerSize());
+          "it did not prove that the checkpoint extends the local ledger of size "
+              + local.ledgerSize());
     }
   }
 

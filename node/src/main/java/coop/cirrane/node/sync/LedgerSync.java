@@ -1,9 +1,9 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.core.codec.Digest;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;

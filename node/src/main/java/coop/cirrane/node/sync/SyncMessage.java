@@ -1,10 +1,10 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.checkpoint.CheckpointOffer;
@@ -39,7 +39,9 @@ record SyncMessage(long requestId, Body body) implements Encodable {
           case 8 -> new ChainRequest(reader.readLong());
           case 9 -> new Chain(reader.readOptional(ChainSegment::read));
           case 10 -> new ConsistencyRequest(reader.readLong(), reader.readLong());
-          default -> new Consistency(reader.readOptional(input -> input.readList(MAX_PATH_LENGTH, Digest::read)));
+          default ->
+              new Consistency(
+                  reader.readOptional(input -> input.readList(MAX_PATH_LENGTH, Digest::read)));
         };
     return new SyncMessage(requestId, body);
   }
@@ -64,9 +66,12 @@ record SyncMessage(long requestId, Body body) implements Encodable {
       }
       case ChainRequest(long fromHeight) -> writer.writeByte(8).writeLong(fromHeight);
       case Chain(Optional<ChainSegment> segment) -> writer.writeByte(9).writeOptional(segment);
-      case ConsistencyRequest(long oldSize, long newSize) -> writer.writeByte(10).writeLong(oldSize).writeLong(newSize);
+      case ConsistencyRequest(long oldSize, long newSize) ->
+          writer.writeByte(10).writeLong(oldSize).writeLong(newSize);
       case Consistency(Optional<List<Digest>> path) ->
-          writer.writeByte(11).writeOptional(path.<Encodable>map(hashes -> output -> output.writeList(hashes)));
+          writer
+              .writeByte(11)
+              .writeOptional(path.<Encodable>map(hashes -> output -> output.writeList(hashes)));
     }
   }
 

@@ -1,11 +1,11 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
-import coop.cirrane.core.codec.Digest;
 import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.checkpoint.CheckpointExport;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import coop.cirrane.node.rpc.RequestQueue;
@@ -65,7 +65,8 @@ final class SyncServer implements AutoCloseable {
     }
   }
 
-  SyncServer(LedgerStore store, LedgerSync.ConsistencyProver prover, BiConsumer<String, Encodable> send) {
+  SyncServer(
+      LedgerStore store, LedgerSync.ConsistencyProver prover, BiConsumer<String, Encodable> send) {
     this.store = store;
     this.prover = prover;
     this.send = send;
@@ -91,14 +92,17 @@ final class SyncServer implements AutoCloseable {
           new SyncMessage.Offer(openExport().map(open -> open.export.getOffer()));
       case SyncMessage.TransitionsRequest(long fromEpoch) -> readTransitions(fromEpoch);
       case SyncMessage.RowsRequest(long height, List<RowRequest> rows) -> readRows(height, rows);
-      case SyncMessage.ConsistencyRequest(long oldSize, long newSize) -> new SyncMessage.Consistency(findConsistencyPath(oldSize, newSize));
+      case SyncMessage.ConsistencyRequest(long oldSize, long newSize) ->
+          new SyncMessage.Consistency(findConsistencyPath(oldSize, newSize));
       case SyncMessage.ChainRequest(long fromHeight) ->
           new SyncMessage.Chain(store.readChain(fromHeight, SyncMessage.RESPONSE_BYTES));
     };
   }
 
   private Optional<List<Digest>> findConsistencyPath(long oldSize, long newSize) {
-    if (oldSize < 1 || oldSize > newSize || newSize > store.findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L)) {
+    if (oldSize < 1
+        || oldSize > newSize
+        || newSize > store.findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L)) {
       return Optional.empty();
     }
     try {

@@ -1,7 +1,5 @@
 package coop.cirrane.node.sync;
 
-import coop.cirrane.core.merkle.MerkleTree;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -19,11 +17,11 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.InvalidBlockException;
-import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.RandomInputs;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.checkpoint.CheckpointExport;
@@ -53,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -146,7 +145,16 @@ class LedgerSyncTest {
         new StateMachine(inputs.network().genesis(), inputs.network().scheme(), store);
     endpoints.put(
         peerId,
-        peerResources.add(new LedgerSync(ledger, store, (oldSize, newSize) -> new MerkleTree(store.listEntries()).proveConsistency(oldSize, newSize), peerId, List.of(), SETTINGS, send)));
+        peerResources.add(
+            new LedgerSync(
+                ledger,
+                store,
+                (oldSize, newSize) ->
+                    new MerkleTree(store.listEntries()).proveConsistency(oldSize, newSize),
+                peerId,
+                List.of(),
+                SETTINGS,
+                send)));
   }
 
   private void startHonestPeers() {
@@ -167,7 +175,13 @@ class LedgerSyncTest {
     sync =
         nodeResources.add(
             new LedgerSync(
-                storage.getLedger(), storage.getStore(), storage.getArchive()::proveConsistency, OWN_ID, PEER_IDS, SETTINGS, send));
+                storage.getLedger(),
+                storage.getStore(),
+                storage.getArchive()::proveConsistency,
+                OWN_ID,
+                PEER_IDS,
+                SETTINGS,
+                send));
     endpoints.put(OWN_ID, sync);
   }
 
