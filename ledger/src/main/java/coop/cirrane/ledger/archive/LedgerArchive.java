@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
+import java.util.function.BiPredicate;
 
 /**
  * Reads of the finalized ledger. Implementations are thread-safe. Entries are visible up to the
@@ -53,6 +53,11 @@ public interface LedgerArchive {
   /** Returns the ledger index of the proposal's outcome. */
   OptionalLong findDecisionIndex(Digest proposalId);
 
+  /**
+   * Returns up to {@code maxCount} decisions whose proposal ID starts with lowercase hex digits.
+   */
+  List<EntryDetails> findDecisions(String idPrefix, int maxCount);
+
   /** Returns up to {@code maxCount} entries; fewer at the end of the ledger. */
   List<Entry> readEntries(long fromIndex, int maxCount);
 
@@ -79,9 +84,12 @@ public interface LedgerArchive {
   /** Returns the highest version of a key. Its entry can be newer than the latest head. */
   Optional<KeyValue> findLatestValue(String type, String key);
 
-  /** Returns the highest versions of the keys with {@code prefix}, from {@code fromKey} on. */
-  SequencedMap<String, KeyValue> listLatestValues(
-      String type, String prefix, String fromKey, int maxCount);
+  /**
+   * Passes each key with {@code prefix}, from {@code fromKey} on, and its highest version to {@code
+   * visitor}, until that returns false.
+   */
+  void scanLatestValues(
+      String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor);
 
   /**
    * Returns the highest version up to the latest head whose time has come: one with an effective

@@ -6,10 +6,9 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
+import java.util.function.BiPredicate;
 
 /**
  * The highest version of a key of one proposal type, and the entry that set it. That version is not
@@ -34,24 +33,24 @@ public record KeyValue(
         .map(row -> ByteReader.decode(row, KeyValue::read));
   }
 
-  /** Reads the keys with {@code prefix} from {@code fromKey} on, in the order of their bytes. */
-  public static SequencedMap<String, KeyValue> list(
-      StateReader store, String type, String prefix, String fromKey, int maxCount) {
+  /** Visits the keys with {@code prefix} from {@code fromKey} on, in the order of their bytes. */
+  public static void scan(
+      StateReader store,
+      String type,
+      String prefix,
+      String fromKey,
+      BiPredicate<String, KeyValue> visitor) {
     int keyOffset = StateKeys.forValue(type, "").length;
     byte[] prefixKey = StateKeys.forValue(type, prefix);
     byte[] cursorKey = StateKeys.forValue(type, fromKey);
-    SequencedMap<String, KeyValue> values = new LinkedHashMap<>();
     StateTable.openActive(store)
         .scanState(
             Arrays.compareUnsigned(cursorKey, prefixKey) > 0 ? cursorKey : prefixKey,
             Bytes.concat(prefixKey, new byte[] {(byte) 0xff}), // UTF-8 never holds this byte.
-            (key, row) -> {
-              values.put(
-                  new String(key, keyOffset, key.length - keyOffset, StandardCharsets.UTF_8),
-                  ByteReader.decode(row, KeyValue::read));
-              return values.size() < maxCount;
-            });
-    return values;
+            (key, row) ->
+                visitor.test(
+                    new String(key, keyOffset, key.length - keyOffset, StandardCharsets.UTF_8),
+                    ByteReader.decode(row, KeyValue::read)));
   }
 
   private static KeyValue read(ByteReader reader) {

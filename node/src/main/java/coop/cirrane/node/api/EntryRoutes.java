@@ -3,6 +3,7 @@ package coop.cirrane.node.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.EntryBallots;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class EntryRoutes {
 
   private static final int EVENTS_PER_WRITE = 256;
+  private static final ImmutableSet<String> ID_PREFIX_PARAMETERS =
+      ImmutableSet.of("id_prefix", "limit", "known_epoch", "ballots");
   private static final long HEARTBEAT_INTERVAL_MS = 10_000;
 
   private final LedgerArchive archive;
@@ -77,6 +80,27 @@ final class EntryRoutes {
         "ballots must be true or false, got \"%s\"",
         ballotsText);
     boolean hasBallots = ballotsText.equals("true");
+    Optional<String> idPrefix = request.findText("id_prefix");
+    if (idPrefix.isPresent()) {
+      checkArgument(
+          idPrefix.get().matches("[0-9a-f]{8,64}"),
+          "id_prefix must be 8 to 64 lowercase hex digits");
+      checkArgument(
+          ID_PREFIX_PARAMETERS.containsAll(request.queryParameters().keySet()),
+          "id_prefix allows only the parameters %s",
+          ID_PREFIX_PARAMETERS);
+      gateway.awaitBarrier();
+      return gateway.runQuery(
+          request,
+          () -> {
+            List<EntryDetails> decisions =
+                archive.findDecisions(idPrefix.get(), pageSize).stream()
+                    .filter(filter::matches)
+                    .toList();
+            return ApiResponse.createJson(
+                createList(new EntryPage(decisions, OptionalLong.empty()), knownEpoch, hasBallots));
+          });
+    }
     Supplier<EntryPage> search =
         () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
     monitor.awaitEntry(fromIndex, request.getWaitMs());

@@ -3,13 +3,14 @@ package coop.cirrane.node.config;
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.keys.SecretReader;
 import coop.cirrane.crypto.Ed25519PrivateKey;
 import java.io.IOException;
 import java.nio.file.Path;
 
 /** The private key with which a member signs proposals. */
 public final class MemberKey {
-  private static final String KIND = "member_key";
+  private static final String KIND = SecretReader.MEMBER_KEY_KIND;
 
   private final String memberId;
   private final String seed;
@@ -19,7 +20,7 @@ public final class MemberKey {
     Limits.checkIdentifier("member_id", memberId);
     this.memberId = memberId;
     this.seed = seed;
-    privateKey = Ed25519PrivateKey.fromSeed(SecretFiles.parseSecret("ed25519_seed", seed));
+    privateKey = Ed25519PrivateKey.fromSeed(SecretReader.parseSecret("ed25519_seed", seed));
   }
 
   public static MemberKey generate(String memberId) {
@@ -27,7 +28,7 @@ public final class MemberKey {
   }
 
   public static MemberKey read(Path file) throws IOException {
-    return KeyFiles.read(
+    return SecretReader.readKeyFile(
         file,
         KIND,
         fields -> new MemberKey(fields.apply("member_id"), fields.apply("ed25519_seed")));

@@ -1,17 +1,14 @@
 package coop.cirrane.node.config;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import coop.cirrane.core.keys.SecretReader;
 import coop.cirrane.node.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Set;
 
@@ -19,13 +16,6 @@ import java.util.Set;
 public final class SecretFiles {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rw-------");
-  private static final Set<PosixFilePermission> OTHERS =
-      PosixFilePermissions.fromString("---rwxrwx");
-
-  /** Kubernetes mounts a secret with this mode for the group of the pod. */
-  private static final Set<PosixFilePermission> MOUNTED_SECRET =
-      PosixFilePermissions.fromString("r--r-----");
-
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private SecretFiles() {}
@@ -38,20 +28,9 @@ public final class SecretFiles {
     DurableFiles.syncParent(file);
   }
 
-  /**
-   * Reads {@code file}, and refuses one that its group or other users can access, unless it has
-   * mode 0440.
-   */
+  /** See {@link SecretReader#readText}. */
   public static String read(Path file) throws IOException {
-    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-    checkArgument(
-        Collections.disjoint(permissions, OTHERS) || permissions.equals(MOUNTED_SECRET),
-        "%s has permissions %s, but only its owner may access it; run: chmod 600 %s",
-        file,
-        PosixFilePermissions.toString(permissions),
-        file);
-    // Malformed UTF-8 is left to the caller's format check, whose error names the file.
-    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    return SecretReader.readText(file);
   }
 
   /** Returns 32 random bytes as hex. */
@@ -59,11 +38,5 @@ public final class SecretFiles {
     byte[] secret = new byte[32];
     RANDOM.nextBytes(secret);
     return HexFormat.of().formatHex(secret);
-  }
-
-  /** Parses what {@link #generateSecret} returns. An error does not quote the value. */
-  static byte[] parseSecret(String fieldName, String hex) {
-    checkArgument(hex.matches("[0-9a-f]{64}"), "%s must be 64 lowercase hex digits", fieldName);
-    return HexFormat.of().parseHex(hex);
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.node.config;
 
 import com.google.common.collect.ImmutableMap;
+import coop.cirrane.core.keys.SecretReader;
 import coop.cirrane.crypto.BlsPrivateKey;
 import coop.cirrane.crypto.Ed25519PrivateKey;
 import java.io.IOException;
@@ -18,8 +19,8 @@ public final class SigningKeys {
   private SigningKeys(String ed25519Seed, String blsSeed) {
     this.ed25519Seed = ed25519Seed;
     this.blsSeed = blsSeed;
-    ed25519Key = Ed25519PrivateKey.fromSeed(SecretFiles.parseSecret("ed25519_seed", ed25519Seed));
-    blsKey = BlsPrivateKey.fromSeed(SecretFiles.parseSecret("bls_seed", blsSeed));
+    ed25519Key = Ed25519PrivateKey.fromSeed(SecretReader.parseSecret("ed25519_seed", ed25519Seed));
+    blsKey = BlsPrivateKey.fromSeed(SecretReader.parseSecret("bls_seed", blsSeed));
   }
 
   public static SigningKeys generate() {
@@ -27,7 +28,7 @@ public final class SigningKeys {
   }
 
   public static SigningKeys read(Path file) throws IOException {
-    return KeyFiles.read(
+    return SecretReader.readKeyFile(
         file,
         KIND,
         fields -> new SigningKeys(fields.apply("ed25519_seed"), fields.apply("bls_seed")));

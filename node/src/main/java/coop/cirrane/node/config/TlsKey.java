@@ -2,6 +2,7 @@ package coop.cirrane.node.config;
 
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.keys.SecretReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ public final class TlsKey {
 
   public static TlsKey read(Path file) throws IOException {
     Base64.Decoder base64 = Base64.getDecoder();
-    return KeyFiles.read(
+    return SecretReader.readKeyFile(
         file,
         KIND,
         fields ->

@@ -2,6 +2,7 @@ package coop.cirrane.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.api.EntryBallots;
@@ -27,13 +28,16 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
@@ -97,6 +101,32 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
+  public List<EntryDetails> findDecisions(String idPrefix, int maxCount) {
+    long ledgerSize = getLedgerSize();
+    byte[] lastKey =
+        IndexKeys.forProposal(Digest.fromHex(Strings.padEnd(idPrefix, 2 * Digest.LENGTH, 'f')));
+    SortedSet<Long> ledgerIndexes = new TreeSet<>();
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forProposal(Digest.fromHex(Strings.padEnd(idPrefix, 2 * Digest.LENGTH, '0'))),
+            Arrays.copyOf(lastKey, lastKey.length + 1),
+            (_, value) ->
+                ledgerIndexes.add(IndexKeys.readLastLong(value))
+                    && ledgerIndexes.size() < maxCount);
+    EntryReader reader = new EntryReader(store);
+    List<EntryDetails> decisions =
+        ledgerIndexes.headSet(ledgerSize).stream()
+            .map(reader::getDetails)
+            .filter(details -> details.proposal().orElseThrow().id().toHex().startsWith(idPrefix))
+            .toList();
+    if (decisions.isEmpty()) {
+      reader.checkHeld(0, ledgerSize);
+    }
+    return decisions;
+  }
+
+  @Override
   public List<Entry> readEntries(long fromIndex, int maxCount) {
     return streamIndexes(fromIndex, maxCount).mapToObj(new EntryReader(store)::getEntry).toList();
   }
@@ -146,9 +176,9 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public SequencedMap<String, KeyValue> listLatestValues(
-      String type, String prefix, String fromKey, int maxCount) {
-    return KeyValue.list(store, type, prefix, fromKey, maxCount);
+  public void scanLatestValues(
+      String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor) {
+    KeyValue.scan(store, type, prefix, fromKey, visitor);
   }
 
   @Override

@@ -29,6 +29,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the indexed queries with a scan of a random ledger that spans three index chunks. */
 class ArchiveQueryTest {
@@ -190,16 +193,23 @@ class ArchiveQueryTest {
     return versions;
   }
 
-  @Test
-  void listsKeysByPrefix() {
-    String type = ProposalType.DISPATCH_RULE;
+  @ParameterizedTest
+  @CsvSource({"a, '', a|ab|abc", "a, aa, ab|abc", "sü, b, süd|süd 2", "a, b, ''"})
+  void listsKeysByPrefix(String prefix, String fromKey, String expectedKeys) {
+    List<String> keys = new ArrayList<>();
+    archive.scanLatestValues(
+        ProposalType.DISPATCH_RULE, prefix, fromKey, (key, _) -> keys.add(key));
+    assertEquals(expectedKeys, String.join("|", keys));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12, 64})
+  void findsDecisionsByThePrefixOfTheirId(int digitCount) {
+    String prefix = ENTRIES.get(5).proposal().orElseThrow().id().toHex().substring(0, digitCount);
     assertEquals(
-        List.of("a", "ab", "abc"),
-        List.copyOf(archive.listLatestValues(type, "a", "", 10).keySet()));
-    assertEquals(List.of("ab"), List.copyOf(archive.listLatestValues(type, "a", "aa", 1).keySet()));
-    assertEquals(
-        List.of("süd", "süd 2"),
-        List.copyOf(archive.listLatestValues(type, "sü", "b", 10).keySet()));
-    assertEquals(Map.of(), archive.listLatestValues(type, "a", "b", 10));
+        ENTRIES.stream()
+            .filter(details -> details.proposal().orElseThrow().id().toHex().startsWith(prefix))
+            .toList(),
+        archive.findDecisions(prefix, 100));
   }
 }

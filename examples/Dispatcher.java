@@ -1,0 +1,123 @@
+// Applies each passed decision exactly once, in ledger order and verified, across its own crashes.
+//
+//   java --enable-native-access=ALL-UNNAMED -cp CLIENT_CLASS_PATH examples/Dispatcher.java \
+//       GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
+//
+// The effect of a page of entries and the index after it are stored in one atomic step: one line of
+// the journal. With a database, put both in one transaction. With --once, the program ends at the
+// end of the ledger.
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+
+static final int PAGE_SIZE = 1_000;
+static final Duration POLL_WAIT = Duration.ofSeconds(10);
+static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+void main(String[] arguments) throws IOException, InterruptedException {
+  boolean isOnce = arguments.length == 4 && arguments[3].equals("--once");
+  if (arguments.length != (isOnce ? 4 : 3)) {
+    System.err.println("usage: Dispatcher.java GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]");
+    System.exit(2);
+  }
+  Genesis genesis = Json.readFile(Path.of(arguments[0]), Genesis.class);
+  List<URI> nodeUrls = Stream.of(arguments[2].split(",")).map(URI::create).toList();
+  try (RandomAccessFile journal = new RandomAccessFile(arguments[1], "rw");
+      ClientContext context = new ClientContext(genesis);
+      CirraneClient client = new CirraneClient(context, nodeUrls)) {
+    if (journal.getChannel().tryLock() == null) {
+      throw new IllegalStateException("another process writes to " + arguments[1]);
+    }
+    long nextIndex = recoverJournal(journal);
+    while (true) {
+      // The client proves each entry, and refuses a page with a gap. A filter would let a node
+      // leave out a decision unnoticed, so the query has none.
+      EntryQuery query = EntryQuery.forRange(nextIndex, PAGE_SIZE);
+      EntryList page;
+      try {
+        page = client.listEntries(query, isOnce ? Duration.ZERO : POLL_WAIT, TIMEOUT).join();
+      } catch (CompletionException e) {
+        if (isOnce || !(e.getCause() instanceof ApiException)) {
+          throw e;
+        }
+        System.err.println("no valid page from index " + nextIndex + ": " + e.getCause());
+        Thread.sleep(1_000);
+        continue;
+      }
+      if (!page.entries().isEmpty()) {
+        nextIndex += page.entries().size();
+        appendRecord(journal, listChanges(page), nextIndex);
+      }
+      if (isOnce && page.nextIndex() == null) {
+        return;
+      }
+    }
+  }
+}
+
+/** Returns the changes of the passed decisions. Each is in force from its effective_ms on. */
+ArrayNode listChanges(EntryList page) {
+  ArrayNode changes = Json.MAPPER.createArrayNode();
+  for (ProvenEntry item : page.entries()) {
+    if (item.entry().content() instanceof Entry.Decision decision
+        && decision.outcome() == Outcome.PASSED) {
+      Proposal proposal = item.proposal().proposal();
+      for (KeyChange change : proposal.changes()) {
+        changes
+            .addObject()
+            .put("ledger_index", item.entry().index())
+            .put("type", change.type())
+            .put("key", change.key())
+            .put("value", change.value())
+            .put("effective_ms", proposal.effectiveMs().orElse(item.entry().timestampMs()));
+      }
+    }
+  }
+  return changes;
+}
+
+void appendRecord(RandomAccessFile journal, ArrayNode changes, long nextIndex) throws IOException {
+  ObjectNode record = Json.MAPPER.createObjectNode().put("next_index", nextIndex);
+  journal.write(record.set("changes", changes).toString().getBytes(StandardCharsets.UTF_8));
+  // The newline commits the record, so the record must be on disk before it.
+  journal.getFD().sync();
+  journal.write('\n');
+  journal.getFD().sync();
+}
+
+/** Drops a record that a crash left without its newline, and returns the next ledger index. */
+long recoverJournal(RandomAccessFile journal) throws IOException {
+  long endOffset = findLineStart(journal, journal.length());
+  journal.setLength(endOffset);
+  if (endOffset == 0) {
+    return 0;
+  }
+  long startOffset = findLineStart(journal, endOffset - 1);
+  byte[] line = new byte[Math.toIntExact(endOffset - startOffset)];
+  journal.seek(startOffset);
+  journal.readFully(line);
+  return Json.parse(line, JsonNode.class).get("next_index").longValue();
+}
+
+/** Returns the offset after the last newline before {@code endOffset}, or 0. */
+long findLineStart(RandomAccessFile journal, long endOffset) throws IOException {
+  for (long offset = endOffset; offset > 0; offset--) {
+    journal.seek(offset - 1);
+    if (journal.read() == '\n') {
+      return offset;
+    }
+  }
+  return 0;
+}

@@ -1,0 +1,96 @@
+package coop.cirrane.node.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.table.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one page of keys, within a bound on its size and on the work. Not thread-safe. */
+final class KeySearch {
+  /** Separates the type, which holds no space, from the key in a cursor. */
+  private static final String CURSOR_SEPARATOR = " ";
+
+  /** A row costs 1 and another 1 per KiB, and a search of a key's history {@link #HISTORY_COST}. */
+  private static final int MAX_COST = 50_000;
+
+  private static final int HISTORY_COST = 250;
+
+  private final LedgerArchive archive;
+  private final String prefix;
+  private final String lowercasePart;
+  private final int pageSize;
+  private final List<KeyList.Item> items = new ArrayList<>();
+  private @Nullable String nextCursor;
+  private long valueLength;
+  private int cost;
+
+  /** A key must start with {@code prefix}, and hold {@code part} in any letter case. */
+  KeySearch(LedgerArchive archive, String prefix, String part, int pageSize) {
+    this.archive = archive;
+    this.prefix = prefix;
+    lowercasePart = part.toLowerCase(Locale.ROOT);
+    this.pageSize = pageSize;
+  }
+
+  /** {@code types} are sorted by name. */
+  KeyList findPage(List<ProposalType> types, Optional<String> cursor) {
+    List<String> start =
+        Splitter.on(CURSOR_SEPARATOR).limit(2).splitToList(cursor.orElse(CURSOR_SEPARATOR));
+    checkArgument(start.size() == 2, "from must be a next_cursor of this route");
+    for (String type : Lists.transform(types, ProposalType::name)) {
+      if (nextCursor == null && type.compareTo(start.getFirst()) >= 0) {
+        archive.scanLatestValues(
+            type,
+            prefix,
+            type.equals(start.getFirst()) ? start.getLast() : "",
+            (key, latest) -> visitKey(type, key, latest));
+      }
+    }
+    return new KeyList(items, nextCursor);
+  }
+
+  private boolean visitKey(String type, String key, KeyValue latest) {
+    if (items.size() == pageSize
+        || valueLength >= ApiLimits.MAX_PAGE_VALUE_BYTES
+        || cost >= MAX_COST) {
+      nextCursor = type + CURSOR_SEPARATOR + key;
+      return false;
+    }
+    cost += 1 + latest.value().length() / 1_024;
+    if (key.toLowerCase(Locale.ROOT).contains(lowercasePart)) {
+      Optional<KeyValue> inForce =
+          archive.findValueInForce(type, key, latest, Long.MAX_VALUE, System.currentTimeMillis());
+      boolean isLatestInForce = inForce.equals(Optional.of(latest));
+      items.add(
+          new KeyList.Item(
+              type,
+              key,
+              inForce.map(KeySearch::toVersion).orElse(null),
+              isLatestInForce ? null : toVersion(latest)));
+      valueLength +=
+          inForce.map(value -> value.value().length()).orElse(0)
+              + (isLatestInForce ? 0 : latest.value().length());
+      cost += isLatestInForce ? 0 : HISTORY_COST;
+    }
+    return true;
+  }
+
+  private static KeyList.Version toVersion(KeyValue value) {
+    return new KeyList.Version(
+        value.value(),
+        value.version(),
+        value.ledgerIndex(),
+        value.changedMs() == 0 ? null : value.changedMs(),
+        value.effectiveMs().isPresent() ? value.effectiveMs().getAsLong() : null);
+  }
+}
