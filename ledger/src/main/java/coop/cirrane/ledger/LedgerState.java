@@ -9,6 +9,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,8 +44,11 @@ public interface LedgerState {
   /** Reads no block. */
   Optional<OpenPosition> findOpenPosition(Digest proposalId);
 
-  /** May read the proposal from the store. */
-  Optional<OpenProposal> findOpenProposal(Digest proposalId);
+  /**
+   * Returns the batches with open proposals from the opening height {@code firstHeight} on, upward
+   * or downward. Requires the finalized state.
+   */
+  List<OpenBatch> listOpenBatches(long firstHeight, boolean isBackward, int maxCount);
 
   /** Returns a copy of the passed changes that the next boundary applies, for any one thread. */
   PendingChanges copyPendingChanges();

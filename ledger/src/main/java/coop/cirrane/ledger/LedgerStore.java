@@ -44,6 +44,15 @@ public interface LedgerStore extends StateReader {
             .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns unchecked bytes of a stored block, if the store can read them without the whole block.
+   *
+   * @param offset from the start of the body's first proposal
+   */
+  default Optional<byte[]> findProposalBytes(long height, int offset, int byteCount) {
+    return Optional.empty();
+  }
+
   Optional<Head> findLatestHead();
 
   /** Returns the transition that closed the epoch. */

@@ -122,9 +122,6 @@ class EpochRulesTest {
     assertEquals(List.of(), List.copyOf(chain.getState().getBatches()));
     assertEquals(4_500, chain.getState().getOpenProposalCount());
     assertFalse(chain.startBlock(chain.getState()).addBallots(oldBatches.getFirst(), oldRecord));
-    assertEquals(
-        Optional.empty(),
-        chain.getState().findOpenProposal(proposals[7].id()).orElseThrow().batch());
     assertTrue(
         chain
             .getState()

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.ledger.state.StateLog;
@@ -17,6 +18,7 @@ import coop.cirrane.ledger.state.Tip;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateTable;
+import coop.cirrane.ledger.terms.BatchTerms;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Random;
@@ -44,6 +46,16 @@ class LedgerFuzzTest {
         random,
         2_000,
         row -> BatchSummary.decodeRow(row, tip.header()));
+    CodecAssertions.assertMutationsAreRejectedOrCanonical(
+        ByteReader.decode(table.getState(StateKeys.forBudgets()), ByteBudgets::read),
+        ByteBudgets::read,
+        random,
+        2_000);
+    CodecAssertions.assertMutationsAreRejectedOrCanonical(
+        BatchTerms.create(chain.store().findBlock(height).orElseThrow().getBody().proposals()),
+        BatchTerms::read,
+        random,
+        2_000);
     Fuzzer.fuzzBinary(
         table.getState(StateKeys.forLogSegment(height)),
         random,

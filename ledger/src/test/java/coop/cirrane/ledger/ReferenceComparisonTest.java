@@ -2,14 +2,19 @@ package coop.cirrane.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
@@ -60,10 +65,27 @@ class ReferenceComparisonTest {
           reference.applyBlock(block, executed.epoch()),
           Lists.transform(executed.decisions(), ReferenceComparisonTest::dropReason));
       assertEquals(reference.getOpenProposalCount(), executed.state().getOpenProposalCount());
+      if (height % 10 == 0 && !executed.state().hasQueuedWork()) {
+        for (Digest id : reference.getOpenedIds()) {
+          assertEquals(reference.findOpenPosition(id), executed.state().findOpenPosition(id));
+          assertEquals(reference.findOpenPosition(id), tip.findOpenPosition(id));
+        }
+      }
       outcomes.addAll(TallyRulesTest.listOutcomes(executed));
     }
     assertEquals(EnumSet.allOf(Outcome.class), outcomes);
     assertTrue(tip.epoch().number() > 0);
+
+    follower.advanceTime(1_000_000);
+    while (follower.getState().getOpenProposalCount() > 0) {
+      follower.commitEmptyBlock();
+      follower.advanceTime(1);
+    }
+    StateTable.openActive(followerStore)
+        .scanState(
+            StateKeys.forOpenProposal(Digest.ZERO),
+            StateKeys.forTerms(Long.MAX_VALUE),
+            (key, _) -> fail("an index row is left: " + Arrays.toString(key)));
 
     List<Entry> entries = followerStore.listEntries();
     assertEquals(

@@ -70,6 +70,18 @@ final class ReferenceLedger {
     return decisions;
   }
 
+  Set<Digest> getOpenedIds() {
+    return openedIds;
+  }
+
+  Optional<OpenPosition> findOpenPosition(Digest proposalId) {
+    return Optional.ofNullable(openPolls.get(proposalId))
+        .map(
+            poll ->
+                new OpenPosition(
+                    poll.opening.hash(), poll.opening.header().height(), poll.position));
+  }
+
   int getOpenProposalCount() {
     return openPolls.size() + carryOverQueue.size();
   }

@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the proposals without an outcome, oldest first, after a read barrier.
+ * One page of the proposals without an outcome, oldest or newest first, after a read barrier.
  *
- * @param nextCursor the {@code from} of the next page; null at the end
+ * @param nextCursor the {@code from} of the next page, or its {@code before}; null at the end
  */
 public record OpenProposalList(List<Item> proposals, @Nullable Long nextCursor) {
   /** An open proposal with its ID. */

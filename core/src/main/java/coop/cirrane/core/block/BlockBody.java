@@ -96,6 +96,14 @@ public record BlockBody(
         + rejoins.size();
   }
 
+  /** Consumes an encoded body up to its first proposal. */
+  public static void skipToProposals(ByteReader reader) {
+    if (reader.readCount(VERSION_2_MARKER) == VERSION_2_MARKER) {
+      var _ = reader.readCount(Limits.MAX_BATCH_SIZE);
+    }
+    var _ = reader.readCount(Limits.MAX_BATCH_SIZE);
+  }
+
   public static BlockBody read(ByteReader reader) {
     int firstCount = reader.readCount(VERSION_2_MARKER);
     boolean isVersion2 = firstCount == VERSION_2_MARKER;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A proposal with its member's signature. */
@@ -119,6 +120,18 @@ public final class SignedProposal implements Encodable {
 
   public int signatureByteCount() {
     return signatureEncoding.length;
+  }
+
+  /** Returns the length of the encoding. */
+  public int byteCount() {
+    return proposal.byteCount() + signatureEncoding.length;
+  }
+
+  /** Returns the CRC-32C of the member signature, which is what the ID does not cover. */
+  public int computeSignatureChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(signatureEncoding);
+    return (int) checksum.getValue();
   }
 
   public Digest id() {

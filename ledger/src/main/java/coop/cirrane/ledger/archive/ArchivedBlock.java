@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
@@ -40,6 +41,7 @@ public record ArchivedBlock(
     List<SnapshotChange> snapshotChanges)
     implements Encodable {
   public static final int FORMAT_VERSION = 1;
+  public static final int MAX_PREFIX_BYTES = 320;
   private static final int LOW_BIT_COUNT = 28;
 
   public ArchivedBlock {
@@ -180,7 +182,25 @@ public record ArchivedBlock(
         reader.readList(EpochTransition.MAX_CHANGE_COUNT, SnapshotChange::read));
   }
 
+  /**
+   * Returns the offset of the body's first proposal, given the first {@link #MAX_PREFIX_BYTES} of
+   * an encoding.
+   */
+  public static int findProposalsOffset(byte[] prefix) {
+    ByteReader reader = new ByteReader(prefix);
+    reader.skipFixed(2);
+    var _ = readHeaderFields(reader);
+    var _ = reader.readCount(Limits.MAX_BODY_BYTES);
+    BlockBody.skipToProposals(reader);
+    return reader.getOffset();
+  }
+
   private static Block readBlock(ByteReader reader) {
+    return Block.readBody(reader, readHeaderFields(reader));
+  }
+
+  /** Returns a function from the body hash to the header. */
+  private static Function<Digest, BlockHeader> readHeaderFields(ByteReader reader) {
     long epoch = readNumber(reader);
     long view = readNumber(reader);
     long height = readNumber(reader);
@@ -195,26 +215,24 @@ public record ArchivedBlock(
     Digest stateHash = Digest.read(reader);
     Digest batchRoot = readOrDefault(reader, Digest::read, MerkleHashes.EMPTY_ROOT);
     Digest nextSnapshotHash = readOrDefault(reader, Digest::read, Digest.ZERO);
-    return Block.readBody(
-        reader,
-        bodyHash ->
-            new BlockHeader(
-                epoch,
-                snapshotHash,
-                view,
-                height,
-                parentView,
-                parentHash,
-                leaderIndex,
-                timestampMs,
-                bodyHash,
-                batchSize,
-                batchRoot,
-                ledgerSize,
-                ledgerRoot,
-                stateHash,
-                nextSnapshotHash,
-                Digest.ZERO));
+    return bodyHash ->
+        new BlockHeader(
+            epoch,
+            snapshotHash,
+            view,
+            height,
+            parentView,
+            parentHash,
+            leaderIndex,
+            timestampMs,
+            bodyHash,
+            batchSize,
+            batchRoot,
+            ledgerSize,
+            ledgerRoot,
+            stateHash,
+            nextSnapshotHash,
+            Digest.ZERO);
   }
 
   private static long readNumber(ByteReader reader) {

@@ -65,7 +65,9 @@ final class NewBatch {
       }
       replacedBatches.add(batch);
       if (batch.hasOpenProposals()) {
-        open.positions().stream().mapToObj(parent.getProposals(batch)::get).forEach(proposals::add);
+        open.positions().stream()
+            .mapToObj(parent.getProposals(batch, open.positions()))
+            .forEach(proposals::add);
         byteCount += open.byteCount();
       }
     }

@@ -88,7 +88,9 @@ final class OutcomeEvaluator {
       return batch;
     }
     BatchSummary decided = batch.withOpen(OpenProposals.create(terms, remaining), timestampMs);
-    List<SignedProposal> proposals = parent.getProposals(batch);
+    BitSet decidedPositions = (BitSet) batch.open().positions().clone();
+    decidedPositions.andNot(remaining);
+    IntFunction<SignedProposal> proposals = parent.getProposals(batch, decidedPositions);
     Batch view = new BatchView(decided, overlay, parent.context.batchCache);
     IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
     for (int position = 0; position < outcomes.length; position++) {
@@ -97,7 +99,7 @@ final class OutcomeEvaluator {
             update,
             view,
             position,
-            proposals.get(position),
+            proposals.apply(position),
             outcomes[position],
             ballotsHasher.apply(position));
       }

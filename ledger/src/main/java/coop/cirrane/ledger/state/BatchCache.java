@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -15,8 +14,10 @@ import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.tally.TallyRows;
 import coop.cirrane.ledger.terms.BatchTerms;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class BatchCache {
   private static final int MAX_TERMS_BYTES = 8 << 20;
   private static final int MAX_TALLY_BYTES = 16 << 20;
   private static final int OBJECT_BYTES_PER_PROPOSAL = 240;
+
+  /** The system calls that read one proposal cost about as much as decoding this many bytes. */
+  private static final int SINGLE_READ_COST_BYTES = 8 << 10;
 
   /** The sheets of running nodes are recorded within this time after the last outcome. */
   private static final long DECIDED_TALLY_LIFETIME_MS = 2_000;
@@ -75,6 +79,33 @@ public final class BatchCache {
       putProposals(batch, list);
     }
     return list;
+  }
+
+  /** Returns a function that gives the proposals at {@code positions}, read in the cheaper way. */
+  IntFunction<SignedProposal> getProposals(
+      BatchSummary batch, BitSet positions, Overlay overlay, StateContext context) {
+    List<SignedProposal> cached = proposals.getIfPresent(batch.hash());
+    if (cached != null) {
+      return cached::get;
+    }
+    BatchTerms batchTerms = getTerms(batch, overlay);
+    long singleReadCost =
+        positions.stream()
+            .mapToLong(
+                position -> SINGLE_READ_COST_BYTES + batchTerms.getEncodedByteCount(position))
+            .sum();
+    if (singleReadCost >= batchTerms.getOffset(batchTerms.size())) {
+      return getProposals(batch, overlay)::get;
+    }
+    StoredBatch stored = new StoredBatch(context, batch);
+    return position -> {
+      List<SignedProposal> loaded = proposals.getIfPresent(batch.hash());
+      return loaded != null
+          ? loaded.get(position)
+          : stored
+              .findProposal(batchTerms, position)
+              .orElseGet(() -> getProposals(batch, overlay).get(position));
+    };
   }
 
   /** The caller must not modify the result. */
@@ -135,12 +166,11 @@ public final class BatchCache {
         "the store lacks block %s at height %s, which opened a batch",
         batch.hash(),
         batch.height());
-    BlockBody body = block.get().getBody();
-    if (body.carryOverCount() == 0) {
-      return body.proposals();
-    }
-    return BatchProposals.joinCarried(
-        overlay.getRequiredRow(StateKeys.forCarriedProposals(batch.height())), body);
+    return BatchProposals.readFromTable(overlay, block.get())
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the state lacks the copied proposals of " + batch.hash()));
   }
 
   private static int estimateByteCount(List<SignedProposal> list) {

@@ -19,8 +19,8 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.OpenPosition;
-import coop.cirrane.ledger.OpenProposal;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.quota.OpenUsage;
@@ -32,9 +32,12 @@ import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -232,14 +235,18 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
-  public Optional<OpenProposal> findOpenProposal(Digest proposalId) {
-    return findLocation(proposalId)
-        .map(
-            location ->
-                new OpenProposal(
-                    getProposals(location.batch).get(location.position),
-                    findBatch(location.batch.hash()),
-                    location.position));
+  public List<OpenBatch> listOpenBatches(long firstHeight, boolean isBackward, int maxCount) {
+    PSortedMap<Long, BatchSummary> all = batches.byHeight();
+    List<OpenBatch> listed = new ArrayList<>();
+    for (Map.Entry<Long, BatchSummary> item =
+            isBackward ? all.floorEntry(firstHeight) : all.ceilingEntry(firstHeight);
+        item != null && listed.size() < maxCount;
+        item = isBackward ? all.lowerEntry(item.getKey()) : all.higherEntry(item.getKey())) {
+      if (item.getValue().hasOpenProposals()) {
+        listed.add(new StoredBatch(context, item.getValue()));
+      }
+    }
+    return listed;
   }
 
   @Override
@@ -367,8 +374,9 @@ public final class ChainState implements LedgerState {
         : BatchTerms.EMPTY;
   }
 
-  public List<SignedProposal> getProposals(BatchSummary batch) {
-    return context.batchCache.getProposals(batch, overlay);
+  /** Returns a function that gives the proposals at {@code positions}. */
+  public IntFunction<SignedProposal> getProposals(BatchSummary batch, BitSet positions) {
+    return context.batchCache.getProposals(batch, positions, overlay, context);
   }
 
   public SignerBudgets getSignerBudgets(long timestampMs) {

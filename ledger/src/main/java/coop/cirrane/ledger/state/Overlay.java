@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.OpenedId;
-import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -187,14 +185,7 @@ public final class Overlay implements StateReader {
         return Optional.ofNullable(layer.block);
       }
     }
-    return context
-        .store
-        .findBlock(blockHeight)
-        .filter(stored -> stored.hash().equals(blockHash))
-        .or(
-            () ->
-                Optional.ofNullable(context.table.getState(StateKeys.forImportedBlock(blockHeight)))
-                    .map(row -> ByteReader.decode(row, Block::read)));
+    return context.findStoredBlock(blockHeight, blockHash);
   }
 
   /** Requires that this block or an ancestor belongs to the epoch. */

@@ -1,10 +1,14 @@
 package coop.cirrane.ledger.state;
 
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -50,5 +54,16 @@ public final class StateContext {
     openedIndex = new OpenedIndex(table);
     versionCache = new VersionCache(store.getVersionCacheKeyCount());
     epochs = new EpochHistory(genesis, store);
+  }
+
+  /** Returns a final block from the history or from a checkpoint's rows. Thread-safe. */
+  Optional<Block> findStoredBlock(long height, Digest hash) {
+    return store
+        .findBlock(height)
+        .filter(stored -> stored.hash().equals(hash))
+        .or(
+            () ->
+                Optional.ofNullable(table.getState(StateKeys.forImportedBlock(height)))
+                    .map(row -> ByteReader.decode(row, Block::read)));
   }
 }

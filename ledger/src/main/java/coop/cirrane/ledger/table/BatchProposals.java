@@ -19,21 +19,21 @@ public final class BatchProposals {
    * them, and its batch has left the state.
    */
   public static Optional<List<SignedProposal>> read(StateReader store, Block block) {
+    return readFromTable(StateTable.openActive(store), block);
+  }
+
+  /** Like {@link #read}, given the rows of one state. */
+  public static Optional<List<SignedProposal>> readFromTable(StateReader table, Block block) {
     BlockBody body = block.getBody();
     if (body.carryOverCount() == 0) {
       return Optional.of(body.proposals());
     }
     return Optional.ofNullable(
-            StateTable.openActive(store)
-                .getState(StateKeys.forCarriedProposals(block.header().height())))
-        .map(row -> joinCarried(row, body));
-  }
-
-  /** Returns the proposals in {@code carriedRow}, followed by those of {@code body}. */
-  public static List<SignedProposal> joinCarried(byte[] carriedRow, BlockBody body) {
-    List<SignedProposal> carried =
-        ByteReader.decode(
-            carriedRow, reader -> reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
-    return ImmutableList.copyOf(Iterables.concat(carried, body.proposals()));
+            table.getState(StateKeys.forCarriedProposals(block.header().height())))
+        .map(
+            row ->
+                ByteReader.decode(
+                    row, reader -> reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read)))
+        .map(carried -> ImmutableList.copyOf(Iterables.concat(carried, body.proposals())));
   }
 }

@@ -22,7 +22,7 @@ import java.util.Objects;
 public final class BatchTerms implements Encodable {
   public static final BatchTerms EMPTY = create(List.of());
 
-  private static final int BYTES_PER_POSITION = 72;
+  private static final int BYTES_PER_POSITION = 80;
   private static final int BYTES_PER_CATEGORY = 160;
 
   /** The member of a proposal and the distinct types that it changes. */
@@ -54,12 +54,19 @@ public final class BatchTerms implements Encodable {
   private final long[] deadlinesMs;
   private final int[] byteCounts;
 
+  /** Where each proposal starts in the encoded list, and then the list's end. */
+  private final int[] offsets;
+
+  private final int[] signatureChecksums;
+
   private BatchTerms(List<Category> categories, int size) {
     this.categories = categories;
     ids = new Digest[size];
     categoryIndexes = new int[size];
     deadlinesMs = new long[size];
     byteCounts = new int[size];
+    offsets = new int[size + 1];
+    signatureChecksums = new int[size];
   }
 
   public static BatchTerms create(List<SignedProposal> proposals) {
@@ -72,6 +79,8 @@ public final class BatchTerms implements Encodable {
           indexesByCategory.computeIfAbsent(Category.of(signed.proposal()), terms::addCategory);
       terms.deadlinesMs[position] = signed.proposal().deadlineMs();
       terms.byteCounts[position] = LedgerLimits.getByteCount(signed);
+      terms.offsets[position + 1] = terms.offsets[position] + signed.byteCount();
+      terms.signatureChecksums[position] = signed.computeSignatureChecksum();
     }
     return terms;
   }
@@ -91,6 +100,9 @@ public final class BatchTerms implements Encodable {
       terms.categoryIndexes[position] = reader.readCount(terms.categories.size() - 1);
       terms.deadlinesMs[position] = reader.readLong();
       terms.byteCounts[position] = reader.readCount(Limits.MAX_BODY_BYTES);
+      terms.offsets[position + 1] =
+          terms.offsets[position] + reader.readCount(Limits.MAX_BODY_BYTES);
+      terms.signatureChecksums[position] = reader.readInt();
     }
     return terms;
   }
@@ -103,7 +115,9 @@ public final class BatchTerms implements Encodable {
           .write(ids[position])
           .writeCount(categoryIndexes[position])
           .writeLong(deadlinesMs[position])
-          .writeCount(byteCounts[position]);
+          .writeCount(byteCounts[position])
+          .writeCount(getEncodedByteCount(position))
+          .writeInt(signatureChecksums[position]);
     }
   }
 
@@ -147,6 +161,21 @@ public final class BatchTerms implements Encodable {
   /** See {@link LedgerLimits#getByteCount(SignedProposal)}. */
   public int getByteCount(int position) {
     return byteCounts[position];
+  }
+
+  /** Returns the encoded size of the proposals before {@code position}, which can be the size. */
+  public int getOffset(int position) {
+    return offsets[position];
+  }
+
+  public int getEncodedByteCount(int position) {
+    return offsets[position + 1] - offsets[position];
+  }
+
+  /** Returns whether a proposal that was read without a checksum is the one at {@code position}. */
+  public boolean matchesProposal(int position, SignedProposal signed) {
+    return signed.id().equals(ids[position])
+        && signed.computeSignatureChecksum() == signatureChecksums[position];
   }
 
   public int estimateHeapByteCount() {

@@ -1,14 +1,11 @@
 package coop.cirrane.node.api;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DryRunResult;
-import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.api.OpenBallots;
-import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -24,9 +21,9 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.Ed25519Signature;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.OpenProposal;
+import coop.cirrane.ledger.OpenBatch;
+import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.PendingChanges;
@@ -34,13 +31,9 @@ import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** The routes that show proposals before their outcome: dry run, tally and the open list. */
 final class OpenProposalRoutes {
-  /** Bounds the replica thread's work for one page. */
-  private static final int MAX_BATCHES_PER_PAGE = 8;
-
   private static final MemberSignature NO_SIGNATURE =
       new MemberSignature(
           0, 1, List.of(), Ed25519Signature.fromBytes(new byte[Ed25519Signature.LENGTH]));
@@ -110,74 +103,31 @@ final class OpenProposalRoutes {
         keys.size() > 1 ? keys : null);
   }
 
-  private ApiResponse listOpenProposals(ApiRequest request) {
-    long cursor = request.getIndex("from", 0);
-    int pageSize = request.getPageSize();
-    Optional<String> memberId = request.findText("member_id");
-    String type = request.findText("type").orElse(null);
-    String key = request.findText("key").orElse(null);
-    Predicate<Proposal> filter =
-        proposal ->
-            memberId.map(proposal.memberId()::equals).orElse(true) && proposal.hasChange(type, key);
+  private ApiResponse listOpenProposals(ApiRequest request) throws InterruptedException {
+    OpenProposalSearch search = new OpenProposalSearch(request);
     gateway.awaitBarrier();
-    return ApiResponse.createJson(
-        gateway.readState(state -> readOpenPage(state, cursor, pageSize, filter)));
+    List<OpenBatch> batches = gateway.readState(search::listBatches);
+    return gateway.runQuery(request, () -> ApiResponse.createJson(search.readPage(batches)));
   }
 
-  /** A cursor is the opening height times the greatest batch size, plus the position. */
-  private static OpenProposalList readOpenPage(
-      LedgerState state, long cursor, int pageSize, Predicate<Proposal> filter) {
-    if (state.hasQueuedWork()) {
-      throw createEpochChangeError();
-    }
-    List<OpenProposalList.Item> items = new ArrayList<>();
-    long valueByteCount = 0;
-    List<Batch> batches =
-        state.getBatches().stream()
-            .filter(
-                batch ->
-                    batch.hasOpenProposals()
-                        && batch.openingHeader().height() >= cursor / Limits.MAX_BATCH_SIZE)
-            .limit(MAX_BATCHES_PER_PAGE + 1)
-            .toList();
-    for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
-      Batch batch = batches.get(batchIndex);
-      long firstCursor = batch.openingHeader().height() * Limits.MAX_BATCH_SIZE;
-      for (int position = (int) Math.max(0, cursor - firstCursor);
-          position < batch.size();
-          position++) {
-        if (items.size() == pageSize
-            || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES
-            || batchIndex == MAX_BATCHES_PER_PAGE) {
-          return new OpenProposalList(items, firstCursor + position);
-        }
-        SignedProposal signed = batch.proposals().get(position);
-        if (!batch.isDecided(position) && filter.test(signed.proposal())) {
-          items.add(new OpenProposalList.Item(signed.id(), signed));
-          valueByteCount += signed.proposal().valueByteCount();
-        }
-      }
-    }
-    return new OpenProposalList(items, null);
-  }
+  /** Where an open proposal is, in the epoch that counts its ballots. */
+  private record OpenLocation(Epoch epoch, OpenBatch batch, int position) {}
 
-  private static ApiException createEpochChangeError() {
-    return new ApiException(
-        ErrorCode.UNAVAILABLE, "the open proposals are being carried over into a new epoch");
-  }
-
-  /** What the replica thread copies out of a batch. */
-  private record OpenBatch(
-      Epoch epoch, BlockHeader header, List<SignedProposal> proposals, int position) {}
-
-  private ApiResponse getTally(ApiRequest request) {
+  private ApiResponse getTally(ApiRequest request) throws InterruptedException {
     Digest proposalId = request.getDigest("proposal_id");
     long knownEpoch = request.getKnownEpoch();
     gateway.awaitBarrier();
-    Optional<OpenBatch> open = gateway.readState(state -> findOpenBatch(state, proposalId));
-    if (open.isPresent()) {
-      return ApiResponse.createJson(createOpenTally(open.get(), knownEpoch));
-    }
+    Optional<OpenLocation> open = gateway.readState(state -> findOpenLocation(state, proposalId));
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                open.isPresent()
+                    ? createOpenTally(open.get(), knownEpoch)
+                    : createFinalTally(proposalId, knownEpoch)));
+  }
+
+  private TallyResponse createFinalTally(Digest proposalId, long knownEpoch) {
     long ledgerIndex =
         archive
             .findDecisionIndex(proposalId)
@@ -194,48 +144,49 @@ final class OpenProposalRoutes {
         BallotColumn.count(
                 epoch.snapshot(), receipt.ballots(), (Entry.Decision) receipt.entry().content())
             .choicesByNode();
-    return ApiResponse.createJson(
-        new TallyResponse(
-            Tally.create(
-                epoch,
-                receipt.proposal(),
-                receipt.entry(),
+    return new TallyResponse(
+        Tally.create(
+            epoch,
+            receipt.proposal(),
+            receipt.entry(),
+            counted,
+            LateBallot.addLateChoices(
                 counted,
-                LateBallot.addLateChoices(
-                    counted,
-                    epoch.snapshot(),
-                    (Entry.Decision) receipt.entry().content(),
-                    lateBallots,
-                    number -> archive.findEpoch(number).orElseThrow())),
-            receipt,
-            null,
-            lateBallots));
+                epoch.snapshot(),
+                (Entry.Decision) receipt.entry().content(),
+                lateBallots,
+                number -> archive.findEpoch(number).orElseThrow())),
+        receipt,
+        null,
+        lateBallots);
   }
 
-  private Optional<OpenBatch> findOpenBatch(LedgerState state, Digest proposalId) {
-    Optional<OpenProposal> open = state.findOpenProposal(proposalId);
+  private Optional<OpenLocation> findOpenLocation(LedgerState state, Digest proposalId) {
+    Optional<OpenPosition> open = state.findOpenPosition(proposalId);
     if (open.isEmpty() && state.ledgerSize() > archive.getLedgerSize()) {
       throw new HistoryUnavailableException("this node is catching up");
     }
     return open.map(
-        found -> {
-          Batch batch = found.batch().orElseThrow(OpenProposalRoutes::createEpochChangeError);
-          return new OpenBatch(
-              state.epoch(), batch.openingHeader(), batch.proposals(), found.position());
-        });
+        found ->
+            new OpenLocation(
+                state.epoch(),
+                state.listOpenBatches(found.openingHeight(), false, 1).getFirst(),
+                found.position()));
   }
 
-  private TallyResponse createOpenTally(OpenBatch batch, long knownEpoch) {
-    int position = batch.position();
+  private TallyResponse createOpenTally(OpenLocation location, long knownEpoch) {
+    int position = location.position();
+    long epochNumber = location.epoch().number();
+    BlockHeader header = location.batch().openingHeader();
+    List<SignedProposal> proposals = OpenProposalSearch.readProposals(location.batch());
     OpenBallots ballots =
         new OpenBallots(
-            batch.proposals().get(position),
-            batch.header(),
+            proposals.get(position),
+            header,
             position,
-            new MerkleTree(Lists.transform(batch.proposals(), SignedProposal::id))
-                .proveInclusion(position),
-            archive.readBallots(batch.header(), batch.epoch().number(), position),
-            LedgerRoutes.readTransitions(archive, knownEpoch, batch.epoch().number()));
-    return new TallyResponse(ballots.toTally(batch.epoch()), null, ballots, List.of());
+            new MerkleTree(Lists.transform(proposals, SignedProposal::id)).proveInclusion(position),
+            archive.readBallots(header, epochNumber, position),
+            LedgerRoutes.readTransitions(archive, knownEpoch, epochNumber));
+    return new TallyResponse(ballots.toTally(location.epoch()), null, ballots, List.of());
   }
 }

@@ -285,6 +285,23 @@ public final class DiskLedgerStore implements LedgerStore {
             findArchivedBlock(height).map(ArchivedBlock::block).map(visitor::test).orElse(true));
   }
 
+  /** Reports no damage: the caller then reads the whole block, which does. */
+  @Override
+  public Optional<byte[]> findProposalBytes(long height, int offset, int byteCount) {
+    try {
+      byte[] prefix =
+          manifest.holdsBlock(height)
+              ? log.readPart(height, 0, ArchivedBlock.MAX_PREFIX_BYTES)
+              : null;
+      return prefix == null
+          ? Optional.empty()
+          : Optional.ofNullable(
+              log.readPart(height, ArchivedBlock.findProposalsOffset(prefix) + offset, byteCount));
+    } catch (IOException | IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
   Optional<ArchivedBlock> findArchivedBlock(long height) {
     return manifest.holdsBlock(height) ? blocks.find(height) : Optional.empty();
   }

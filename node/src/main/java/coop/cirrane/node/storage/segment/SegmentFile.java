@@ -123,6 +123,14 @@ public final class SegmentFile implements Closeable {
     return checksum == header.getInt(0) ? payload : null;
   }
 
+  byte @Nullable [] readPayloadPart(long offset, int startOffset, int byteCount)
+      throws IOException {
+    long partOffset = offset + FRAME_HEADER_BYTES + startOffset;
+    return offset < 0
+        ? null
+        : readBytes(partOffset, Math.clamp(file.length() - partOffset, 0, byteCount)).array();
+  }
+
   /**
    * The intact frames of a file.
    *

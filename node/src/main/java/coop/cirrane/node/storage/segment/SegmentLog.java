@@ -59,6 +59,24 @@ public final class SegmentLog implements Closeable {
 
   /** Returns the record of {@code height}, or null if it is absent or damaged. */
   public byte @Nullable [] read(long height) throws IOException {
+    return readFrame(height, (file, offset) -> file.readPayload(offset, height));
+  }
+
+  /**
+   * Returns a part of a record without checking its checksum, or null if the record is missing. The
+   * part is shorter where the file ends.
+   */
+  public byte @Nullable [] readPart(long height, int startOffset, int byteCount)
+      throws IOException {
+    return readFrame(
+        height, (file, offset) -> file.readPayloadPart(offset, startOffset, byteCount));
+  }
+
+  private interface FrameReader {
+    byte @Nullable [] read(SegmentFile file, long frameOffset) throws IOException;
+  }
+
+  private byte @Nullable [] readFrame(long height, FrameReader reader) throws IOException {
     Map.Entry<Long, Path> entry;
     OptionalInt openOffset = OptionalInt.empty();
     synchronized (this) {
@@ -73,8 +91,8 @@ public final class SegmentLog implements Closeable {
       }
     }
     try (SegmentFile file = new SegmentFile(entry.getValue(), entry.getKey())) {
-      return file.readPayload(
-          openOffset.isPresent() ? openOffset.getAsInt() : file.readSealedOffset(height), height);
+      return reader.read(
+          file, openOffset.isPresent() ? openOffset.getAsInt() : file.readSealedOffset(height));
     } catch (FileNotFoundException e) {
       if (Files.exists(entry.getValue())) {
         throw e;
