@@ -50,7 +50,8 @@ public final class Network {
   private final boolean encodesMessages;
   private final Map<String, List<SimulatedNode>> nodesById = new HashMap<>();
   private final List<long[]> lastArrivalsUs = new ArrayList<>();
-  private Conditions conditions = Conditions.RELIABLE;
+  private final Map<SimulatedNode, Integer> sendDelaysMs = new HashMap<>();
+private Conditions conditions = Conditions.RELIABLE;
   private Filter filter = (_, _, _) -> true;
 
   Network(EventQueue events, Trace trace, SplittableRandom random, boolean encodesMessages) {
@@ -68,6 +69,11 @@ public final class Network {
   public void setConditions(Conditions conditions) {
     trace.log("network", conditions::toString);
     this.conditions = conditions;
+  }
+
+  /** Delays everything that {@code node} sends. */
+  public void setSendDelayMs(SimulatedNode node, int delayMs) {
+    sendDelaysMs.put(node, delayMs);
   }
 
   /** Replaces the current filter or partition. */
@@ -143,7 +149,8 @@ public final class Network {
     long arrivalUs =
         departureUs
             + DELAYS_US[sender.getRegionIndex()][receiver.getRegionIndex()]
-            + random.nextInt(JITTER_US);
+            + sendDelaysMs.getOrDefault(sender, 0) * 1_000L
++ random.nextInt(JITTER_US);
     if (drawEvent(conditions.delayProbability())) {
       return arrivalUs + random.nextLong(conditions.maxDelayMs() * 1_000L);
     }

@@ -15,7 +15,8 @@ public final class Processor {
   private boolean isBusy;
   private boolean isPaused;
   private boolean isStopped;
-  private long chargedNs;
+  private int speedPercent = 100;
+private long chargedNs;
   private long totalBusyNs;
   private long signatureCheckCount;
 
@@ -36,8 +37,12 @@ public final class Processor {
     return isPaused;
   }
 
+  void setSpeedPercent(int speedPercent) {
+    this.speedPercent = speedPercent;
+  }
+
   void charge(long costNs) {
-    chargedNs += costNs;
+    chargedNs += costNs * 100 / speedPercent;
   }
 
   void countSignatureChecks(int count) {
@@ -72,7 +77,7 @@ public final class Processor {
   }
 
   private void consumeTime(long costNs, Runnable onDone) {
-    charge(Math.min(costNs, TIME_SLICE_NS));
+    chargedNs += Math.min(costNs, TIME_SLICE_NS);
     schedule(
         0, costNs > TIME_SLICE_NS ? () -> consumeTime(costNs - TIME_SLICE_NS, onDone) : onDone);
   }

@@ -1,5 +1,16 @@
 package coop.cirrane.simulation.command;
 
+import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.byzantine.CombinedBehavior;
+import java.util.Comparator;
+import coop.cirrane.crypto.Ed25519Signer;
+import java.util.stream.IntStream;
+import com.google.common.collect.Lists;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.simulation.cluster.Slowdowns;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.vote.Views;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.Quantiles;
@@ -12,7 +23,6 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.EventQueue;
-import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
@@ -40,6 +50,8 @@ final class LatencyCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final long FAILOVER_MS = 500;
+private static final long START_DELAY_MS = 3_000;
+private static final int FLOOD_NODE_COUNT = 4;
 
   @Parameters(
       paramLabel = "WEIGHTS_CSV",
@@ -79,10 +91,21 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--vote-routing")
   private ReplicaConfig.VoteRouting voteRouting = ReplicaConfig.DEFAULT.voteRouting();
 
-  @Option(
-      names = "--pause-leader",
-      description = "Pauses the leader after a third of the duration.")
-  private boolean pausesLeader;
+  
+
+  @Option(names = "--fault", description = "A fault of honest nodes: ${COMPLETION-CANDIDATES}.")
+  private Fault fault = Fault.NONE;
+
+  @Option(names = "--faulty-percent", description = "The most weight that is Byzantine.")
+  private double faultyPercent;
+
+  @Option(names = "--light", description = "Makes the lightest nodes faulty, not the heaviest.")
+  private boolean areFaultyNodesLight;
+
+  @Option(names = "--behavior", split = ",", description = "What every faulty node does.")
+  private List<BehaviorKind> behaviors = new ArrayList<>(List.of(BehaviorKind.SILENT));
+
+  
 
   @Option(names = "--trace")
   private boolean isTraced;
@@ -91,6 +114,20 @@ final class LatencyCommand implements Callable<Integer> {
     UNANIMOUS,
     BLOCS,
     INDEPENDENT
+  }
+
+  private enum Fault {
+    NONE,
+    /** Pauses the leader after a third of the duration. */
+    PAUSE_LEADER,
+    /** Pauses the three heaviest nodes after a fifth.  */
+    PAUSE_HEAVIEST,
+    /** Gives the three heaviest nodes 40% of their core. */
+    SLOW_HEAVIEST,
+    /** Delays what the heaviest node sends by 500 ms. */
+    DELAY_HEAVIEST,
+    /** One more member submits four times the rate. Its proposals are not reported. */
+    FLOOD
   }
 
   private record Request(SimulatedNode node, String type, long submitTimeUs) {}
@@ -105,7 +142,8 @@ final class LatencyCommand implements Callable<Integer> {
     // The invariants would need memory for every ballot of every node.
     cluster.getInvariants().disable();
     cluster.runUntilReady(TIMEOUT);
-    cluster.advanceTime(Duration.ofSeconds(1));
+    injectFault(cluster);
+ cluster.advanceTime(Duration.ofMillis(START_DELAY_MS));
     cluster.addCommitListener(
         (node, block, head) -> onCommitted(cluster, node, block, head.isPresent()));
     List<SimulatedNode> nodes = cluster.getNodes();
@@ -136,8 +174,8 @@ final class LatencyCommand implements Callable<Integer> {
       cluster.advanceTime(Duration.ofMillis(100));
     }
     System.out.printf(
-        "missing_count %d%nnullified_window_count %d%n",
-        pendingRequests.size(),
+        "missing_count %d%nwindow_count %d%nnullified_window_count %d%n",
+ pendingRequests.size(), Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
         cluster.getActiveNodes().getFirst().getStatus().nullifiedWindowCount());
     pendingRequests.values().forEach(request -> addLatency(request, Double.POSITIVE_INFINITY));
     latenciesMsByType.forEach(
@@ -173,36 +211,97 @@ final class LatencyCommand implements Callable<Integer> {
                   case BLOCS -> VotePattern.BLOCS;
                   case INDEPENDENT -> VotePattern.INDEPENDENT;
                 });
+    List<Integer> weights = rows.stream().map(row -> Integer.parseInt(row[2])).toList();
+    double remainingWeight = faultyPercent * weights.stream().mapToLong(weight -> weight).sum() / 100;
+    Comparator<Integer> order = Comparator.comparing(weights::get);
+    for (int index :
+        IntStream.range(0, weights.size())
+            .boxed()
+            .sorted(areFaultyNodesLight ? order : order.reversed())
+            .toList()) {
+      remainingWeight -= weights.get(index);
+      if (remainingWeight >= 0) {
+        options.setBehavior(
+            index, CombinedBehavior.combine(Lists.transform(behaviors, BehaviorKind::createBehavior)));
+      }
+    }
     return isTraced ? options.setTraceSink(System.out::println) : options;
   }
 
+  private static List<SimulatedNode> listHeaviestNodes(SimulatedCluster cluster, int count) {
+    Snapshot snapshot = cluster.getGenesis().snapshot();
+    return cluster.getNodes().stream()
+        .sorted(Comparator.comparingInt(node -> -snapshot.getWeight(node.getIndex())))
+        .limit(count)
+        .toList();
+  }
+
+  private void injectFault(SimulatedCluster cluster) {
+    List<SimulatedNode> heaviest = listHeaviestNodes(cluster, 3);
+    EventQueue events = cluster.getEvents();
+    switch (fault) {
+      case PAUSE_LEADER -> events.schedule(START_DELAY_MS + durationMs / 3, () -> cluster.getLeader().pause());
+      case PAUSE_HEAVIEST -> events.schedule(START_DELAY_MS + durationMs / 5, () -> heaviest.forEach(SimulatedNode::pause));
+      case SLOW_HEAVIEST -> heaviest.forEach(node -> Slowdowns.setCpuPercent(node, 40));
+      case DELAY_HEAVIEST -> cluster.getNetwork().setSendDelayMs(heaviest.getFirst(), 500);
+      case NONE, FLOOD -> {}
+    }
+  }
+
+  /** Clients submit to honest nodes that the fault leaves at full speed. */
+  private List<SimulatedNode> listEntryNodes(SimulatedCluster cluster) {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getHonestNodes());
+    if (fault == Fault.PAUSE_HEAVIEST || fault == Fault.SLOW_HEAVIEST || fault == Fault.DELAY_HEAVIEST) {
+      nodes.removeAll(listHeaviestNodes(cluster, 3));
+    }
+    return nodes;
+  }
+
+  /** Creates a proposal of the flooding member, or of one of the others. */
+  private static SignedProposal createProposal(SimulatedCluster cluster, String type, boolean isFlood) {
+    SplittableRandom random = cluster.getRandom();
+    int memberIndex = isFlood ? 0 : random.nextInt(1, SimulatedCluster.MEMBER_COUNT);
+    int sizeDraw = random.nextInt(100);
+    int valueLength = random.nextInt(64, sizeDraw < 90 ? 256 : sizeDraw < 99 ? 1_024 : 8_192);
+    Ed25519Signer key = cluster.getMemberKey(memberIndex);
+    return SignedProposal.sign(
+        cluster.getGenesis().ledgerId(),
+        new Proposal(
+            SimulatedCluster.formatMemberId(memberIndex),
+            key.getPublicKey(),
+            type,
+            "key-" + random.nextInt(100_000),
+            '"' + "v".repeat(valueLength) + '"',
+            cluster.getWallTimeMs() + 60_000,
+            Proposal.ANY_VERSION,
+            random.nextLong()),
+        key);
+  }
+
   private void offerLoad(SimulatedCluster cluster) {
-    SimulatedClient client = new SimulatedClient(cluster);
+    List<SimulatedNode> nodes = listEntryNodes(cluster);
     SplittableRandom random = cluster.getRandom();
     EventQueue events = cluster.getEvents();
-    if (pausesLeader) {
-      events.schedule(durationMs / 3, () -> cluster.getLeader().pause());
-    }
+    
     long endTimeUs = events.getTimeUs() + durationMs * 1_000L;
     while (events.getTimeUs() < endTimeUs) {
       events.advanceTo(events.getTimeUs() + (long) (random.nextExponential() * 1e6 / rate));
       // A few nodes take most of the load: the index is log-uniform, which approximates Zipf(1.0).
       SimulatedNode node =
-          cluster.getNode((int) Math.pow(cluster.getNodes().size() + 1, random.nextDouble()) - 1);
+          nodes.get((int) Math.pow(nodes.size() + 1 - FLOOD_NODE_COUNT, random.nextDouble()) - 1);
       SimulatedNode entryNode = node.isRunning() ? node : cluster.getActiveNodes().getLast();
       int typeDraw = random.nextInt(10);
       String type =
           typeDraw < 7
               ? ProposalType.DISPATCH_RULE
               : typeDraw < 9 ? ProposalType.TARIFF_PARAMETER : SimulatedCluster.SUPERMAJORITY_TYPE;
-      int sizeDraw = random.nextInt(100);
-      int valueLength = random.nextInt(64, sizeDraw < 90 ? 256 : sizeDraw < 99 ? 1_024 : 8_192);
-      SignedProposal proposal =
-          client.createProposal(
-              type,
-              "key-" + random.nextInt(100_000),
-              '"' + "v".repeat(valueLength) + '"',
-              Duration.ofSeconds(60));
+      if (fault == Fault.FLOOD) {
+        for (SimulatedNode floodNode : nodes.subList(nodes.size() - 1 - FLOOD_NODE_COUNT, nodes.size() - 1)) {
+          SignedProposal flood = createProposal(cluster, type, true);
+          floodNode.execute(replica -> replica.submitProposal(flood));
+        }
+      }
+      SignedProposal proposal = createProposal(cluster, type, false);
       pendingRequests.put(proposal.id(), new Request(entryNode, type, events.getTimeUs()));
       entryNode.execute(replica -> replica.submitProposal(proposal));
       events.schedule(
