@@ -2,6 +2,7 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.SheetPool;
+import coop.cirrane.consensus.dissemination.BlockGossip;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
@@ -81,6 +82,7 @@ final class EpochInstance {
   private final BlockFetcher fetcher;
   private final Disseminator disseminator;
   private final Relay relay;
+  private final BlockGossip gossip;
   private final Mempool mempool;
   private final SheetPool sheetPool;
   private final LeaderRoute leaderRoute;
@@ -122,7 +124,8 @@ final class EpochInstance {
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     leaderRoute = new LeaderRoute(context, this::getTargets);
-    disseminator = new Disseminator(context, pacemaker);
+    gossip = new BlockGossip(context, certificates, tree);
+    disseminator = new Disseminator(context, pacemaker, gossip);
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
     sheetPool = new SheetPool(context, tree);
@@ -136,12 +139,12 @@ final class EpochInstance {
             context, certificates, tree, voter, pacemaker, mempool, sheetPool, this::onProposed);
     receiver =
         new BlockReceiver(
-            context, certificates, tree, pacemaker, fetcher, relay, leaderRoute, detector);
+            context, certificates, tree, pacemaker, fetcher, relay, gossip, leaderRoute, detector);
     inputMonitor = new InputMonitor(context, certificates, tree, pacemaker, mempool);
     submissions =
         new SubmissionRouter(
             context, certificates, tree, pacemaker, mempool, outbox, leaderRoute, inputMonitor);
-    escalator = new Escalator(context, certificates, pacemaker, outbox, ballotCaster);
+    escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
@@ -152,7 +155,6 @@ final class EpochInstance {
             voter,
             heartbeats,
             fetcher,
-            disseminator,
             ballotCaster,
             outbox,
             inputMonitor);
@@ -213,7 +215,7 @@ final class EpochInstance {
 
   /** Requires a message of this epoch from one of its nodes. */
   void onMessage(int senderIndex, Message message) {
-    disseminator.onMessage(senderIndex);
+
     switch (message) {
       case Message.BlockProposal proposal -> {
         addCertificates(senderIndex, proposal.certificates());
@@ -303,6 +305,7 @@ final class EpochInstance {
   private void onStatus(int senderIndex, Message.Status status) {
     pacemaker.onHeartbeat(senderIndex);
     addCertificates(senderIndex, status.certificates());
+    status.proposal().ifPresent(proposal -> gossip.onAnnouncement(senderIndex, proposal));
     long window = certificates.getCurrentWindow();
     status
         .proposal()
@@ -436,8 +439,9 @@ final class EpochInstance {
   void tick() {
     monitor.tick();
     heartbeats.sendIfDue();
+    gossip.tick();
     outbox.tick();
-    escalator.escalateOverdueInputs();
+    escalator.tick();
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
@@ -456,6 +460,7 @@ final class EpochInstance {
 
   void restartTimers() {
     inputMonitor.restartTimer();
+    escalator.restartTimer();
     pacemaker.restartTimers();
   }
 

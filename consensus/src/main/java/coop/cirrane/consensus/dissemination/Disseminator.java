@@ -1,8 +1,8 @@
 package coop.cirrane.consensus.dissemination;
 
-import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.SignedBlock;
@@ -11,165 +11,125 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Views;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Sends a leader's blocks: directly, or through its {@link RelayTree}. A relay that does not
- * acknowledge its assignment or a block is replaced. Nodes behind a relay that acknowledges and
- * withholds fetch the block from peers.
+ * Sends a leader's blocks: directly, or to a gateway in each zone, which passes them to the view's
+ * {@link RelayTree}. A zone's gateways take turns, and stay for the window, so that their wide-area
+ * connections leave slow start once. A gateway that does not acknowledge is replaced.
  */
 public final class Disseminator {
+  private static final int GATEWAYS_PER_ZONE = 3;
   private static final int MAX_ATTEMPT_COUNT = 3;
-
-  /** Feeding every relay with a smaller block costs the leader less than the extra hop. */
-  private static final int MIN_FED_BLOCK_BYTES = 16 << 10;
 
   private final EpochContext context;
   private final Pacemaker pacemaker;
-  private final RelayTree relayTree;
+  private final BlockGossip gossip;
   private final long[] acknowledgedViews;
-  private Map<Integer, RelayTree.Assignment> sentAssignments = Map.of();
-  private long assignedWindow = -1;
-  private boolean isRedrawDue;
-  private long largeBlockMs = ReplicaContext.NEVER_MS;
 
-  public Disseminator(EpochContext context, Pacemaker pacemaker) {
+  /** By zone and turn, the gateway, or -1 if the zone has too few nodes. */
+  private final int[] gateways;
+
+  private long assignedWindow = -1;
+
+  public Disseminator(EpochContext context, Pacemaker pacemaker, BlockGossip gossip) {
     this.context = context;
     this.pacemaker = pacemaker;
-    relayTree = new RelayTree(context);
+    this.gossip = gossip;
+    gateways = new int[context.schedule.getZones().size() * GATEWAYS_PER_ZONE];
     acknowledgedViews = new long[context.getNodeCount()];
     Arrays.fill(acknowledgedViews, Long.MIN_VALUE);
   }
 
-  public void onMessage(int senderIndex) {
-    relayTree.onMessage(senderIndex);
+  static boolean usesRelays(EpochContext context) {
+    return context.getNodeCount() > context.replica.config().directSendLimit();
   }
 
   public void onAcknowledged(int senderIndex, long view) {
     acknowledgedViews[senderIndex] = Math.max(acknowledgedViews[senderIndex], view);
   }
 
-  /** Sends the blocks that stall through backup relays, and draws new relays for the next block. */
-  public void onStalled(List<Message.BlockProposal> proposals) {
-    isRedrawDue = true;
-    if (!proposals.isEmpty()
-        && Views.getWindow(proposals.getFirst().block().block().view()) == assignedWindow) {
-      List<RelayTree.Group> backups = relayTree.drawBackupRelays(assignedWindow);
-      sendChangedAssignments(proposals.getFirst().block().block().view());
-      proposals.forEach(
-          proposal -> context.send(backups.stream().mapToInt(group -> group.relayIndex), proposal));
-    }
-  }
-
-  /** Assigns relays ahead of a window of this node, so that its first block meets no dead one. */
+  /** Assigns gateways ahead of a window of this node, so that its first block meets no dead one. */
   public void prepareWindow(long window) {
-    if (usesRelays() && window > assignedWindow) {
-      long firstView = Views.getFirstView(window);
-      drawRelays(firstView);
-      superviseRelays(relayTree.getGroups(), firstView, Optional.empty(), 1);
+    if (usesRelays(context) && window > assignedWindow) {
+      assignedWindow = window;
+      Arrays.fill(gateways, -1);
+      for (int slot = 0; slot < gateways.length; slot++) {
+        assignGateway(slot, Views.getFirstView(window));
+        superviseGateway(slot, Views.getFirstView(window) - 1, 1);
+      }
     }
   }
 
   public void disseminate(SignedBlock signed, List<Certificate> justification) {
     Message message = new Message.BlockProposal(context.getEpochNumber(), signed, justification);
-    if (!usesRelays()) {
+    if (!usesRelays(context)) {
       context.send(context.streamPeers(), message);
       return;
     }
     long view = signed.block().view();
-    if (isRedrawDue || Views.getWindow(view) > assignedWindow) {
-      drawRelays(view);
+    prepareWindow(Views.getWindow(view));
+    // One gateway per zone keeps this node's link free. Late blocks are worth more copies.
+    boolean usesAllGateways =
+        gossip.isActive() || signed.block().getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
+    for (int slot = 0; slot < gateways.length; slot++) {
+      int turn = (int) (view % countGateways(slot - slot % GATEWAYS_PER_ZONE));
+      if (gateways[slot] >= 0 && (usesAllGateways || slot % GATEWAYS_PER_ZONE == turn)) {
+        context.send(gateways[slot], message);
+        superviseGateway(slot, view, 1);
+      }
     }
-    if (signed.block().getBodyByteCount() >= MIN_FED_BLOCK_BYTES) {
-      largeBlockMs = context.getNowMs();
-    }
-    // A block that overtook its parent would only make nodes fetch the parent.
-    boolean feedsAllRelays = context.getNowMs() - largeBlockMs > pacemaker.getTimeoutMs();
-    context.send(
-        relayTree.getGroups().stream()
-            .filter(group -> feedsAllRelays || group.parent == null)
-            .mapToInt(group -> group.relayIndex),
-        message);
-    superviseRelays(relayTree.getGroups(), view, Optional.of(message), 1);
+    gossip.onBlockAdded(signed, false);
   }
 
-  private boolean usesRelays() {
-    return context.getNodeCount() > context.replica.config().directSendLimit();
+  private int countGateways(int firstSlot) {
+    return (int)
+        Math.max(
+            1,
+            Arrays.stream(gateways, firstSlot, firstSlot + GATEWAYS_PER_ZONE)
+                .filter(index -> index >= 0)
+                .count());
   }
 
-  private void drawRelays(long view) {
-    if (Views.getWindow(view) != assignedWindow) {
-      assignedWindow = Views.getWindow(view);
-      sentAssignments = Map.of();
+  /** Keeps the slot's gateway if the zone has no other candidate. */
+  private void assignGateway(int slot, long firstView) {
+    int candidate =
+        RelayTree.drawNode(
+            context,
+            context.schedule.getZones().get(slot / GATEWAYS_PER_ZONE),
+            context.replica.host().getRandom(),
+            index ->
+                index != context.selfIndex
+                    && !context.isIgnored(index)
+                    && !Ints.contains(gateways, index));
+    if (candidate >= 0) {
+      gateways[slot] = candidate;
+      NodeSet noNodes = NodeSet.of(context.getNodeCount(), IntStream.empty());
+      context.send(
+          candidate,
+          new Message.RelayAssignment(context.getEpochNumber(), firstView, noNodes, noNodes));
     }
-    relayTree.drawRelays(assignedWindow);
-    if (isRedrawDue || pacemaker.getTimeoutMs() > context.replica.config().viewTimeoutMs()) {
-      relayTree.drawBackupRelays(assignedWindow);
+  }
+
+  /** Replaces the gateway unless it acknowledges {@code view} in time. */
+  private void superviseGateway(int slot, long view, int attempt) {
+    int gateway = gateways[slot];
+    long window = assignedWindow;
+    if (gateway < 0 || attempt > MAX_ATTEMPT_COUNT) {
+      return;
     }
-    isRedrawDue = false;
-    sendChangedAssignments(view);
-  }
-
-  private void sendChangedAssignments(long firstView) {
-    Map<Integer, RelayTree.Assignment> assignments = relayTree.computeAssignments();
-    NodeSet noNodes = NodeSet.of(context.getNodeCount(), IntStream.empty());
-    sentAssignments
-        .keySet()
-        .forEach(
-            relayIndex ->
-                assignments.putIfAbsent(relayIndex, new RelayTree.Assignment(noNodes, noNodes)));
-    assignments.forEach(
-        (relayIndex, assignment) -> {
-          if (!assignment.equals(sentAssignments.get(relayIndex))) {
-            context.send(
-                relayIndex,
-                new Message.RelayAssignment(
-                    context.getEpochNumber(),
-                    firstView,
-                    assignment.relays(),
-                    assignment.targets()));
-          }
-        });
-    sentAssignments = assignments;
-  }
-
-  /** Without a {@code block}, the relays have to acknowledge only their assignments. */
-  private void superviseRelays(
-      List<RelayTree.Group> groups, long view, Optional<Message> block, int attempt) {
-    long expectedView = block.isPresent() ? view : view - 1;
-    Map<RelayTree.Group, Integer> relaysByGroup = Maps.toMap(groups, group -> group.relayIndex);
     context.runLater(
         pacemaker.getTimeoutMs() * 2 / 5,
         () -> {
-          List<RelayTree.Group> lateGroups =
-              groups.stream()
-                  .filter(group -> acknowledgedViews[group.relayIndex] < expectedView)
-                  .toList();
-          if (lateGroups.isEmpty()
-              || attempt > MAX_ATTEMPT_COUNT
-              || Views.getWindow(view) != assignedWindow
-              || (block.isPresent() && isOwnLinkSuspect(lateGroups))) {
-            return;
+          if (window == assignedWindow
+              && gateways[slot] == gateway
+              && acknowledgedViews[gateway] < view) {
+            // The block is not sent again: gossip delivers it, and this node's link may be the
+            // cause.
+            long nextView = Math.min(view + 1, Views.getLastView(window));
+            assignGateway(slot, nextView);
+            superviseGateway(slot, nextView - 1, attempt + 1);
           }
-          // The relay behind a late parent is not at fault.
-          lateGroups.stream()
-              .filter(group -> Objects.equals(relaysByGroup.get(group), group.relayIndex))
-              .filter(group -> group.parent == null || !lateGroups.contains(group.parent))
-              .toList()
-              .forEach(group -> relayTree.replaceRelay(group, assignedWindow));
-          sendChangedAssignments(view);
-          block.ifPresent(
-              message ->
-                  context.send(lateGroups.stream().mapToInt(group -> group.relayIndex), message));
-          superviseRelays(lateGroups, view, block, attempt + 1);
         });
-  }
-
-  /** If this node's own link delays the block, resending would congest it further. */
-  private boolean isOwnLinkSuspect(List<RelayTree.Group> lateGroups) {
-    return 2 * lateGroups.size() > relayTree.getGroups().size();
   }
 }

@@ -10,22 +10,23 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.Views;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** Forwards a leader's blocks as that leader has assigned, up to two groups' worth per view. */
+/**
+ * Forwards one block per view of the current window: as the leader's gateway to the relays of this
+ * node's zone, and as one of those relays to its group.
+ */
 public final class Relay {
-  private static final int MAX_GROUPS_PER_VIEW = 2;
-
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final LeaderRoute leaderRoute;
   private final Availability availability;
-  private final NavigableMap<Long, Message.RelayAssignment> assignmentsByWindow = new TreeMap<>();
-  private final NavigableMap<Long, BitSet> recipientsByView = new TreeMap<>();
+  private final NavigableSet<Long> gatewayWindows = new TreeSet<>();
+  private final NavigableSet<Long> gatewayViews = new TreeSet<>();
+  private final NavigableSet<Long> relayedViews = new TreeSet<>();
 
   public Relay(
       EpochContext context,
@@ -33,64 +34,73 @@ public final class Relay {
       BlockTree tree,
       LeaderRoute leaderRoute,
       Availability availability) {
-    this.availability = availability;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.leaderRoute = leaderRoute;
+    this.availability = availability;
   }
 
   public void onAssignment(int senderIndex, Message.RelayAssignment assignment) {
     long window = Views.getWindow(assignment.firstView());
     long windowOffset = window - certificates.getCurrentWindow();
-    if (windowOffset < 0
-        || windowOffset > Tuning.UPCOMING_WINDOW_COUNT
-        || senderIndex != context.schedule.getLeader(window)
-        || assignment.relays().nodeCount() != context.getNodeCount()
-        || assignment.targets().nodeCount() != context.getNodeCount()
-        || certificates.isLagging()) {
-      return;
+    if (windowOffset >= 0
+        && windowOffset <= Tuning.UPCOMING_WINDOW_COUNT
+        && senderIndex == context.schedule.getLeader(window)) {
+      if (gatewayWindows.add(window)) {
+        // A block can overtake the assignment.
+        tree.getBlocksFrom(assignment.firstView())
+            .forEach(pending -> forwardBlock(pending.signed, true));
+      }
+      acknowledge(senderIndex, assignment.firstView() - 1);
     }
-    assignmentsByWindow.put(window, assignment);
-    // A slow node lets the leader replace it, and forwards until then.
-    if (availability.findDeclineReason().isEmpty()) {
-      context.send(
-          senderIndex, new Message.RelayAck(context.getEpochNumber(), assignment.firstView() - 1));
-    }
-    // A block can overtake the assignment.
-    tree.getBlocksFrom(assignment.firstView()).forEach(pending -> forwardBlock(pending.signed));
   }
 
-  /** Requires a block that its leader signed. Each node is sent one block per view. */
-  public void forwardBlock(SignedBlock signed) {
+  /** A slow node lets the leader replace it, and forwards until then. */
+  private void acknowledge(int leaderIndex, long view) {
+    if (availability.findDeclineReason().isEmpty()) {
+      context.send(leaderIndex, new Message.RelayAck(context.getEpochNumber(), view));
+    }
+  }
+
+  /**
+   * Requires a block that its leader signed and that this node admits.
+   *
+   * @param isFromLeader whether the leader sent it without a request
+   */
+  public void forwardBlock(SignedBlock signed, boolean isFromLeader) {
     BlockHeader header = signed.block().header();
-    Message.RelayAssignment assignment = assignmentsByWindow.get(Views.getWindow(header.view()));
-    if (assignment == null) {
+    long view = header.view();
+    boolean isGateway = isFromLeader && gatewayWindows.contains(Views.getWindow(view));
+    // A leader of few nodes sends its blocks to each of them.
+    if (context.selfIndex < 0
+        || (isFromLeader && !isGateway)
+        || Views.getWindow(view) != certificates.getCurrentWindow()) {
       return;
     }
-    BitSet recipients = recipientsByView.computeIfAbsent(header.view(), _ -> new BitSet());
-    int maxCount =
-        MAX_GROUPS_PER_VIEW
-            * (RelayTree.getGroupSize(context.getNodeCount()) + RelayTree.MAX_FED_RELAY_COUNT);
-    int[] newRecipients =
-        IntStream.concat(
-                assignment.relays().stream(),
-                context.streamPeers().filter(assignment.targets()::contains))
-            .filter(nodeIndex -> nodeIndex != context.selfIndex && !recipients.get(nodeIndex))
-            .limit(maxCount - recipients.cardinality())
-            .toArray();
-    Arrays.stream(newRecipients).forEach(recipients::set);
-    leaderRoute.onBlockRelayed(signed.block().hash(), Arrays.stream(newRecipients));
-    context.send(
-        header.leaderIndex(), new Message.RelayAck(context.getEpochNumber(), header.view()));
-    context.send(
-        Arrays.stream(newRecipients),
-        new Message.BlockProposal(
-            context.getEpochNumber(), signed, certificates.getJustification(header)));
+    RelayTree relays = new RelayTree(context, context.schedule.getZone(context.selfIndex), view);
+    IntStream.Builder builder = IntStream.builder();
+    if (isGateway && gatewayViews.add(view)) {
+      relays.streamRelays().filter(index -> index != context.selfIndex).forEach(builder);
+      acknowledge(header.leaderIndex(), view);
+    }
+    if (relays.isRelay(context.selfIndex) && relayedViews.add(view)) {
+      relays.streamTargets(context.selfIndex).forEach(builder);
+    }
+    int[] recipients = builder.build().toArray();
+    if (recipients.length > 0) {
+      leaderRoute.onBlockRelayed(signed.block().hash(), Arrays.stream(recipients));
+      context.send(
+          Arrays.stream(recipients),
+          new Message.BlockProposal(
+              context.getEpochNumber(), signed, certificates.getJustification(header)));
+    }
   }
 
   public void prune() {
-    recipientsByView.headMap(certificates.getCommittedView()).clear();
-    assignmentsByWindow.headMap(certificates.getCurrentWindow() - 1).clear();
+    long firstView = Views.getFirstView(certificates.getCurrentWindow());
+    gatewayViews.headSet(firstView).clear();
+    relayedViews.headSet(firstView).clear();
+    gatewayWindows.headSet(certificates.getCurrentWindow()).clear();
   }
 }

@@ -47,6 +47,17 @@ public final class Tuning {
   /** Each block costs a collector a message from every node. */
   public static final int NODES_PER_INTERVAL_MS = 10;
 
+  // Dissemination. journal/block-dissemination.md has the measurements.
+
+  /** A smaller block goes to every gateway, since the copies cost the leader's link little. */
+  public static final int SMALL_BLOCK_BYTES = 16 << 10;
+
+  /** How long a node announces blocks after one was late, so that a repeat costs no delay. */
+  public static final long GOSSIP_DURATION_MS = 60_000;
+
+  /** The wait for a relay's copy, or for a source's answer, before a node asks the next source. */
+  public static final long GOSSIP_RETRY_MS = 40;
+
   // Escalation.
 
   /** The inputs that a monitor tries in one step. Most that it holds are in the chain by then. */
@@ -54,6 +65,11 @@ public final class Tuning {
 
   /** Each batch that a block votes on costs every node a tally, so a backlog goes the usual way. */
   public static final int MAX_ESCALATED_BALLOT_COUNT = 8;
+
+  /** A monitor holds one input of this size per node, and the following number of larger ones. */
+  public static final int MAX_COMMON_INPUT_BYTES = 20 << 10;
+
+  public static final int MAX_LARGE_INPUT_COUNT = 64;
 
   /** Limits a node's escalations to 16 Mbit/s. */
   public static final int ESCALATED_BYTES_PER_MS = 2_000;

@@ -54,7 +54,12 @@ public final class InputMonitor {
   }
 
   void addCandidate(int senderIndex, BlockBody candidate) {
-    candidatesBySender.put(senderIndex, candidate);
+    // Few nodes have large inputs, so those are held only while few others are.
+    candidatesBySender.remove(senderIndex);
+    if (candidate.encode().length <= Tuning.MAX_COMMON_INPUT_BYTES
+        || candidatesBySender.size() < Tuning.MAX_LARGE_INPUT_COUNT) {
+      candidatesBySender.put(senderIndex, candidate);
+    }
   }
 
   public boolean hasInput() {

@@ -13,7 +13,7 @@ import coop.cirrane.ledger.LedgerState;
  * Judges an escalated input by offering it to a block that is never built. Monitors and leaders
  * thereby apply the ledger's own rules, whatever the kind of input.
  */
-final class InputTrial {
+public final class InputTrial {
   private InputTrial() {}
 
   /** Returns whether {@code body} is one input whose check needs no pairing, or is evidence. */
@@ -40,7 +40,7 @@ final class InputTrial {
    * Returns whether an honest leader that holds {@code input} adds a block to {@code tip} for it.
    * That block holds the input, or makes it final that a proposal is late.
    */
-  static boolean needsBlock(EpochContext context, LedgerState tip, BlockBody input) {
+  public static boolean needsBlock(EpochContext context, LedgerState tip, BlockBody input) {
     long timestampMs = context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS;
     for (SignedProposal signed : input.proposals()) {
       timestampMs = Math.min(timestampMs, signed.proposal().deadlineMs());

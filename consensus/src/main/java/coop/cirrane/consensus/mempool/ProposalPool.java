@@ -40,6 +40,10 @@ public final class ProposalPool {
   private final SequencedSet<MemberQueue> verificationTurns = new LinkedHashSet<>();
   private final SequencedSet<MemberQueue> blockTurns = new LinkedHashSet<>();
   private final long[] receivedByteCounts;
+
+  /** By sender, the latest deadline among its proposals that were late on arrival. */
+  private final long[] lateDeadlinesMs;
+
   private long receivedByteCount;
   private long verifiedByteCount;
   private int pendingChunkCount;
@@ -52,6 +56,7 @@ public final class ProposalPool {
     this.tree = tree;
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
+    lateDeadlinesMs = new long[context.getNodeCount()];
   }
 
   public boolean hasProposals() {
@@ -60,6 +65,14 @@ public final class ProposalPool {
 
   void addProposals(int senderIndex, List<SignedProposal> proposals) {
     for (SignedProposal signed : proposals) {
+      long deadlineMs = signed.proposal().deadlineMs();
+      if (deadlineMs < context.replica.host().getWallTimeMs()) {
+        // The block for one late proposal makes the refusal of all earlier ones final too.
+        if (deadlineMs <= lateDeadlinesMs[senderIndex]) {
+          continue;
+        }
+        lateDeadlinesMs[senderIndex] = deadlineMs;
+      }
       String memberId = signed.proposal().memberId();
       long senderByteCount = receivedByteCounts[senderIndex];
       boolean isWithinShare = senderByteCount < MAX_QUEUED_BYTES / context.getNodeCount();
@@ -134,6 +147,7 @@ public final class ProposalPool {
     verificationTurns.clear();
     blockTurns.clear();
     Arrays.fill(receivedByteCounts, 0);
+    Arrays.fill(lateDeadlinesMs, 0);
     receivedByteCount = 0;
     verifiedByteCount = 0;
     generation++;

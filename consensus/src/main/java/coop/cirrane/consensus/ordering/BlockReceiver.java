@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.dissemination.BlockGossip;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
@@ -31,6 +32,7 @@ public final class BlockReceiver {
   private final BlockFetcher fetcher;
   private final BlockBudget budget;
   private final Relay relay;
+  private final BlockGossip gossip;
   private final LeaderRoute leaderRoute;
   private final EquivocationDetector detector;
 
@@ -41,6 +43,7 @@ public final class BlockReceiver {
       Pacemaker pacemaker,
       BlockFetcher fetcher,
       Relay relay,
+      BlockGossip gossip,
       LeaderRoute leaderRoute,
       EquivocationDetector detector) {
     this.context = context;
@@ -50,6 +53,7 @@ public final class BlockReceiver {
     this.fetcher = fetcher;
     budget = new BlockBudget(certificates, tree);
     this.relay = relay;
+    this.gossip = gossip;
     this.leaderRoute = leaderRoute;
     this.detector = detector;
   }
@@ -59,8 +63,15 @@ public final class BlockReceiver {
     SignedBlock signed = proposal.block();
     BlockHeader header = signed.block().header();
     long window = Views.getWindow(header.view());
-    if (header.view() <= certificates.getCommittedView()
-        || tree.find(signed.block().hash()) != null) {
+    boolean isRequested =
+        gossip.onBlockMessage(senderIndex, header.view())
+            || fetcher.isRequested(signed.block().hash());
+    boolean isFromLeader = senderIndex == header.leaderIndex() && !isRequested;
+    PendingBlock known = tree.find(signed.block().hash());
+    if (known != null && isFromLeader) {
+      relay.forwardBlock(known.signed, true); // A gateway can get another gateway's copy first.
+    }
+    if (known != null || header.view() <= certificates.getCommittedView()) {
       return;
     }
     if (!VotingRules.isSignedByLeader(
@@ -71,7 +82,7 @@ public final class BlockReceiver {
     }
     long currentWindow = certificates.getCurrentWindow();
     if (window <= currentWindow + 1) {
-      relay.forwardBlock(signed);
+
       detector.addVote(header.leaderIndex(), signed.toClaim());
     }
     long leadStartView =
@@ -85,13 +96,15 @@ public final class BlockReceiver {
     if ((isExpected || fetcher.isRequested(signed.block().hash()))
         && budget.hasSpace(signed.block())) {
       pacemaker.onHeartbeat(header.leaderIndex());
+      relay.forwardBlock(signed, isFromLeader);
       PendingBlock pending = PendingBlock.createReceived(signed);
-      if (senderIndex != header.leaderIndex() && !fetcher.isRequested(pending.hash())) {
+      if (senderIndex != header.leaderIndex() && !isRequested) {
         leaderRoute.onBlockReceived(pending.block(), senderIndex);
       }
       tree.add(pending);
       budget.evictExcessBlocks();
       fetcher.onBlockReceived(senderIndex, pending);
+      gossip.onBlockAdded(signed, isRequested);
     }
   }
 }

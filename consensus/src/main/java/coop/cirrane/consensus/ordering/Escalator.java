@@ -4,16 +4,22 @@ import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.InputTrial;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sends this node's overdue inputs to the monitors. Each monitor gets one, and different monitors
@@ -22,27 +28,86 @@ import java.util.stream.IntStream;
 public final class Escalator {
   private final EpochContext context;
   private final CertificateStore certificates;
+  private final BlockTree tree;
   private final Pacemaker pacemaker;
+  private final Voter voter;
   private final Outbox outbox;
   private final BallotCaster ballotCaster;
+
+  /** Since when the leader has had this node's inputs, and space for them. */
+  private long leaderAbleMs;
+
+  private long window = -1;
   private long dueMs = ReplicaContext.NEVER_MS;
 
   public Escalator(
       EpochContext context,
       CertificateStore certificates,
+      BlockTree tree,
       Pacemaker pacemaker,
+      Voter voter,
       Outbox outbox,
       BallotCaster ballotCaster) {
     this.context = context;
     this.certificates = certificates;
+    this.tree = tree;
     this.pacemaker = pacemaker;
+    this.voter = voter;
     this.outbox = outbox;
     this.ballotCaster = ballotCaster;
   }
 
-  public void escalateOverdueInputs() {
+  /** Starts the leader's time again, after a time in which this node could not observe it. */
+  public void restartTimer() {
+    window = -1;
+  }
+
+  public void tick() {
+    if (!certificates.isLagging() && context.selfIndex >= 0) {
+      escalateOverdueInputs();
+      nullifyIfInputsAreOmitted();
+    }
+  }
+
+  /**
+   * Monitors test the leader with a sample, so it could serve them and omit the rest. If it omits
+   * the inputs of a third of the weight, the votes of their holders end its window.
+   */
+  private void nullifyIfInputsAreOmitted() {
     long nowMs = context.getNowMs();
-    if (nowMs < dueMs || certificates.isLagging() || context.selfIndex < 0) {
+    if (window != certificates.getCurrentWindow() || isLeaderBusy()) {
+      window = certificates.getCurrentWindow();
+      leaderAbleMs = nowMs;
+    }
+    if (nowMs - leaderAbleMs < pacemaker.getTimeoutMs() || voter.hasNullifiedCurrentWindow()) {
+      return;
+    }
+    long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs() - pacemaker.getTimeoutMs();
+    if (Stream.concat(
+            outbox.listOverdueInputs(sentBeforeMs).stream()
+                .filter(input -> !input.proposals().isEmpty())
+                .limit(1),
+            ballotCaster.listOverdueInputs(sentBeforeMs, 1).stream())
+        .anyMatch(input -> InputTrial.needsBlock(context, tree.getTipState(), input))) {
+      pacemaker.onInputOmitted();
+      voter.nullifyAndBroadcast();
+    }
+  }
+
+  /** A leader whose blocks are half full may have a backlog. */
+  private boolean isLeaderBusy() {
+    LedgerState tip = tree.getTipState();
+    PendingBlock block = tree.find(tip.blockHash());
+    return tip.hasQueuedWork()
+        || tip.view() < certificates.getNotarizedView()
+        || (block != null
+            && (block.header().batchSize() >= Tuning.MAX_BLOCK_PROPOSAL_COUNT / 2
+                || block.block().getBodyByteCount() >= Limits.MAX_BODY_BYTES / 2));
+  }
+
+  private void escalateOverdueInputs() {
+    long nowMs = context.getNowMs();
+    if (nowMs < dueMs) {
       return;
     }
     long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();

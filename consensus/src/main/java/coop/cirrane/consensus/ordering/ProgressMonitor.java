@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.ballot.BallotCaster;
-import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -26,7 +25,7 @@ public final class ProgressMonitor {
   private final Voter voter;
   private final Heartbeats heartbeats;
   private final BlockFetcher fetcher;
-  private final Disseminator disseminator;
+
   private final BallotCaster ballotCaster;
   private final Outbox outbox;
   private final InputMonitor inputMonitor;
@@ -40,7 +39,6 @@ public final class ProgressMonitor {
       Voter voter,
       Heartbeats heartbeats,
       BlockFetcher fetcher,
-      Disseminator disseminator,
       BallotCaster ballotCaster,
       Outbox outbox,
       InputMonitor inputMonitor) {
@@ -52,7 +50,7 @@ public final class ProgressMonitor {
     this.heartbeats = heartbeats;
     this.inputMonitor = inputMonitor;
     this.fetcher = fetcher;
-    this.disseminator = disseminator;
+
     this.ballotCaster = ballotCaster;
     this.outbox = outbox;
   }
@@ -79,15 +77,7 @@ public final class ProgressMonitor {
     if (pacemaker.getWaitMs() >= timeoutMs / 2 && nowMs - stallHandledMs >= timeoutMs) {
       stallHandledMs = nowMs;
       if (isLeader) {
-        disseminator.onStalled(
-            tree.getCandidates().stream()
-                .map(
-                    pending ->
-                        new Message.BlockProposal(
-                            context.getEpochNumber(),
-                            pending.signed,
-                            certificates.getJustification(pending.header())))
-                .toList());
+
         heartbeats.onStalled();
       } else if (certificates.getNotarizedView() > certificates.getFinalizedView()
           || voter.hasNullifiedCurrentWindow()) {

@@ -76,12 +76,11 @@ final class VoteRoutes {
     return isBackup ? context.streamPeers() : IntStream.empty();
   }
 
-  /** The leader comes first, since its pipeline waits for certificates. */
+  /** The leaders come first and get it from every zone, since the next block waits for it. */
   private IntStream streamZonePeers(long window) {
     Schedule.Zone zone = schedule.getZone(context.selfIndex);
     return IntStream.concat(
-            IntStream.of(schedule.getLeader(window))
-                .filter(leader -> schedule.getZone(leader).equals(zone)),
+            IntStream.of(schedule.getLeader(window), schedule.getLeader(window + 1)),
             Arrays.stream(zone.nodesByWeight()))
         .filter(nodeIndex -> !isSelf(nodeIndex));
   }

@@ -138,9 +138,11 @@ public final class Voter {
     }
   }
 
-  /** Like {@link #nullify}, for a cause that most nodes cannot see. They all get the vote. */
+  /** Like {@link #nullify}, for a cause that most nodes cannot see. A monitor sends it to all. */
   void nullifyAndBroadcast() {
-    broadcastWindow = certificates.getCurrentWindow();
+    if (context.schedule.isMonitor(context.selfIndex)) {
+      broadcastWindow = certificates.getCurrentWindow();
+    }
     nullify();
   }
 

@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +33,12 @@ public final class Schedule {
 
   /** Nodes that are near each other: one region, or all of the lightest regions of many. */
   public record Zone(int[] nodesByWeight, WeightedSampler roleSampler) {}
+
+  /** What a generator draws. */
+  public enum Purpose {
+    RELAYS,
+    GOSSIP_SOURCES
+  }
 
   private final EpochId epochId;
   private final Snapshot snapshot;
@@ -169,8 +177,7 @@ public final class Schedule {
 
   /**
    * Returns the smallest commit quorum if it has few of the nodes, and otherwise none. Most
-   * collectors and relays can then be faulty, so these nodes get certificates and blocks on further
-   * paths.
+   * collectors can then be faulty, so each of them sends its certificate to these nodes.
    */
   public IntStream streamQuorumNodes() {
     return Arrays.stream(quorumNodes);
@@ -186,6 +193,18 @@ public final class Schedule {
 
   public Zone getZone(int nodeIndex) {
     return zones.get(zoneIndexes[nodeIndex]);
+  }
+
+  /** Returns a sampler of all nodes by weight, with each capped at a percentage of the total. */
+  public WeightedSampler createCappedSampler(int maxPercent) {
+    long maxWeight = Math.ceilDiv(snapshot.totalWeight() * maxPercent, 100);
+    return new WeightedSampler(
+        nodesByWeight, index -> Math.min(snapshot.getWeight(index), maxWeight));
+  }
+
+  /** Returns a generator that is the same on every node. */
+  public RandomGenerator createGenerator(Purpose purpose, long number) {
+    return new SplittableRandom(draw(VoteKind.PROPOSE, number, 1 + purpose.ordinal()));
   }
 
   private long draw(VoteKind kind, long viewOrWindow, int drawIndex) {

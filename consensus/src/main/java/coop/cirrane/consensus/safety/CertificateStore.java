@@ -172,10 +172,13 @@ public final class CertificateStore {
   }
 
   /**
-   * Returns the certificates that travel with a block: those for the parent of a window's first.
+   * Returns the certificates that travel with a block: those for the parent of a window's first,
+   * and otherwise the highest notarization, which a zone's collectors may have withheld.
    */
   public List<Certificate> getJustification(BlockHeader header) {
-    return Views.isWindowStart(header.view()) ? getJustification(header.parentView()) : List.of();
+    return Views.isWindowStart(header.view())
+        ? getJustification(header.parentView())
+        : findHighestNotarization().stream().toList();
   }
 
   /** Returns the notarization of {@code parentView} and the first of the later nullifications. */

@@ -149,7 +149,8 @@ class CertificateStoreTest {
     assertEquals(
         List.of(parent, skipped),
         store.getJustification(fixture.forgeBlock(64, 31, HASH, 0).header()));
-    assertEquals(List.of(), store.getJustification(fixture.forgeBlock(65, 64, HASH, 0).header()));
+    assertEquals(
+        List.of(highest), store.getJustification(fixture.forgeBlock(65, 64, HASH, 0).header()));
     assertEquals(List.of(parent, skipped, highest), store.getCertificatesFrom(31));
   }
 

@@ -51,7 +51,7 @@ public final class Network {
   private final Map<String, List<SimulatedNode>> nodesById = new HashMap<>();
   private final List<long[]> lastArrivalsUs = new ArrayList<>();
   private final Map<SimulatedNode, Integer> sendDelaysMs = new HashMap<>();
-private Conditions conditions = Conditions.RELIABLE;
+  private Conditions conditions = Conditions.RELIABLE;
   private Filter filter = (_, _, _) -> true;
 
   Network(EventQueue events, Trace trace, SplittableRandom random, boolean encodesMessages) {
@@ -150,7 +150,7 @@ private Conditions conditions = Conditions.RELIABLE;
         departureUs
             + DELAYS_US[sender.getRegionIndex()][receiver.getRegionIndex()]
             + sendDelaysMs.getOrDefault(sender, 0) * 1_000L
-+ random.nextInt(JITTER_US);
+            + random.nextInt(JITTER_US);
     if (drawEvent(conditions.delayProbability())) {
       return arrivalUs + random.nextLong(conditions.maxDelayMs() * 1_000L);
     }

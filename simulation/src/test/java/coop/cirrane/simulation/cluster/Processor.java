@@ -16,7 +16,7 @@ public final class Processor {
   private boolean isPaused;
   private boolean isStopped;
   private int speedPercent = 100;
-private long chargedNs;
+  private long chargedNs;
   private long totalBusyNs;
   private long signatureCheckCount;
 

@@ -1,36 +1,34 @@
 package coop.cirrane.simulation.command;
 
-import coop.cirrane.simulation.byzantine.BehaviorKind;
-import coop.cirrane.simulation.byzantine.CombinedBehavior;
-import java.util.Comparator;
-import coop.cirrane.crypto.Ed25519Signer;
-import java.util.stream.IntStream;
-import com.google.common.collect.Lists;
-import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.simulation.cluster.Slowdowns;
-import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.vote.Views;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.byzantine.CombinedBehavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.EventQueue;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.Slowdowns;
 import coop.cirrane.simulation.cluster.VotePattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +36,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,8 +49,8 @@ final class LatencyCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final long FAILOVER_MS = 500;
-private static final long START_DELAY_MS = 3_000;
-private static final int FLOOD_NODE_COUNT = 4;
+  private static final long START_DELAY_MS = 3_000;
+  private static final int FLOOD_NODE_COUNT = 4;
 
   @Parameters(
       paramLabel = "WEIGHTS_CSV",
@@ -91,8 +90,6 @@ private static final int FLOOD_NODE_COUNT = 4;
   @Option(names = "--vote-routing")
   private ReplicaConfig.VoteRouting voteRouting = ReplicaConfig.DEFAULT.voteRouting();
 
-  
-
   @Option(names = "--fault", description = "A fault of honest nodes: ${COMPLETION-CANDIDATES}.")
   private Fault fault = Fault.NONE;
 
@@ -104,8 +101,6 @@ private static final int FLOOD_NODE_COUNT = 4;
 
   @Option(names = "--behavior", split = ",", description = "What every faulty node does.")
   private List<BehaviorKind> behaviors = new ArrayList<>(List.of(BehaviorKind.SILENT));
-
-  
 
   @Option(names = "--trace")
   private boolean isTraced;
@@ -120,7 +115,7 @@ private static final int FLOOD_NODE_COUNT = 4;
     NONE,
     /** Pauses the leader after a third of the duration. */
     PAUSE_LEADER,
-    /** Pauses the three heaviest nodes after a fifth.  */
+    /** Pauses the three heaviest nodes after a fifth. */
     PAUSE_HEAVIEST,
     /** Gives the three heaviest nodes 40% of their core. */
     SLOW_HEAVIEST,
@@ -143,7 +138,7 @@ private static final int FLOOD_NODE_COUNT = 4;
     cluster.getInvariants().disable();
     cluster.runUntilReady(TIMEOUT);
     injectFault(cluster);
- cluster.advanceTime(Duration.ofMillis(START_DELAY_MS));
+    cluster.advanceTime(Duration.ofMillis(START_DELAY_MS));
     cluster.addCommitListener(
         (node, block, head) -> onCommitted(cluster, node, block, head.isPresent()));
     List<SimulatedNode> nodes = cluster.getNodes();
@@ -175,7 +170,8 @@ private static final int FLOOD_NODE_COUNT = 4;
     }
     System.out.printf(
         "missing_count %d%nwindow_count %d%nnullified_window_count %d%n",
- pendingRequests.size(), Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
+        pendingRequests.size(),
+        Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
         cluster.getActiveNodes().getFirst().getStatus().nullifiedWindowCount());
     pendingRequests.values().forEach(request -> addLatency(request, Double.POSITIVE_INFINITY));
     latenciesMsByType.forEach(
@@ -212,7 +208,8 @@ private static final int FLOOD_NODE_COUNT = 4;
                   case INDEPENDENT -> VotePattern.INDEPENDENT;
                 });
     List<Integer> weights = rows.stream().map(row -> Integer.parseInt(row[2])).toList();
-    double remainingWeight = faultyPercent * weights.stream().mapToLong(weight -> weight).sum() / 100;
+    double remainingWeight =
+        faultyPercent * weights.stream().mapToLong(weight -> weight).sum() / 100;
     Comparator<Integer> order = Comparator.comparing(weights::get);
     for (int index :
         IntStream.range(0, weights.size())
@@ -222,7 +219,8 @@ private static final int FLOOD_NODE_COUNT = 4;
       remainingWeight -= weights.get(index);
       if (remainingWeight >= 0) {
         options.setBehavior(
-            index, CombinedBehavior.combine(Lists.transform(behaviors, BehaviorKind::createBehavior)));
+            index,
+            CombinedBehavior.combine(Lists.transform(behaviors, BehaviorKind::createBehavior)));
       }
     }
     return isTraced ? options.setTraceSink(System.out::println) : options;
@@ -240,8 +238,11 @@ private static final int FLOOD_NODE_COUNT = 4;
     List<SimulatedNode> heaviest = listHeaviestNodes(cluster, 3);
     EventQueue events = cluster.getEvents();
     switch (fault) {
-      case PAUSE_LEADER -> events.schedule(START_DELAY_MS + durationMs / 3, () -> cluster.getLeader().pause());
-      case PAUSE_HEAVIEST -> events.schedule(START_DELAY_MS + durationMs / 5, () -> heaviest.forEach(SimulatedNode::pause));
+      case PAUSE_LEADER ->
+          events.schedule(START_DELAY_MS + durationMs / 3, () -> cluster.getLeader().pause());
+      case PAUSE_HEAVIEST ->
+          events.schedule(
+              START_DELAY_MS + durationMs / 5, () -> heaviest.forEach(SimulatedNode::pause));
       case SLOW_HEAVIEST -> heaviest.forEach(node -> Slowdowns.setCpuPercent(node, 40));
       case DELAY_HEAVIEST -> cluster.getNetwork().setSendDelayMs(heaviest.getFirst(), 500);
       case NONE, FLOOD -> {}
@@ -251,14 +252,17 @@ private static final int FLOOD_NODE_COUNT = 4;
   /** Clients submit to honest nodes that the fault leaves at full speed. */
   private List<SimulatedNode> listEntryNodes(SimulatedCluster cluster) {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getHonestNodes());
-    if (fault == Fault.PAUSE_HEAVIEST || fault == Fault.SLOW_HEAVIEST || fault == Fault.DELAY_HEAVIEST) {
+    if (fault == Fault.PAUSE_HEAVIEST
+        || fault == Fault.SLOW_HEAVIEST
+        || fault == Fault.DELAY_HEAVIEST) {
       nodes.removeAll(listHeaviestNodes(cluster, 3));
     }
     return nodes;
   }
 
   /** Creates a proposal of the flooding member, or of one of the others. */
-  private static SignedProposal createProposal(SimulatedCluster cluster, String type, boolean isFlood) {
+  private static SignedProposal createProposal(
+      SimulatedCluster cluster, String type, boolean isFlood) {
     SplittableRandom random = cluster.getRandom();
     int memberIndex = isFlood ? 0 : random.nextInt(1, SimulatedCluster.MEMBER_COUNT);
     int sizeDraw = random.nextInt(100);
@@ -282,7 +286,7 @@ private static final int FLOOD_NODE_COUNT = 4;
     List<SimulatedNode> nodes = listEntryNodes(cluster);
     SplittableRandom random = cluster.getRandom();
     EventQueue events = cluster.getEvents();
-    
+
     long endTimeUs = events.getTimeUs() + durationMs * 1_000L;
     while (events.getTimeUs() < endTimeUs) {
       events.advanceTo(events.getTimeUs() + (long) (random.nextExponential() * 1e6 / rate));
@@ -296,7 +300,8 @@ private static final int FLOOD_NODE_COUNT = 4;
               ? ProposalType.DISPATCH_RULE
               : typeDraw < 9 ? ProposalType.TARIFF_PARAMETER : SimulatedCluster.SUPERMAJORITY_TYPE;
       if (fault == Fault.FLOOD) {
-        for (SimulatedNode floodNode : nodes.subList(nodes.size() - 1 - FLOOD_NODE_COUNT, nodes.size() - 1)) {
+        for (SimulatedNode floodNode :
+            nodes.subList(nodes.size() - 1 - FLOOD_NODE_COUNT, nodes.size() - 1)) {
           SignedProposal flood = createProposal(cluster, type, true);
           floodNode.execute(replica -> replica.submitProposal(flood));
         }
