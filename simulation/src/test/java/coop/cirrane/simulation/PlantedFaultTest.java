@@ -2,138 +2,164 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
- * Shows that the random scenarios and invariants can fail. Each test changes one method in a
- * private copy of the classes, and expects a safety violation from the seeds that pass without the
- * change.
+ * Shows that the random scenarios and invariants can fail. Each test changes a few methods in a
+ * private copy of the classes, and expects a violation from seeds that pass without the change.
  */
-class PlantedFaultTest {
+public class PlantedFaultTest {
   private static final int MAX_SEED_COUNT = 500;
+  private static final int NODE_COUNT = 4;
+
+  /** Only a timely run checks these. */
+  private static final String TIMELY_KINDS = ".*(DELAY|LOST_WINDOW|IDLE_WRITES|UNSAFE_RESUME).*";
+
+  private final PatchingClassLoader classLoader = new PatchingClassLoader();
 
   @Test
   void countingBallotsOfAnOldEpochIsCaught() {
-    assertCaught(
-        "WRONG_OUTCOME",
-        "ledger.state.StateRoot",
-        "boundaryHeight",
-        replaceBody(code -> code.lconst_0().lreturn()));
+    patch(
+        "ledger.state.StateRoot", "boundaryHeight", replaceBody(code -> code.lconst_0().lreturn()));
+    assertCaught("WRONG_OUTCOME");
   }
 
   @Test
   void aCommitQuorumOneUnitTooSmallIsCaught() {
-    assertCaught(
-        "INVALID_HEAD|FORK", "core.epoch.Quorums", "computeCommitQuorum", decrementResult());
+    patch("core.epoch.Quorums", "computeCommitQuorum", decrementResult());
+    assertCaught("INVALID_HEAD|FORK");
   }
 
   @Test
   void aThresholdOneUnitTooSmallIsCaught() {
-    assertCaught("WRONG_OUTCOME", "core.epoch.Quorums", "computeRequiredWeight", decrementResult());
+    patch("core.epoch.Quorums", "computeRequiredWeight", decrementResult());
+    assertCaught("WRONG_OUTCOME");
   }
 
   @Test
   void aMissingReadBarrierIsCaught() {
-    assertCaught(
-        "STALE_READ",
-        "consensus.read.ReadBarriers",
-        "isSatisfied",
-        replaceBody(code -> code.iconst_1().ireturn()));
-  }
-
-  @Test
-  void aMissingJournalSyncIsCaught() {
-    assertCaught(
-        "CONFLICTING_SIGNATURES|FORK|STALE_READ",
-        "simulation.cluster.SimulatedDisk",
-        "syncJournal",
-        replaceBody(CodeBuilder::return_));
-  }
-
-  @Test
-  void skippingAViewThatIsNotNullifiedIsCaught() {
-    assertCaught(
-        Optional.of(BehaviorKind.SKIPS_VIEWS),
-        "UNJUSTIFIED_VOTE|FORK",
-        "consensus.safety.CertificateStore",
-        "isGapNullified",
-        replaceBody(code -> code.iconst_1().ireturn()));
-  }
-
-  @Test
-  void votingWithoutVerifyingSignaturesIsCaught() {
-    assertCaught(
-        Optional.of(BehaviorKind.INVALID_BLOCKS),
-        "WRONG_OUTCOME",
-        "ledger.execution.StateMachine",
-        "verifySignatures",
-        replaceBody(code -> code.iconst_1().ireturn()));
+    patch("consensus.read.ReadBarriers", "isSatisfied", returnConstant(true));
+    assertCaught("STALE_READ");
   }
 
   @Test
   void aBarrierThatIgnoresTheRepliesIsCaught() {
-    assertCaught(
-        "STALE_READ",
+    ClassDesc optional = ClassDesc.of(Optional.class.getName());
+    patch(
         "consensus.protocol.Message$BarrierReply",
         "certificate",
         replaceBody(
-            code -> {
-              ClassDesc optional = ClassDesc.of(Optional.class.getName());
-              code.invokestatic(optional, "empty", MethodTypeDesc.of(optional)).areturn();
-            }));
+            code -> code.invokestatic(optional, "empty", MethodTypeDesc.of(optional)).areturn()));
+    assertCaught("STALE_READ");
+  }
+
+  @Test
+  void aMissingJournalSyncIsCaught() {
+    patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
+    assertCaught("CONFLICTING_SIGNATURES|FORK|STALE_READ");
+  }
+
+  @Test
+  void skippingAViewThatIsNotNullifiedIsCaught() {
+    patch("consensus.safety.CertificateStore", "isGapNullified", returnConstant(true));
+    assertCaught("UNJUSTIFIED_VOTE|FORK", BehaviorKind.SKIPS_VIEWS);
+  }
+
+  @Test
+  void votingWithoutVerifyingSignaturesIsCaught() {
+    patch("ledger.execution.StateMachine", "verifySignatures", returnConstant(true));
+    assertCaught("WRONG_OUTCOME", BehaviorKind.INVALID_BLOCKS);
   }
 
   @Test
   void fetchingBlocksWithoutABudgetIsCaught() {
-    assertCaught(
-        Optional.of(BehaviorKind.LARGE_ANCESTORS),
-        "MEMORY",
-        "consensus.sync.BlockBudget",
-        "hasSpace",
-        replaceBody(code -> code.iconst_1().ireturn()));
+    patch("consensus.sync.BlockBudget", "hasSpace", returnConstant(true));
+    assertCaught("MEMORY", BehaviorKind.LARGE_ANCESTORS);
   }
 
-  private static void assertCaught(
-      String expectedKinds, String className, String methodName, CodeTransform transform) {
-    assertCaught(Optional.empty(), expectedKinds, className, methodName, transform);
+  @Test
+  void resumingOnThePeersClaimsOfRecoveryIsCaught() {
+    patch(
+        "consensus.safety.RestartRules",
+        "mayResume",
+        prependCode(
+            code -> {
+              code.aload(0).aload(1);
+              callStatic(code, "isStallClaimed").iload(4).ior().istore(4);
+            }));
+    assertCaught("UNSAFE_RESUME", BehaviorKind.LIES_ABOUT_STATE);
   }
 
-  private static void assertCaught(
-      Optional<BehaviorKind> behavior,
-      String expectedKinds,
-      String className,
-      String methodName,
-      CodeTransform transform) {
+  public static boolean isStallClaimed(RestartRules.Quorum quorum, RestartRules.Answers answers) {
+    return quorum.totalWeight() - answers.recoveringWeight() < quorum.commitWeight();
+  }
+
+  @Test
+  void oneQuotaThatRefusesNewClaimsIsCaught() {
+    patch("consensus.evidence.BallotClaims", "isCountable", returnConstant(false));
+    // A full budget then takes the branch that refuses a forged arrival.
+    patch("consensus.evidence.BallotClaims", "makeRoom", replaceResult("verify", false));
+    assertCaught("EVIDENCE_DELAY", BehaviorKind.FILLS_QUOTAS);
+  }
+
+  @Test
+  void passingAfterTheDeadlineIsCaught() {
+    patch("ledger.execution.OutcomeEvaluator", "findOutcome", replaceResult("isVersion1", true));
+    assertCaught("LATE_PASS");
+  }
+
+  @Test
+  void followingTheNullifyVoteOfOneNodeIsCaught() {
+    patch(
+        "consensus.pacing.Pacemaker",
+        "includesHonestNode",
+        replaceBody(code -> code.lload(1).lconst_0().lcmp().ireturn()));
+    assertCaught("IDLE_WRITES|LOST_WINDOW|PROPOSAL_DELAY", BehaviorKind.ENDS_WINDOWS);
+  }
+
+  private void patch(String className, String methodName, CodeTransform transform) {
+    classLoader.patchMethod("coop.cirrane." + className, methodName, transform);
+  }
+
+  /** Runs the seeds of the sweep, or with {@code behaviors} those that have only that behavior. */
+  private void assertCaught(String expectedKinds, BehaviorKind... behaviors) {
     String violation =
         (String)
-            new PatchingClassLoader()
-                .patchMethod("coop.cirrane." + className, methodName, transform)
-                .invokeStatic(
-                    PlantedFaultTest.class,
-                    "findSafetyViolation",
-                    behavior.map(BehaviorKind::name));
-
+            classLoader.invokeStatic(
+                PlantedFaultTest.class,
+                "findViolation",
+                Arrays.stream(behaviors).map(BehaviorKind::name).findFirst(),
+                expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
   }
 
-  static String findSafetyViolation(Optional<String> behaviorName) {
+  static String findViolation(Optional<String> behaviorName, Boolean needsTimelyRun) {
     for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+      RandomScenario scenario =
+          behaviorName.isPresent()
+              ? new RandomScenario(seed, NODE_COUNT, BehaviorKind.valueOf(behaviorName.get()))
+              : new RandomScenario(seed);
+      if (needsTimelyRun && !scenario.isTimely()) {
+        continue;
+      }
       try {
-        (behaviorName.isPresent()
-                ? new RandomScenario(seed, 4, BehaviorKind.valueOf(behaviorName.get()))
-                : new RandomScenario(seed))
-            .run();
+        scenario.run();
       } catch (Violation violation) {
         if (!violation.getMessage().startsWith(Violation.Kind.LIVENESS.name())) {
           return "seed " + seed + ": " + violation.getMessage();
@@ -145,15 +171,49 @@ class PlantedFaultTest {
     return "no violation in " + MAX_SEED_COUNT + " seeds";
   }
 
+  private static CodeBuilder callStatic(CodeBuilder code, String methodName) {
+    Method method =
+        Arrays.stream(PlantedFaultTest.class.getMethods())
+            .filter(candidate -> candidate.getName().equals(methodName))
+            .findFirst()
+            .orElseThrow();
+    return code.invokestatic(
+        ClassDesc.of(PlantedFaultTest.class.getName()),
+        methodName,
+        MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+            .describeConstable()
+            .orElseThrow());
+  }
+
+  private static CodeTransform returnConstant(boolean value) {
+    return replaceBody(code -> code.loadConstant(value ? 1 : 0).ireturn());
+  }
+
   private static CodeTransform replaceBody(Consumer<CodeBuilder> emitBody) {
+    return ((CodeTransform) (_, _) -> {}).andThen(prependCode(emitBody));
+  }
+
+  private static CodeTransform prependCode(Consumer<CodeBuilder> emitCode) {
     return new CodeTransform() {
       @Override
       public void atStart(CodeBuilder code) {
-        emitBody.accept(code);
+        emitCode.accept(code);
       }
 
       @Override
-      public void accept(CodeBuilder code, CodeElement originalElement) {}
+      public void accept(CodeBuilder code, CodeElement element) {
+        code.with(element);
+      }
+    };
+  }
+
+  /** Replaces the result of each call of a method that returns a boolean. */
+  private static CodeTransform replaceResult(String calleeName, boolean value) {
+    return (code, element) -> {
+      code.with(element);
+      if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
+        code.pop().loadConstant(value ? 1 : 0);
+      }
     };
   }
 

@@ -28,7 +28,7 @@ public final class QuotaFiller implements Behavior {
     long epochNumber = adversary.getEpoch().number();
     if (adversary.getIndex() >= 0) {
       List<String> peerIds = adversary.getPeerIds();
-      for (int count = adversary.drawInt(2) * 64 + 63; count > 0; count--) {
+      for (int count = (64 << adversary.drawInt(3)) - 1; count > 0; count--) {
         process.transmit(peerIds, flood.createMessage(adversary));
       }
     }

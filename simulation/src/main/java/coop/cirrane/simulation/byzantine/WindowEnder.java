@@ -11,12 +11,15 @@ import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 
 /**
- * Asks for the end of each window of another leader, with a nullify vote that the leader may not
- * get. It sends no finalize vote, so it breaks no signing rule.
+ * Asks for the end of each honest or idle window, with a nullify vote that the leader may not get.
+ * It sends no finalize vote, so it breaks no signing rule.
  */
 public final class WindowEnder implements Behavior {
   private static final long POLL_INTERVAL_MS = 40;
+  private static final long IDLE_VIEW_MS = 3_000;
 
+  private long view;
+  private long viewStartMs;
   private EpochView lastWindow = new EpochView(0, Views.BASE_VIEW);
 
   @Override
@@ -30,7 +33,14 @@ public final class WindowEnder implements Behavior {
     ReplicaStatus status = adversary.getStatus();
     EpochView window =
         new EpochView(status.epoch(), Views.getFirstView(Views.getWindow(status.view())));
-    if (!window.equals(lastWindow) && !adversary.isFaulty(status.leaderId())) {
+    long nowMs = adversary.process().getWallTimeMs();
+    if (status.view() != view) {
+      view = status.view();
+      viewStartMs = nowMs;
+    }
+    boolean isLeaderUseful =
+        adversary.isFaulty(status.leaderId()) && nowMs - viewStartMs < IDLE_VIEW_MS;
+    if (!window.equals(lastWindow) && !isLeaderUseful) {
       lastWindow = window;
       adversary
           .process()

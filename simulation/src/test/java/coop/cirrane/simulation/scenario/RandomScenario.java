@@ -137,6 +137,10 @@ public final class RandomScenario {
     description.append(", upgrade");
   }
 
+  public boolean isTimely() {
+    return isTimely;
+  }
+
   public String describeFaults() {
     return description.toString();
   }
