@@ -56,3 +56,9 @@ Two heads far apart show no conflict, so a node on one branch of a fork took the
 in the backfill. It now asks for a Merkle consistency proof from its own ledger. It does not halt by itself on a failed proof, since one
 peer can lie: it keeps its branch, and the exchange of heads then halts both sides. Peers that have pruned that history can give
 no proof, and refusing them would strand every long-absent node, so that case remains with the backfill.
+
+## A deadlock of the first rewrite
+
+With explicit states, only `Querying` could resume, where the flags before had allowed it at any time. A node whose rejoin was final
+waited for the end of that window, and if another node then stopped, the window needed its vote. 8 of 3,000 random seeds found it. `Rejoined` now
+resumes too, also without a journal: it starts one at the rejoin, which permits only nullify votes in that window.

@@ -172,6 +172,27 @@ class ResumeTest extends ClusterTest {
     assertTrue(exposedKinds.contains(VoteKind.NOTARIZE), "exposed votes: " + exposedKinds);
   }
 
+  @ParameterizedTest(name = "wipesDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseRejoinIsFinalHelpsToEndItsWindowIfTheOthersCannot(boolean wipesDisk) {
+    start(createOptions(1, 4));
+    assertProposalPasses();
+    List<SimulatedNode> followers = getFollowers();
+    SimulatedNode node = followers.getFirst();
+    cluster.getNetwork().setFilter((_, _, message) -> !carries(message, VoteKind.NULLIFY));
+    node.rollBackDisk(wipesDisk ? new SimulatedDisk() : node.getDisk());
+    node.start();
+    cluster.runUntil(
+        "the rejoin record is final",
+        TIMEOUT,
+        () ->
+            node.getHeadHeight() == getCommittedHeight()
+                && !cluster.getInvariants().getBlocks().getLast().getBody().rejoins().isEmpty());
+    followers.getLast().crash();
+    cluster.getNetwork().heal();
+    assertProposalPasses();
+  }
+
   @Test
   void nodesThatAllRestartDoNotWaitForTheStallTimeout() {
     start(createOptions(1, 7));

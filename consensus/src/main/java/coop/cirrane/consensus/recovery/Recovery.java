@@ -221,7 +221,8 @@ public final class Recovery {
         switch (state) {
           case Querying _ -> resumeIfAllowed(current);
           case ForcePending pending -> forceIfAllowed(current, pending.toleratedPercent());
-          case Forced _, Rejoined _, Complete _ -> OptionalLong.empty();
+          case Rejoined rejoined -> resumeIfWindowIsStuck(current, rejoined.rejoinView());
+          case Forced _, Complete _ -> OptionalLong.empty();
         };
     // After the record is final, another one makes a leader end the window.
     if (!isComplete()
@@ -245,10 +246,7 @@ public final class Recovery {
         .isBefore(firstView)) {
       return OptionalLong.empty();
     }
-    attempt.audit.checkExposedSheets();
-    if (!history.isUsable()) {
-      startJournal(RestartRules.computeRejoinFloor(rejoinView));
-    }
+    startJournalIfUnusable(attempt, rejoinView);
     complete(attempt, "rejoined at " + firstView);
     return OptionalLong.of(firstView.epoch() == epochNumber ? firstView.view() : 0);
   }
@@ -287,6 +285,22 @@ public final class Recovery {
           "resuming from the signing journal, because the cluster cannot progress without this node");
     }
     return OptionalLong.of(0);
+  }
+
+  /** A journal that starts at the rejoin lets the node sign only nullify votes in that window. */
+  private OptionalLong resumeIfWindowIsStuck(Attempt current, EpochView rejoinView) {
+    if (!current.answers.isStalled()) {
+      return OptionalLong.empty();
+    }
+    startJournalIfUnusable(current, rejoinView);
+    return resumeIfAllowed(current);
+  }
+
+  private void startJournalIfUnusable(Attempt current, EpochView rejoinView) {
+    current.audit.checkExposedSheets();
+    if (!history.isUsable()) {
+      startJournal(RestartRules.computeRejoinFloor(rejoinView));
+    }
   }
 
   private OptionalLong forceIfAllowed(Attempt current, int toleratedPercent) {

@@ -14,7 +14,8 @@ import coop.cirrane.core.vote.EpochView;
  * Forced        -> ForcePending   the epoch changes, or the operator changes the tolerance
  * ForcePending,
  * Forced        -> Rejoined       as from Querying
- * Rejoined      -> Complete       the window of that finalization ends
+ * Rejoined      -> Complete       the window of that finalization ends, or it stalls and
+ *                                 RestartRules.mayResume holds
  * </pre>
  */
 sealed interface RecoveryState {
