@@ -42,6 +42,7 @@ public final class Main {
           .put("withdraw", "member.WithdrawCommand")
           .put("tally", "member.TallyCommand")
           .put("value", "member.ValueCommand")
+          .put("keys", "member.KeysCommand")
           .put("history", "member.HistoryCommand")
           .put("list", "member.ListCommand")
           .put("report", "report.ReportCommand")

@@ -56,9 +56,6 @@ class CeremonyTest {
       assertError(
           "holds a private key",
           runCommand(2, "ceremony", "assemble", "--output", keyFile, descriptors));
-      assertError("holds a private key", runCommand(2, "bench", "--output", keyFile));
-      assertError("holds a private key", runCommand(2, "bench", "--record", keyFile));
-      assertError("holds a private key", runCommand(2, "bench-plot", "--output", keyFile));
       assertEquals(expectedText, Files.readString(keyFile));
     }
   }

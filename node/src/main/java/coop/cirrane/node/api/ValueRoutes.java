@@ -27,6 +27,7 @@ final class ValueRoutes {
 
   void register(Router router) {
     router.addPublicRoute("GET", "/v1/values", this::getValue);
+    router.addPublicRoute("GET", "/v1/keys", this::listKeys);
   }
 
   private ApiResponse getValue(ApiRequest request) throws InterruptedException {
@@ -68,7 +69,7 @@ final class ValueRoutes {
             value.ledgerIndex(), archive.findLatestHead().orElseThrow(), knownEpoch));
   }
 
-  ApiResponse listKeys(ApiRequest request) throws InterruptedException {
+  private ApiResponse listKeys(ApiRequest request) throws InterruptedException {
     KeySearch search =
         new KeySearch(
             archive,

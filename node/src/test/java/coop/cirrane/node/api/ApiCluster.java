@@ -52,7 +52,7 @@ public final class ApiCluster implements AutoCloseable {
   private static final int[] WEIGHTS = {30, 25, 20, 15, 10};
   private static final String POLICY =
       """
-      version: 1
+      version: 2
       rules:
         - {when: 'key.startsWith("no") && proposal_type == "dispatch_rule"', vote: 'no'}
         - {when: 'key.startsWith("open")', vote: OPEN_VOTE}

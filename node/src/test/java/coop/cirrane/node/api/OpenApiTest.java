@@ -9,9 +9,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.JsonSchemaFactory;
 import com.networknt.schema.SpecVersion;
+import coop.cirrane.client.MemberSigner;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.node.TestSupport;
@@ -21,6 +23,8 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,6 +78,17 @@ class OpenApiTest {
     call(200, "/v1/proposals?wait_ms=60000&known_epoch=0", change);
     TestSupport.waitUntil(
         "epoch 1 has started", () -> cluster.get(0, "/v1/epochs/1").statusCode() == 200);
+    SignedProposal extended =
+        MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0))
+            .signProposal(
+                List.of(
+                    new KeyChange(ProposalType.DISPATCH_RULE, "a", "1", 0),
+                    new KeyChange(ProposalType.DISPATCH_RULE, "b", "1")),
+                "why",
+                Instant.parse("2200-01-01T00:00:00Z"),
+                Duration.ofMinutes(10));
+    call(200, "/v1/proposals/dry-run", extended.proposal());
+    call(200, "/v1/proposals?wait_ms=60000", extended);
     call(202, "/v1/proposals", open);
     call(
         202,
@@ -97,6 +112,11 @@ class OpenApiTest {
             "/v1/head",
             "/v1/entries",
             "/v1/entries?kind=decision&outcome=expired",
+            "/v1/entries?before=99&since_ms=1&until_ms=9000000000000&ballots=true",
+            "/v1/entries?id_prefix=" + extended.id().toHex().substring(0, 12),
+            "/v1/keys?prefix=&contains=&limit=2",
+            "/v1/keys?type=weight_change&from=weight_change%20a",
+            "/v1/values?type=dispatch_rule&key=b&at_ms=9000000000000",
             "/v1/events?from=0",
             "/v1/values?type=weight_change&key=node-4",
             "/v1/proofs/inclusion?index=0&size=2",

@@ -1,0 +1,100 @@
+package coop.cirrane.cli.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.MemberSigner;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs examples/Dispatcher.java as a process beside a cluster, and kills it. */
+class DispatcherExampleTest {
+  @TempDir private Path directory;
+
+  private Process startDispatcher(ApiCluster cluster, Path journal, String... options)
+      throws IOException {
+    List<String> command =
+        Lists.newArrayList(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Path.of(System.getProperty("cirrane.root"), "examples", "Dispatcher.java").toString(),
+            cluster.getGenesisFile().toString(),
+            journal.toString(),
+            cluster.getUrl(0) + "," + cluster.getUrl(1));
+    command.addAll(List.of(options));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("log").toFile())
+        .start();
+  }
+
+  @Test
+  void appliesEachPassedChangeOnceAcrossCrashes() throws Exception {
+    Path journal = Files.createFile(directory.resolve("journal.jsonl"));
+    List<String> expectedKeys = new ArrayList<>();
+    try (ApiCluster cluster = new ApiCluster(Files.createDirectory(directory.resolve("cluster")));
+        CirraneClient client = cluster.createClient(cluster.getUrl(0))) {
+      MemberSigner signer = MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0));
+      for (int round = 0; round < 2; round++) {
+        long oldLength = Files.size(journal);
+        Process process = startDispatcher(cluster, journal);
+        try {
+          for (List<String> keys : List.of(List.of("a"), List.of("no"), List.of("b", "c"))) {
+            List<KeyChange> changes =
+                Lists.transform(keys, key -> new KeyChange(ProposalType.DISPATCH_RULE, key, "1"));
+            VerifiedReceipt receipt =
+                client
+                    .propose(
+                        signer.signProposal(changes, "", null, Duration.ofMinutes(5)),
+                        ApiCluster.TIMEOUT)
+                    .join();
+            assertEquals(
+                keys.contains("no") ? Outcome.REJECTED : Outcome.PASSED, receipt.outcome());
+            keys.stream()
+                .filter(key -> !key.equals("no"))
+                .forEach(key -> expectedKeys.add(receipt.entry().index() + key));
+          }
+          TestSupport.waitUntil(
+              "the journal has grown",
+              () -> journal.toFile().length() > oldLength || !process.isAlive());
+          assertTrue(process.isAlive(), Files.readString(directory.resolve("log")));
+        } finally {
+          process.destroyForcibly().waitFor();
+        }
+        // What a crash during an append leaves.
+        Files.writeString(journal, "{\"next_index\":9", StandardOpenOption.APPEND);
+      }
+      assertEquals(
+          0,
+          startDispatcher(cluster, journal, "--once").waitFor(),
+          Files.readString(directory.resolve("log")));
+    }
+
+    assertEquals(
+        expectedKeys,
+        Files.readAllLines(journal).stream()
+            .flatMap(line -> Json.parse(line, JsonNode.class).get("changes").valueStream())
+            .map(change -> change.get("ledger_index") + change.get("key").asText())
+            .toList());
+  }
+}
