@@ -246,21 +246,24 @@ class WebhookTest {
 
   @ParameterizedTest
   @CsvSource({
-    "'', set, 1, YES",
-    "'', set, -1, BLANK",
-    "'', set, 0, BLANK",
-    "'', unset, -1, YES",
-    "true, unset, -1, BLANK",
-    "true, unset, 0, YES",
-    "false, set, -1, YES"
+    "1, '', set, -1, YES",
+    "1, true, set, -1, BLANK",
+    "2, '', set, 1, YES",
+    "2, '', set, -1, BLANK",
+    "2, '', set, 0, BLANK",
+    "2, '', unset, -1, BLANK",
+    "2, true, unset, 0, YES",
+    "2, false, set, -1, YES"
   })
   void yesThatSawTheCurrentValueNeedsItsVersion(
-      String readsCurrent, String key, long expectedVersion, Choice expected) throws Exception {
+      int version, String readsCurrent, String key, long expectedVersion, Choice expected)
+      throws Exception {
     fixture.chain.approveProposals(fixture.createProposal(change("set", -1)));
     fixture.reload(
         createPolicy(
-            "timeout_ms: 59000"
-                + (readsCurrent.isEmpty() ? "" : ", reads_current_value: " + readsCurrent)));
+                "timeout_ms: 59000"
+                    + (readsCurrent.isEmpty() ? "" : ", reads_current_value: " + readsCurrent))
+            .replace("version: 1", "version: " + version));
     SignedProposal proposal = fixture.commitProposal(change(key, expectedVersion));
     Request request = takeRequest();
     JsonNode item = request.body().at("/proposals/0");

@@ -2,6 +2,7 @@ package coop.cirrane.testbed.devnet;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.reflect.ClassPath;
@@ -52,9 +53,15 @@ public final class StartupTraining {
           policyFile,
           devnet -> {
             runMemberCommands(devnet);
-            runLoad(devnet, "unanimous");
+            runLoad(devnet, "unanimous", "--timeout=10s");
           });
-      runNetwork(directory.resolve("patterns"), null, devnet -> runLoad(devnet, "independent"));
+      runNetwork(
+          directory.resolve("patterns"),
+          null,
+          devnet -> {
+            runLoad(devnet, "independent", "--timeout=10s");
+            runLoad(devnet, "delayed", "--timeout=2s", "--backlog=100");
+          });
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -107,17 +114,18 @@ public final class StartupTraining {
     runCommand("--help");
   }
 
-  private static void runLoad(Devnet devnet, String votePattern) {
-    runCommand(
-        "bench",
-        "--dir",
-        devnet.getDirectory(),
-        "--votes",
-        votePattern,
-        "--rate=1000",
-        "--duration=3s",
-        "--head-reads=5",
-        "--timeout=10s");
+  private static void runLoad(Devnet devnet, String votePattern, Object... options) {
+    Object[] arguments = {
+      "bench",
+      "--dir",
+      devnet.getDirectory(),
+      "--votes",
+      votePattern,
+      "--rate=1000",
+      "--duration=3s",
+      "--head-reads=5"
+    };
+    runCommand(ObjectArrays.concat(arguments, options, Object.class));
   }
 
   private static void runCommand(Object... arguments) {

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Starts the nodes of one host, causes their part of each fault, and stops them. */
+/** Starts the nodes of one hostand causes their part of each fault. */
 record NodeRole(
     Timetable timetable,
     Genesis genesis,
@@ -24,18 +24,11 @@ record NodeRole(
   private static final int THROTTLE_PERCENT = 40;
   private static final int DELAY_MS = 500;
 
-  void run(boolean keepsNodes) throws IOException, InterruptedException {
+  void run() throws IOException, InterruptedException {
     Timetable.sleepUntil(timetable.startMs());
     host.startNodes(host.getNodes());
-    try {
-      for (Step step : timetable.steps()) {
-        log.startTask(step.name(), () -> runStep(step)).join();
-      }
-      Timetable.sleepUntil(timetable.endMs());
-    } finally {
-      if (!keepsNodes) {
-        host.signalNodes(NodeProcess.Signal.TERM, host.getNodes());
-      }
+    for (Step step : timetable.steps()) {
+      log.startTask(step.name(), () -> runStep(step)).join();
     }
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.testbed.scenario;
 
+import coop.cirrane.testbed.devnet.NodeProcess;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -99,7 +100,7 @@ final class ScenariosCommand {
                 nodes,
                 Optional.ofNullable(options.delayCommand),
                 log);
-        threads.add(log.startTask("", () -> role.run(hostOptions.keepsNodes)));
+        threads.add(log.startTask("", role::run));
       }
       if (generators.contains(host)) {
         Json.writeFile(outputDirectory.resolve(Timetable.FILE_NAME), timetable);
@@ -107,12 +108,17 @@ final class ScenariosCommand {
         threads.add(log.startTask("", () -> role.run(output::printProgress)));
       }
       RunLog.joinAll(threads);
-      if (webhook.isPresent()) {
+      if (!generators.contains(host)) { // It cannot know when the generators have all receipts.
         Timetable.sleepUntil(timetable.endMs());
+      }
+      if (webhook.isPresent()) {
         AnswerTimes.write(
             outputDirectory.resolve(host.name() + AnswerTimes.FILE_SUFFIX),
             webhook.get().finishLog());
       }
+    }
+    if (!hostOptions.keepsNodes) {
+      nodes.signalNodes(NodeProcess.Signal.TERM, nodes.getNodes());
     }
     output.printResult(
         Output.createObject().put("host", host.name()).put("has_errors", log.hasErrors()));

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.Host;
+import coop.cirrane.testbed.votes.DelayedPattern;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,13 @@ final class ScheduleOptions {
       paramLabel = "DURATION",
       description = "From the start of the nodes to the first load (default: ${DEFAULT-VALUE}).")
   Duration startup;
+
+  @Option(
+      names = "--drain",
+      defaultValue = "15s",
+      paramLabel = "DURATION",
+      description = "How long the last step's proposals may take (default: ${DEFAULT-VALUE}).")
+  Duration drain;
 
   @Option(
       names = "--steps",
@@ -96,6 +104,10 @@ final class ScheduleOptions {
     }
     checkArgument(
         Set.copyOf(peakRates).size() == peakRates.size(), "--peak-rates must be distinct");
+    checkArgument(
+        drain.toMillis() > DelayedPattern.EXPIRY_INTERVAL_MS,
+        "--drain must exceed the %s ms after which proposals of the delayed pattern expire",
+        DelayedPattern.EXPIRY_INTERVAL_MS);
     checkArgument(backlogCount >= 0, "--backlog must be >= 0, got %s", backlogCount);
     checkArgument(
         timeScale >= 0.01 && timeScale <= 10,

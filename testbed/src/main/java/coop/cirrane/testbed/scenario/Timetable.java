@@ -7,7 +7,6 @@ import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.Host;
 import coop.cirrane.testbed.scenario.Step.Fault;
-import coop.cirrane.testbed.votes.DelayedPattern;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,9 +36,6 @@ record Timetable(
 
   private static final int MEAN_RATE = 7;
   private static final int BACKLOG_SECONDS = 30;
-
-  /** Lets the last proposals of the delayed pattern expire, whatever the time scale. */
-  private static final long DRAIN_MS = DelayedPattern.EXPIRY_INTERVAL_MS + 5_000;
 
   /** A step at the time scale 1. {@code gapSeconds} without load follow it. */
   private record Template(
@@ -122,7 +118,7 @@ record Timetable(
         steps,
         backlogStartMs,
         options.backlogCount,
-        steps.getLast().getEndMs() + DRAIN_MS,
+        steps.getLast().getEndMs() + options.drain.toMillis(),
         WeightTable.fromSnapshot(devnet.readGenesis().snapshot()),
         manifest.isLoopback() ? 1 : manifest.listHosts(Host.Role.GENERATOR).size());
   }

@@ -131,7 +131,7 @@ public final class PolicyFile {
         "webhook.reads_current_value must be true or false, got %s",
         readsCurrent);
     WebhookEndpoint.CurrentValueUse currentValueUse =
-        readsCurrent.asBoolean()
+        readsCurrent.asBoolean(true)
             ? WebhookEndpoint.CurrentValueUse.ALWAYS
             : WebhookEndpoint.CurrentValueUse.NEVER;
     return new WebhookEndpoint(
@@ -145,7 +145,7 @@ public final class PolicyFile {
             version == RuleSet.FIRST_VERSION
                 ? WebhookEndpoint.FIRST_VERSION_REQUESTS_IN_FLIGHT
                 : WebhookEndpoint.DEFAULT_REQUESTS_IN_FLIGHT),
-        readsCurrent.isMissingNode()
+        readsCurrent.isMissingNode() && version == RuleSet.FIRST_VERSION
             ? WebhookEndpoint.CurrentValueUse.UNDECLARED
             : currentValueUse);
   }

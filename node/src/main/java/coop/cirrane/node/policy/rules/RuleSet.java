@@ -102,13 +102,15 @@ public final class RuleSet {
   private Optional<Verdict> checkWebhookInput(PolicyInput input) {
     return switch (webhook.orElseThrow().currentValueUse()) {
       case NEVER -> Optional.empty();
-      case ALWAYS -> checkCurrentIsPinned(input, "the webhook reads current_value");
+      case ALWAYS ->
+          checkCurrentIsPinned(
+              input, "the webhook sees current_value (see webhook.reads_current_value)");
       case UNDECLARED ->
-          input.findCurrent().isEmpty() && input.getChange().expectedVersion() <= 0
-              ? Optional.empty()
-              : checkCurrentIsPinned(
-                  input,
-                  "the webhook saw current_value (set webhook.reads_current_value to false if it ignores that)");
+          isCurrentScheduled(input)
+              ? Optional.of(
+                  Verdict.createManual(
+                      "would be yes, but the webhook saw a value that is not in force yet"))
+              : Optional.empty();
     };
   }
 

@@ -34,7 +34,9 @@ public record WebhookEndpoint(
     /** The requests omit that state. */
     NEVER,
     ALWAYS,
-    /** An answer is taken to depend on any value that the request showed. */
+    /**
+     * In a version 1 file: the requests show that state, and the webhook checks versions itself.
+     */
     UNDECLARED
   }
 

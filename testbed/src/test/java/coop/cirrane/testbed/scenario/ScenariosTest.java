@@ -1,0 +1,103 @@
+package coop.cirrane.testbed.scenario;
+
+import static coop.cirrane.cli.CommandResult.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs every scenario in a small form. Nothing here asserts a time; the timeout bounds a hang. */
+@Timeout(value = 8, unit = TimeUnit.MINUTES)
+class ScenariosTest {
+  @TempDir Path directory;
+
+  private Path createLayout(String hosts) throws IOException {
+    Path layout = directory.resolve("layout");
+    Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), "host,role\n" + hosts);
+    runCommand("devnet", "layout", "--dir", layout, "--nodes", 4, "--hosts", hostsFile).getJson();
+    return layout;
+  }
+
+  @Test
+  void defaultRunFitsFifteenMinutes() throws IOException {
+    Path layout = createLayout("a,node\nb,generator\n");
+    JsonNode plan =
+        runCommand("scenarios", "plan", "--dir", layout, "--delay-command", "true").getJson();
+    assertEquals(17, plan.path("steps").size());
+    assertTrue(plan.path("total_s").asInt() <= 15 * 60, plan.toString());
+  }
+
+  @Test
+  void badUsageNamesItsCause() throws IOException {
+    Path layout = createLayout("a,node\nb,generator\n");
+    runCommand("scenarios", "plan", "--dir", layout, "--steps", "warm")
+        .assertBadInput("--steps must be among");
+    runCommand("scenarios", "plan", "--dir", layout, "--steps", "delay")
+        .assertBadInput("--delay-command");
+    List<Object> run =
+        List.of("scenarios", "run", "--dir", layout, "--output-dir", directory.resolve("out"));
+    runCommand(run, "--host", "a").assertBadInput("needs --start-at");
+    runCommand(run, "--host", "a", "--start-at", 1).assertBadInput("--start-at is too early");
+    runCommand(run, "--host-index", 2, "--start-at", System.currentTimeMillis() / 1000 + 600)
+        .assertBadInput("--host-index must be in 0..1");
+    runCommand("scenarios", "report", directory).assertBadInput("exactly one run");
+  }
+
+  @Test
+  void everyStepDecidesEveryProposalAsItsPatternSays() {
+    Path network = directory.resolve("net");
+    Path outputDirectory = directory.resolve("out");
+    try {
+      runCommand(
+              "devnet",
+              "up",
+              "--dir",
+              network,
+              "--nodes",
+              4,
+              "--java-option=-XX:TieredStopAtLevel=1")
+          .getJson();
+      runCommand(
+              List.of("scenarios", "run", "--dir", network, "--output-dir", outputDirectory),
+              List.of(
+                  "--startup",
+                  "8s",
+                  "--drain",
+                  "2m",
+                  "--time-scale",
+                  0.06,
+                  "--delay-command",
+                  "true"),
+              List.of("--rate", 30, "--peak-rates", 40, "--backlog", 200))
+          .getJson();
+    } finally {
+      runCommand("devnet", "kill", "--dir", network, "all");
+    }
+    JsonNode report =
+        Json.parse(runCommand("scenarios", "report", outputDirectory).stdout(), JsonNode.class);
+    assertEquals(17, report.path("steps").size(), report.toString());
+    for (JsonNode step : report.path("steps")) {
+      assertEquals(0, step.path("wrong").asInt(-1), step.toString());
+      if (!step.path("step").asText().endsWith(GeneratorRole.FLOOD_SUFFIX)) {
+        assertEquals(0, step.path("failed").asInt(-1), step.toString());
+      }
+    }
+    assertEquals(
+        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15),
+        report.findValues("scenario").stream().map(JsonNode::asInt).distinct().toList());
+    List<String> events = report.findValuesAsText("event");
+    assertEquals(12, events.stream().filter(event -> event.startsWith("paused")).count());
+    assertTrue(events.contains("changed the weight of node-000 to 101"), events.toString());
+    assertFalse(report.path("problems").toString().contains("answer log"), report.toString());
+  }
+}
