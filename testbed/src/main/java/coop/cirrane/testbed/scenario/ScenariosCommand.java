@@ -1,6 +1,5 @@
 package coop.cirrane.testbed.scenario;
 
-import coop.cirrane.testbed.devnet.NodeProcess;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +13,7 @@ import coop.cirrane.testbed.bench.AnswerTimes;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.Host;
 import coop.cirrane.testbed.devnet.HostNodes;
+import coop.cirrane.testbed.devnet.NodeProcess;
 import coop.cirrane.testbed.devnet.WebhookPlan;
 import coop.cirrane.testbed.votes.WebhookServer;
 import java.io.IOException;
