@@ -20,6 +20,7 @@ import coop.cirrane.ledger.table.KeyValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,6 +226,8 @@ class TallyRulesTest {
         block.decisions().get(1).decision().reason());
     assertEquals(
         List.of(-1L, -1L, 0L), Lists.transform(block.decisions(), DecidedProposal::previousIndex));
-    assertEquals(Optional.of(new KeyValue("[1]", 2, 2)), KeyValue.find(chain.store(), RULE, "key"));
+    assertEquals(
+        Optional.of(new KeyValue("[1]", 2, 2, chain.getTimeMs(), OptionalLong.empty())),
+        KeyValue.find(chain.store(), RULE, "key"));
   }
 }
