@@ -3,6 +3,7 @@ package coop.cirrane.testbed.bench;
 import com.google.common.base.Throwables;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -80,7 +81,7 @@ final class LoadGenerator {
     this.timeout = timeout;
     workload = new Workload(settings, WeightTable.fromSnapshot(genesis.snapshot()));
     submitterSampler =
-        new WeightedSampler(submitters.stream().mapToDouble(Submitter::share).toArray());
+        WeightedSampler.fromShares(submitters.stream().mapToDouble(Submitter::share).toArray());
     shardRandom = new SplittableRandom(settings.seed() ^ (long) shardName.hashCode() << 32);
     weightsByEpoch.put(0, WeightTable.fromSnapshot(genesis.snapshot()));
     double share = submitters.stream().mapToDouble(Submitter::share).sum();
@@ -136,7 +137,7 @@ final class LoadGenerator {
       if (nowUs < scheduledUs) {
         clock.sleepUntil(Math.max(scheduledUs, nowUs + MIN_SLEEP_US));
       }
-      Submitter submitter = submitters.get(submitterSampler.drawIndex(random));
+      Submitter submitter = submitters.get(submitterSampler.sample(random.nextLong()));
       List<Proposal> bodies = new ArrayList<>(setSize);
       for (int offset = 0; offset < setSize; offset++) {
         ProposalType type = Workload.drawType(random);
@@ -175,7 +176,8 @@ final class LoadGenerator {
   private void sendHeadReads() throws InterruptedException {
     for (int index = 0; index < headReads.scheduledUs().length; index++) {
       clock.sleepUntil(headReads.scheduledUs()[index]);
-      CirraneClient client = submitters.get(submitterSampler.drawIndex(shardRandom)).client();
+      CirraneClient client =
+          submitters.get(submitterSampler.sample(shardRandom.nextLong())).client();
       long minLedgerSize = confirmedLedgerSize.get();
       sendRequest(
           headReads,

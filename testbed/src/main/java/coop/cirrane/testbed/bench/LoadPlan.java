@@ -96,7 +96,7 @@ public record LoadPlan(List<Target> targets) {
             .sorted(Comparator.comparing(DevnetNode::nodeId))
             .collect(
                 Collectors.groupingBy(DevnetNode::memberId, TreeMap::new, Collectors.toList()));
-    double[] memberShares = WeightedSampler.computeZipfProbabilities(nodesByMember.size());
+    double[] memberShares = Zipf.computeProbabilities(nodesByMember.size());
     Map<DevnetNode, Double> shares = new LinkedHashMap<>();
     int rank = 0;
     for (List<DevnetNode> memberNodes : nodesByMember.values()) {

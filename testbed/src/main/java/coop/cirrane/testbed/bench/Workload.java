@@ -1,6 +1,7 @@
 package coop.cirrane.testbed.bench;
 
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.ProposalType;
@@ -19,7 +20,7 @@ final class Workload {
   private static final long DEADLINE_INTERVAL_MS = 60_000;
 
   private final WeightedSampler keySampler =
-      new WeightedSampler(WeightedSampler.computeZipfProbabilities(KEY_COUNT));
+      WeightedSampler.fromShares(Zipf.computeProbabilities(KEY_COUNT));
   private final BenchSettings settings;
 
   private final BallotModel genesisModel;
@@ -50,7 +51,7 @@ final class Workload {
 
   Proposal drawProposal(
       MemberInfo member, ProposalType type, long scheduledUs, SplittableRandom random) {
-    String key = settings.votes().getKeyPrefix() + keySampler.drawIndex(random);
+    String key = settings.votes().getKeyPrefix() + keySampler.sample(random.nextLong());
     String value = drawValue(random);
     boolean isDelayed = settings.votes() == VotePattern.DELAYED;
     boolean isExpiring = isDelayed && random.nextInt(100) < DelayedPattern.EXPIRING_PERCENT;
