@@ -3,8 +3,8 @@ package coop.cirrane.consensus.host;
 import static com.google.common.base.Preconditions.checkState;
 
 /**
- * Timing constants and their relations. They affect speed and liveness, never safety. The settings
- * that an operator can change are in {@link ReplicaConfig}.
+ * Timing constants and their relations. Except where noted, they affect only speed and liveness.
+ * The settings that an operator can change are in {@link ReplicaConfig}.
  */
 public final class Tuning {
   // The step loop.
@@ -135,7 +135,79 @@ public final class Tuning {
   /** Most proposals are decided within this time, so a choice that cannot be signed waits first. */
   public static final long EPOCH_REQUEST_DELAY_MS = 5_000;
 
+  // Submissions and resends.
+
+  /** Proposals that arrive within this time share one message to the leader. */
+  public static final long SUBMISSION_LINGER_MS = 5;
+
+  /** A proposal that no block holds after this time was probably lost or dropped. */
+  public static final long SUBMISSION_RESEND_MS = 2_000;
+
+  /** How long a rejoin record is resent. By then its node has signed a newer one. */
+  public static final long REJOIN_LIFETIME_MS = 3_000;
+
+  /** A member whose oldest proposal has waited this long may add only a few more. */
+  public static final long MAX_QUEUE_DELAY_MS = 1_500;
+
+  /** Caps the backoff of a vote's resends, so that a healed network recovers within it. */
+  public static final long MAX_VOTE_RESEND_MS = 2_000;
+
+  // Reads.
+
+  /** Keeps the promise that a read without a quorum is refused within 3 s. */
+  public static final long BARRIER_TIMEOUT_MS = 2_500;
+
+  /** A node that has not answered a probe after this time is reported as unreachable. */
+  public static final long REACHABILITY_TIMEOUT_MS = 1_000;
+
+  /** Above a wide-area round trip. The first query goes to the heaviest nodes, a retry to all. */
+  public static final long BARRIER_FIRST_RETRY_MS = 120;
+
+  /** Later retries cover lost messages, and each costs a message to every silent node. */
+  public static final long BARRIER_RETRY_MS = 500;
+
+  // Catch-up and fork detection.
+
+  /** Caps the backoff of requests for one block, so that a long view tries several peers. */
+  public static final long MAX_BLOCK_RETRY_MS = 1_000;
+
+  /** Ordinary dissemination closes a gap within this time, so catch-up starts only after it. */
+  public static final long SYNC_HINT_DELAY_MS = 300;
+
+  /** Shorter, because peers that have entered the next epoch disseminate no more of this one. */
+  public static final long SYNC_EPOCH_HINT_DELAY_MS = 100;
+
+  /** How often a node that is not ready asks for blocks. No message may tell it that it lags. */
+  public static final long SYNC_POLL_INTERVAL_MS = 500;
+
+  /** The least time after which catch-up turns from a silent peer to another. */
+  public static final long MIN_SYNC_TIMEOUT_MS = 500;
+
+  /** The most time that one slow or faulty peer can hold up catch-up. */
+  public static final long MAX_SYNC_TIMEOUT_MS = 8_000;
+
+  /** How often a node sends its head to a random peer, which sets how soon branches meet. */
+  public static final long HEAD_ANNOUNCEMENT_INTERVAL_MS = 1_000;
+
+  /**
+   * Caps the pause after a slow comparison of chains, so that it cannot delay the next for long.
+   */
+  public static final long MAX_COMPARISON_PAUSE_MS = 1_000;
+
   static {
+    checkState(
+        MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest view must allow several requests");
+    checkState(SYNC_EPOCH_HINT_DELAY_MS > TICK_INTERVAL_MS, "ticks start the catch-up");
+    checkState(BARRIER_TIMEOUT_MS + MAX_TICK_DELAY_MS < 3_000, "a barrier must end within 3 s");
+    checkState(
+        BARRIER_FIRST_RETRY_MS + BARRIER_RETRY_MS < REACHABILITY_TIMEOUT_MS,
+        "a probe must ask each node three times");
+    checkState(
+        REJOIN_LIFETIME_MS > 2 * REJOIN_INTERVAL_MS,
+        "a rejoin record must outlast its replacement");
+    checkState(SUBMISSION_RESEND_MS > MAINTENANCE_INTERVAL_MS, "the maintenance resends proposals");
+    checkState(
+        MAX_VOTE_RESEND_MS < MAX_TIMEOUT_MS, "a vote must be resent within the longest view");
     checkState(
         RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,
         "a repeated rejoin record must have time to commit");

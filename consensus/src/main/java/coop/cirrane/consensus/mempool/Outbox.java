@@ -39,11 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
   private static final int MAX_OTHER_ITEM_COUNT = 4_096;
 
-  /** A rejoining node sends a new record every second, and the ledger refuses a repeated one. */
-  private static final long REJOIN_LIFETIME_MS = 3_000;
-
-  private static final long LINGER_MS = 5;
-  private static final long RESEND_INTERVAL_MS = 2_000;
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
   private record Accepted<T>(T item, long acceptedMs) {}
@@ -196,7 +191,8 @@ public final class Outbox {
   /** Drops what no block can hold any more, and resends what is overdue. */
   public void runMaintenance() {
     List<Pending> overdue = new ArrayList<>();
-    for (Pending pending : proposals.listSentUntil(replica.getNowMs() - RESEND_INTERVAL_MS)) {
+    for (Pending pending :
+        proposals.listSentUntil(replica.getNowMs() - Tuning.SUBMISSION_RESEND_MS)) {
       pending.sentWindow = -1;
       dropIfRefused(pending);
       if (proposals.find(pending.proposal.id()) != null) {
@@ -205,7 +201,7 @@ public final class Outbox {
     }
     resendProposals(overdue);
     scheduleSend();
-    if (rejoin != null && replica.getNowMs() - rejoin.acceptedMs() >= REJOIN_LIFETIME_MS) {
+    if (rejoin != null && replica.getNowMs() - rejoin.acceptedMs() >= Tuning.REJOIN_LIFETIME_MS) {
       rejoin = null;
     }
     resendOtherInputs();
@@ -283,7 +279,7 @@ public final class Outbox {
   private void scheduleSend() {
     if (!isSendScheduled && proposals.hasWaiting()) {
       isSendScheduled = true;
-      replica.host().schedule(LINGER_MS, this::sendNewProposals);
+      replica.host().schedule(Tuning.SUBMISSION_LINGER_MS, this::sendNewProposals);
     }
   }
 

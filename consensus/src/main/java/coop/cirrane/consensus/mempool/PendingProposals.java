@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class PendingProposals {
   private static final long MAX_BYTE_COUNT = 16 << 20;
 
-  /** A member whose oldest proposal has waited this long may add only a few more. */
-  private static final long MAX_QUEUE_DELAY_MS = 1_500;
-
   private static final int DELAYED_MEMBER_PROPOSAL_COUNT = 8;
 
   static final class Pending {
@@ -107,7 +104,7 @@ final class PendingProposals {
             >= Math.max(DELAYED_MEMBER_PROPOSAL_COUNT, size() / membersById.size() / 2)) {
       Pending oldest = (member.inFlight.isEmpty() ? member.waiting : member.inFlight).getFirst();
       long delayMs = replica.getNowMs() - oldest.acceptedMs;
-      if (delayMs > MAX_QUEUE_DELAY_MS) {
+      if (delayMs > Tuning.MAX_QUEUE_DELAY_MS) {
         return Optional.of(
             member.size()
                 + " proposals of member "

@@ -33,8 +33,6 @@ import java.util.TreeMap;
  */
 public final class Voter {
 
-  private static final long MAX_RESEND_INTERVAL_MS = 2_000;
-
   /**
    * A node that replays a backlog of certificates skips the finalize votes that they make obsolete.
    */
@@ -254,7 +252,7 @@ public final class Voter {
     sentVotes.removeIf(sent -> !isUnresolved(sent.vote.statement()));
     for (SentVote sent : sentVotes) {
       if (context.getNowMs() - sent.sentMs
-          >= Math.min(MAX_RESEND_INTERVAL_MS, viewTimeoutMs * (sent.attempt + 1) / 2)) {
+          >= Math.min(Tuning.MAX_VOTE_RESEND_MS, viewTimeoutMs * (sent.attempt + 1) / 2)) {
         sent.attempt++;
         sent.sentMs = context.getNowMs();
         context.send(routes.streamVoteRecipients(sent.vote.statement(), sent.attempt), sent.vote);

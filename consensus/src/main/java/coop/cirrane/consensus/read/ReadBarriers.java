@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Head;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * that started after it arrived.
  */
 public final class ReadBarriers {
-  private static final long TIMEOUT_MS = 2_500;
-  private static final long PROBE_TIMEOUT_MS = 1_000;
-  private static final long FIRST_RETRY_MS = 120;
-  private static final long RETRY_INTERVAL_MS = 500;
 
   /** The first queries go to the heaviest nodes, up to this much more than a quorum. */
   private static final int SPARE_WEIGHT_PERCENT = 13;
@@ -80,14 +77,14 @@ public final class ReadBarriers {
   }
 
   public void startBarrier(Consumer<BarrierResult> onResult) {
-    addRead(new Read(replica.getNowMs() + TIMEOUT_MS, onResult));
+    addRead(new Read(replica.getNowMs() + Tuning.BARRIER_TIMEOUT_MS, onResult));
   }
 
   /** A probe reports nothing about the ledger, so it may join one that has started. */
   public void startProbe(Consumer<Reachability> onResult) {
     Read read =
         new Read(
-            replica.getNowMs() + PROBE_TIMEOUT_MS,
+            replica.getNowMs() + Tuning.REACHABILITY_TIMEOUT_MS,
             result -> onResult.accept(result.reachability()));
     roundsByNonce.values().stream()
         .filter(round -> round.isProbe)
@@ -122,7 +119,8 @@ public final class ReadBarriers {
         isProbe
             ? totalWeight
             : context.epoch.getCommitQuorum() + totalWeight * SPARE_WEIGHT_PERCENT / 100;
-    query(round, context.schedule.streamHeaviestNodes(queriedWeight), FIRST_RETRY_MS);
+    query(
+        round, context.schedule.streamHeaviestNodes(queriedWeight), Tuning.BARRIER_FIRST_RETRY_MS);
   }
 
   private void query(Round round, IntStream nodeIndexes, long retryDelayMs) {
@@ -204,7 +202,7 @@ public final class ReadBarriers {
                 .schedule
                 .streamNodesByWeight()
                 .filter(index -> !round.answeredNodes.get(index)),
-            RETRY_INTERVAL_MS);
+            Tuning.BARRIER_RETRY_MS);
       }
     }
   }

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.sync;
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -21,7 +22,6 @@ import java.util.Optional;
 /** Asks peers for the blocks and certificates that dissemination did not deliver. */
 public final class BlockFetcher {
 
-  private static final long MAX_RETRY_INTERVAL_MS = 1_000;
   private static final int MAX_MISSING_COUNT = 16;
   private static final int MAX_REQUESTED_COUNT = 4;
 
@@ -118,7 +118,7 @@ public final class BlockFetcher {
   private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
     missing.requestMs =
         context.getNowMs()
-            + Math.min(MAX_RETRY_INTERVAL_MS, getRetryIntervalMs() * (1 + missing.attempt / 4));
+            + Math.min(Tuning.MAX_BLOCK_RETRY_MS, getRetryIntervalMs() * (1 + missing.attempt / 4));
     missing.attempt++;
     context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
   }

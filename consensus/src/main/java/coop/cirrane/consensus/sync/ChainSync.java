@@ -2,6 +2,7 @@ package coop.cirrane.consensus.sync;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.ChainSegment;
@@ -15,13 +16,6 @@ import org.jspecify.annotations.Nullable;
  * hint: the node trusts certificates alone, and asks a random peer after each request that fails.
  */
 public final class ChainSync {
-  /** Ordinary dissemination closes a gap within this time. */
-  private static final long HINT_DELAY_MS = 300;
-
-  private static final long NEXT_EPOCH_HINT_DELAY_MS = 100;
-  private static final long POLL_INTERVAL_MS = 500;
-  private static final long MIN_TIMEOUT_MS = 500;
-  private static final long MAX_TIMEOUT_MS = 8_000;
 
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
@@ -32,7 +26,7 @@ public final class ChainSync {
   private @Nullable Hint hint;
   private @Nullable String awaitedPeerId;
   private long requestMs = ReplicaContext.NEVER_MS;
-  private long timeoutMs = MIN_TIMEOUT_MS;
+  private long timeoutMs = Tuning.MIN_SYNC_TIMEOUT_MS;
   private int failureCount;
 
   public ChainSync(ReplicaContext replica, ForkDetector forkDetector) {
@@ -43,11 +37,11 @@ public final class ChainSync {
   }
 
   public void onHeightClaimed(String peerId, long height) {
-    addHint(Optional.of(peerId), height, HINT_DELAY_MS);
+    addHint(Optional.of(peerId), height, Tuning.SYNC_HINT_DELAY_MS);
   }
 
   public void onLaterEpochClaimed(String peerId) {
-    addHint(Optional.of(peerId), getHeight() + 1, NEXT_EPOCH_HINT_DELAY_MS);
+    addHint(Optional.of(peerId), getHeight() + 1, Tuning.SYNC_EPOCH_HINT_DELAY_MS);
   }
 
   private void addHint(Optional<String> peerId, long height, long delayMs) {
@@ -63,7 +57,7 @@ public final class ChainSync {
     long nowMs = replica.getNowMs();
 
     if (certificates.getFinalizedView() > certificates.getCommittedView()) {
-      addHint(Optional.empty(), getHeight() + 1, HINT_DELAY_MS);
+      addHint(Optional.empty(), getHeight() + 1, Tuning.SYNC_HINT_DELAY_MS);
     }
     if (awaitedPeerId != null) {
       if (nowMs - requestMs < timeoutMs) {
@@ -71,13 +65,13 @@ public final class ChainSync {
       }
       awaitedPeerId = null;
       failureCount++;
-      timeoutMs = Math.min(MAX_TIMEOUT_MS, timeoutMs * 5 / 4);
+      timeoutMs = Math.min(Tuning.MAX_SYNC_TIMEOUT_MS, timeoutMs * 5 / 4);
     }
     if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
       Optional<String> hintedPeerId = hint.peerId().filter(_ -> failureCount % 3 == 0);
       hint = null;
       request(hintedPeerId.orElseGet(() -> samplePeerId(context)));
-    } else if (isPolling && nowMs - requestMs >= POLL_INTERVAL_MS) {
+    } else if (isPolling && nowMs - requestMs >= Tuning.SYNC_POLL_INTERVAL_MS) {
       request(samplePeerId(context));
     }
   }
@@ -92,7 +86,11 @@ public final class ChainSync {
       return;
     }
     awaitedPeerId = null;
-    timeoutMs = Math.clamp(4 * (replica.getNowMs() - requestMs), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    timeoutMs =
+        Math.clamp(
+            4 * (replica.getNowMs() - requestMs),
+            Tuning.MIN_SYNC_TIMEOUT_MS,
+            Tuning.MAX_SYNC_TIMEOUT_MS);
     long previousHeight = getHeight();
     segment
         .filter(found -> found.verify(replica.scheme(), replica.getFinalizedState().epoch()))

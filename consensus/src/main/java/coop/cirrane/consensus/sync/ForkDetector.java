@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * epochs accept no other message from each other. See journal/fork-detection.md.
  */
 public final class ForkDetector {
-  private static final long ANNOUNCEMENT_INTERVAL_MS = 1_000;
   private static final int MAX_RECENT_HASH_COUNT = 1_024;
 
   /** Covers the messages of a peer that halts. */
@@ -39,8 +39,6 @@ public final class ForkDetector {
 
   /** Limits comparisons to a tenth of one worker's time. */
   private static final int IDLE_TIME_FACTOR = 9;
-
-  private static final long MAX_IDLE_MS = 1_000;
 
   private record Comparison(
       String peerId,
@@ -130,7 +128,7 @@ public final class ForkDetector {
   }
 
   public void tick(EpochContext context) {
-    if (replica.getNowMs() - announcedMs >= ANNOUNCEMENT_INTERVAL_MS) {
+    if (replica.getNowMs() - announcedMs >= Tuning.HEAD_ANNOUNCEMENT_INTERVAL_MS) {
       announcedMs = replica.getNowMs();
       replica
           .ledger()
@@ -169,7 +167,9 @@ public final class ForkDetector {
             fork -> {
               long nowMs = replica.getNowMs();
               nextComparisonMs =
-                  nowMs + Math.min(MAX_IDLE_MS, IDLE_TIME_FACTOR * (nowMs - startMs));
+                  nowMs
+                      + Math.min(
+                          Tuning.MAX_COMPARISON_PAUSE_MS, IDLE_TIME_FACTOR * (nowMs - startMs));
               fork.ifPresent(onFork);
             });
   }
