@@ -97,7 +97,7 @@ final class Committer {
         "the block at view %s does not extend the ledger",
         block.view());
     if (block.header().closesEpoch()) {
-      instance.claimExchange.onCommitted(block);
+      instance.claimExchange.onCommitted(executed);
     }
     replica.ledger().commit(executed, head);
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
@@ -106,7 +106,7 @@ final class Committer {
     shared.recovery.onCommitted(executed, head);
     replica.listener().onCommitted(executed, head);
     if (block.header().closesEpoch()) {
-      instance.context.close();
+      instance.onBoundaryCommitted(executed);
     } else {
       instance.onCommitted(executed, head);
     }

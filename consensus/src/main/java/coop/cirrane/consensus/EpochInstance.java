@@ -1,13 +1,15 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.BallotCaster;
-import coop.cirrane.consensus.ballot.SheetPool;
+import coop.cirrane.consensus.ballot.BallotPool;
+import coop.cirrane.consensus.ballot.BallotRelay;
 import coop.cirrane.consensus.dissemination.BlockGossip;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.InputMonitor;
@@ -26,6 +28,7 @@ import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.recovery.EpochRequester;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -36,21 +39,17 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -60,9 +59,9 @@ import java.util.stream.IntStream;
  */
 final class EpochInstance {
   /** What an epoch passes to the next one. */
-  record CarriedState(Map<Digest, Choice> choices, long nullifiedWindowCount) {
+  record CarriedState(long nullifiedWindowCount) {
     static CarriedState createInitial() {
-      return new CarriedState(new HashMap<>(), 0);
+      return new CarriedState(0);
     }
   }
 
@@ -84,7 +83,9 @@ final class EpochInstance {
   private final Relay relay;
   private final BlockGossip gossip;
   private final Mempool mempool;
-  private final SheetPool sheetPool;
+  private final BallotPool ballotPool;
+  private final BallotRelay ballotRelay;
+  private final EpochRequester epochRequester;
   private final LeaderRoute leaderRoute;
   private final Proposer proposer;
   private final BlockReceiver receiver;
@@ -128,15 +129,16 @@ final class EpochInstance {
     disseminator = new Disseminator(context, pacemaker, gossip);
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
-    sheetPool = new SheetPool(context, tree);
+    ballotPool = new BallotPool(context, tree);
+    ballotRelay = new BallotRelay(context, leaderRoute, this::getTargets);
     claimExchange =
         new ClaimExchange(context, certificates, hash -> tree.find(hash) != null, claimServices);
     detector = claimExchange.detector;
     ballotCaster =
-        new BallotCaster(context, certificates, tree, leaderRoute, recovery, carried.choices());
+        new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     proposer =
         new Proposer(
-            context, certificates, tree, voter, pacemaker, mempool, sheetPool, this::onProposed);
+            context, certificates, tree, voter, pacemaker, mempool, ballotPool, this::onProposed);
     receiver =
         new BlockReceiver(
             context, certificates, tree, pacemaker, fetcher, relay, gossip, leaderRoute, detector);
@@ -144,6 +146,7 @@ final class EpochInstance {
     submissions =
         new SubmissionRouter(
             context, certificates, tree, pacemaker, mempool, outbox, leaderRoute, inputMonitor);
+    epochRequester = new EpochRequester(context, submissions);
     escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
@@ -194,7 +197,7 @@ final class EpochInstance {
   }
 
   CarriedState exportCarriedState() {
-    return new CarriedState(ballotCaster.exportChoices(), nullifiedWindowCount);
+    return new CarriedState(nullifiedWindowCount);
   }
 
   void enableSigning(long firstView) {
@@ -226,16 +229,9 @@ final class EpochInstance {
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> addCertificates(senderIndex, batch.certificates());
-      case Message.SheetVote sheet -> {
-        claimExchange.onSheet(senderIndex, sheet);
-        if (!leaderRoute.onSheet(senderIndex, sheet)) {
-          sheetPool.onSheet(senderIndex, sheet);
-          proposeSoon();
-        }
-      }
-      case Message.SheetBundle bundle -> {
-        claimExchange.onBundle(bundle);
-        sheetPool.onBundle(bundle);
+      case Message.Ballots ballots -> onBallots(senderIndex, ballots);
+      case Message.LateVote vote -> {
+        ballotPool.addLateBallots(senderIndex, vote.record());
         proposeSoon();
       }
       case Message.Submission submission ->
@@ -253,10 +249,20 @@ final class EpochInstance {
                   context.getEpochNumber(),
                   certificates.getCertificatesFrom(
                       Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW))));
-      case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims.claims());
+      case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims);
       default ->
           throw new IllegalArgumentException(
               "not a consensus message: " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void onBallots(int senderIndex, Message.Ballots ballots) {
+    claimExchange.onBallots(ballots);
+    if (ballots.isForRelay()) {
+      ballotRelay.forwardSets(senderIndex, ballots.sets());
+    } else {
+      ballotPool.addSets(senderIndex, ballots.sets());
+      proposeSoon();
     }
   }
 
@@ -376,7 +382,7 @@ final class EpochInstance {
   void proposeIfDue() {
     inputMonitor.update();
     monitor.nullifyIfDue();
-    sheetPool.verifyEarlySheets();
+
     mempool.proposals.verifyNextChunk();
     proposer.propose();
   }
@@ -397,7 +403,7 @@ final class EpochInstance {
         disseminator.prepareWindow(targets.lastWindow());
       }
       outbox.onTargetsChanged();
-      ballotCaster.resendSheets(targets);
+      ballotCaster.resendBallots(targets);
     }
     if (previousWindow != targets.currentWindow()) {
       recovery.onWindowChanged().ifPresent(this::enableSigning);
@@ -427,11 +433,11 @@ final class EpochInstance {
   void onCommitted(ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     certificates.onCommitted(block.view());
-    claimExchange.onCommitted(block);
+    claimExchange.onCommitted(executed);
     tree.prune();
     executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
-    ballotCaster.onCommitted(block.hash());
-    proposer.onCommitted(block);
+    ballotCaster.onCommitted(executed);
+    ballotPool.onCommitted(executed);
 
     submissions.onCommitted(block, head);
   }
@@ -450,9 +456,10 @@ final class EpochInstance {
   }
 
   void runMaintenance() {
-    ballotCaster.prune();
-    ballotCaster.resendSheets(getTargets());
-    sheetPool.prune(context.replica.getFinalizedState());
+    ballotCaster.runMaintenance();
+    ballotPool.removeOldSets();
+    ballotRelay.runMaintenance();
+    epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
     claimExchange.runMaintenance();
     collector.prune();
     relay.prune();
@@ -464,8 +471,17 @@ final class EpochInstance {
     pacemaker.restartTimers();
   }
 
-  void reevaluateBallots() {
-    ballotCaster.reevaluate();
+  void onBoundaryCommitted(ExecutedBlock executed) {
+    ballotCaster.onCommitted(executed);
+    context.close();
+  }
+
+  boolean hasUnaskedFinalBatches() {
+    return ballotCaster.hasUnaskedFinalBatches();
+  }
+
+  void castBallots(List<DeferredChoice> choices) {
+    ballotCaster.addChoices(choices);
     scheduleAdvance();
   }
 
@@ -493,7 +509,8 @@ final class EpochInstance {
         isVoting(),
         recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
         certificates.getHighestCertificates(),
-        claimExchange.findClaims(senderIndex));
+        claimExchange.findVotes(senderIndex),
+        claimExchange.findSets(senderIndex));
   }
 
   /** A forced node votes before this holds. */
@@ -501,8 +518,8 @@ final class EpochInstance {
     return voter.isEnabled() && recovery.isComplete();
   }
 
-  long getLowestUnsignedView() {
-    return ballotCaster.getLowestUnsignedView();
+  long getLowestUnreservedView() {
+    return ballotCaster.getLowestUnreservedView();
   }
 
   /** Returns false while this node recovers, or waits for the nullification of a window. */

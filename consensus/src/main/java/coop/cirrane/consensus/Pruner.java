@@ -1,13 +1,12 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
-import coop.cirrane.ledger.Batch;
-import java.util.List;
+import coop.cirrane.core.vote.Views;
 import java.util.Optional;
 
 /**
@@ -15,12 +14,20 @@ import java.util.Optional;
  * redundant.
  */
 final class Pruner {
+  /**
+   * Raising the floor rewrites the journal, which is worth it less often the more batches it holds.
+   */
+  private static final int JOURNAL_BATCHES_PER_WINDOW = 512;
+
   private final ReplicaContext replica;
-  private EpochView prunedFloor = EpochView.FIRST;
+  private final OwnBallots ownBallots;
+  private EpochView blockFloor = EpochView.FIRST;
+  private EpochView journalFloor = EpochView.FIRST;
   private boolean isSyncing;
 
-  Pruner(ReplicaContext replica) {
+  Pruner(ReplicaContext replica, OwnBallots ownBallots) {
     this.replica = replica;
+    this.ownBallots = ownBallots;
   }
 
   /**
@@ -31,26 +38,39 @@ final class Pruner {
     if (isSyncing || head.isEmpty()) {
       return;
     }
-    boolean canSign = instance.isSigningEnabled();
+    long epochNumber = instance.context.getEpochNumber();
     long headView = head.get().closesEpoch() ? 0 : head.get().view();
-    long view = canSign ? Math.min(headView, instance.getLowestUnsignedView()) : headView;
-    EpochView floor = new EpochView(instance.context.getEpochNumber(), view).toWindowStart();
-    if (!prunedFloor.isBefore(floor)) {
+    EpochView floor = new EpochView(epochNumber, headView).toWindowStart();
+    if (!blockFloor.isBefore(floor)) {
       return;
     }
-    List<Digest> openingHashes =
-        replica.getFinalizedState().getBatches().stream().map(Batch::openingHash).toList();
+    Optional<SigningRequest> request =
+        instance.isSigningEnabled()
+            ? createRequestIfDue(
+                new EpochView(epochNumber, Math.min(headView, instance.getLowestUnreservedView()))
+                    .toWindowStart())
+            : Optional.empty();
     isSyncing = true;
     replica
         .host()
         .syncLedger(
             () -> {
               isSyncing = false;
-              prunedFloor = floor;
+              blockFloor = floor;
               replica.host().pruneBlocks(floor);
-              if (canSign) {
-                replica.host().sign(new SigningRequest.RaiseFloor(floor, openingHashes), _ -> {});
-              }
+              request.ifPresent(raise -> replica.host().sign(raise, _ -> {}));
             });
+  }
+
+  private Optional<SigningRequest> createRequestIfDue(EpochView floor) {
+    long windowCount = Views.getWindow(floor.view()) - Views.getWindow(journalFloor.view());
+    if (floor.epoch() == journalFloor.epoch()
+        && windowCount * JOURNAL_BATCHES_PER_WINDOW <= ownBallots.getJournalBatchCount()) {
+      return Optional.empty();
+    }
+    journalFloor = floor;
+    return Optional.of(
+        new SigningRequest.RaiseFloor(
+            floor, ownBallots.takeReleasedBatches(floor, replica.getFinalizedState())));
   }
 }

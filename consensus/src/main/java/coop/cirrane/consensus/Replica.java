@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaConfig;
@@ -90,11 +91,19 @@ public final class Replica {
     getLoop().runStep(() -> getLoop().getShared().barriers.startProbe(deferResult(onResult)));
   }
 
-  /** Asks the policy again about every position that this node has left blank. */
-  public void reevaluateBallots() {
-    if (loop != null) {
-      loop.runStep(loop.getInstance()::reevaluateBallots);
-    }
+  /**
+   * Casts choices that the policy has deferred, on proposals that final blocks have opened. A
+   * position's first choice stands, one after the outcome is recorded as late, and one after the
+   * deadline is dropped. The cost follows the size of {@code choices}.
+   */
+  public void castBallots(List<DeferredChoice> choices) {
+    StepLoop started = getLoop();
+    started.runStep(() -> started.getInstance().castBallots(choices));
+  }
+
+  /** Returns whether the policy has yet to see a final batch, after a start or an epoch change. */
+  public boolean hasUnaskedFinalBatches() {
+    return getLoop().getInstance().hasUnaskedFinalBatches();
   }
 
   /**

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -31,6 +32,7 @@ final class SharedComponents {
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();
   final ClaimLog claimLog;
+  final OwnBallots ownBallots;
 
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
@@ -39,6 +41,7 @@ final class SharedComponents {
     outbox = new Outbox(replica);
     recovery = new Recovery(replica, journalRecords);
     claimLog = new ClaimLog(replica, retentionClock);
+    ownBallots = new OwnBallots(journalRecords);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());

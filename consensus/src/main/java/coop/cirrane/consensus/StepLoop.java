@@ -48,7 +48,7 @@ final class StepLoop {
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
     router = new MessageRouter(shared, committer);
-    pruner = new Pruner(replica);
+    pruner = new Pruner(replica, shared.ownBallots);
     claimServices =
         new ClaimExchange.Services(
             shared.retentionClock,

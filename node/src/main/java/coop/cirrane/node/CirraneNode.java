@@ -30,7 +30,6 @@ import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.DecidedProposals;
 import coop.cirrane.node.policy.PolicyEngine;
-import coop.cirrane.node.policy.ProposalPolicyAdapter;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.ListenerList;
 import coop.cirrane.node.runtime.NodeHost;
@@ -84,7 +83,7 @@ public final class CirraneNode implements AutoCloseable {
   private final StorageMaintenance maintenance;
   private final PeerTransport transport;
   private final PolicyEngine policy;
-  private final ProposalPolicyAdapter policyAdapter;
+
   private final NodeIdentity identity;
   private final NodeMetrics metrics;
   private final Replica replica;
@@ -163,7 +162,7 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(new ReplicaEventHandler(identity, transport, directory, this::fail));
     listeners.add(metrics);
     listeners.add(policy);
-    policyAdapter = new ProposalPolicyAdapter(policy, config.nodeId());
+
     policy.registerMetrics(meterRegistry);
     replica =
         new Replica(
@@ -171,7 +170,7 @@ public final class CirraneNode implements AutoCloseable {
             config.toReplicaConfig(),
             scheme,
             storage.getLedger(),
-            policyAdapter,
+            policy,
             host,
             listeners);
     maintenance =
@@ -222,12 +221,7 @@ public final class CirraneNode implements AutoCloseable {
         ReplicaAccess.create(
             getLedger(),
             storage.getStore(),
-            choices ->
-                runOnReplica(
-                    running -> {
-                      policyAdapter.addChoices(choices);
-                      running.reevaluateBallots();
-                    }),
+            choices -> runOnReplica(running -> running.castBallots(choices)),
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, access, decidedProposals);
   }

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Vote;
@@ -82,12 +81,12 @@ class EpochChangeTest extends ClusterTest {
     runUntilEpoch(1);
 
     deferringIndexes.remove(2); // 70 of 100 under the old weights, but 40 of 70 under the new.
-    cluster.getNode(2).execute(Replica::reevaluateBallots);
+    cluster.getNode(2).reevaluateBallots();
     advanceSeconds(10);
     assertEquals(Optional.empty(), client.findOutcome(proposal));
 
     deferringIndexes.remove(3);
-    cluster.getNode(3).execute(Replica::reevaluateBallots);
+    cluster.getNode(3).reevaluateBallots();
     assertOutcome(Outcome.PASSED, proposal);
     assertEquals(50, getDecision(proposal).yesWeight());
   }
@@ -173,7 +172,7 @@ class EpochChangeTest extends ClusterTest {
         .transmit(adversary.getPeerIds(), adversary.signBlock(builder.build().block(), List.of()));
     leader.crash();
     cluster.advanceTime(Duration.ofMillis(100));
-    cluster.getHonestNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    cluster.getHonestNodes().forEach(node -> node.reevaluateBallots());
     runUntilEpoch(1);
 
     choice[0] = Choice.NO;

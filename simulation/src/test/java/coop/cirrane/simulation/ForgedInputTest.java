@@ -33,7 +33,7 @@ class ForgedInputTest extends ClusterTest {
                 isArmed[0]
                     && (forgesProposals
                         ? message instanceof Message.Submission
-                        : message instanceof Message.SheetVote);
+                        : message instanceof Message.Ballots);
             (isForged ? new InvalidSigner() : HONEST).send(process, peerIds, message);
           }
         };

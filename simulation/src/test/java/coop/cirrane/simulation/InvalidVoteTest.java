@@ -4,14 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.ImmutableMap;
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Certificates;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
@@ -203,7 +203,7 @@ class InvalidVoteTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(100));
 
     choice[0] = Choice.NO;
-    cluster.getHonestNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    cluster.getHonestNodes().forEach(node -> node.reevaluateBallots());
     assertOutcome(Outcome.REJECTED, proposal);
   }
 
@@ -211,12 +211,12 @@ class InvalidVoteTest extends ClusterTest {
   void aSheetCannotBeReplayedIntoAnotherBatch() {
     Choice[] choice = {Choice.YES};
     start(createOptions(1, 4).setVotePattern((_, _) -> choice[0]));
-    Map<SimulatedNode, SheetVote> sheets = new LinkedHashMap<>();
+    Map<SimulatedNode, Message.Ballots> sheets = new LinkedHashMap<>();
     cluster
         .getNetwork()
         .setFilter(
             (sender, _, message) -> {
-              if (message instanceof SheetVote vote) {
+              if (message instanceof Message.Ballots vote) {
                 sheets.putIfAbsent(sender, vote);
               }
               return true;
@@ -243,11 +243,22 @@ class InvalidVoteTest extends ClusterTest {
                         replica ->
                             replica.onMessage(
                                 sender.getId(),
-                                new SheetVote(
-                                    0,
-                                    new Sheet(openingHash, vote.sheet().choices()),
-                                    vote.blsSignature(),
-                                    vote.ed25519Signature()))));
+                                Adversary.replaceSets(
+                                    vote,
+                                    shared ->
+                                        new SharedSet(
+                                            new BallotSet(
+                                                shared.set().signerIndex(),
+                                                List.of(
+                                                    new BallotLeaf(
+                                                        openingHash,
+                                                        shared
+                                                            .set()
+                                                            .leaves()
+                                                            .getFirst()
+                                                            .choices())),
+                                                shared.set().signature()),
+                                            shared.shares())))));
     advanceSeconds(5);
     assertEquals(Optional.empty(), client.findOutcome(proposal));
   }

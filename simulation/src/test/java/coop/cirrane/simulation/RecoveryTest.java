@@ -4,12 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Claims;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
@@ -290,7 +288,7 @@ class RecoveryTest extends ClusterTest {
     rotateLeaderUntil(leader -> leader.getIndex() != 0);
     SimulatedNode node = cluster.getNode(0);
     SimulatedDisk image = node.getDisk().copy();
-    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof SheetVote));
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.Ballots));
     SignedProposal proposal = submitProposal();
     advanceSeconds(2);
 
@@ -299,7 +297,7 @@ class RecoveryTest extends ClusterTest {
     node.start();
     cluster.getNetwork().heal();
     cluster.runUntilReady(TIMEOUT);
-    node.execute(Replica::reevaluateBallots);
+    node.reevaluateBallots();
     advanceSeconds(5);
     assertTrue(cluster.getInvariants().isOpened(proposal.id()));
     assertFalse(
@@ -329,17 +327,17 @@ class RecoveryTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, _, message) -> {
-              if (message instanceof SheetVote && choice[0] == Choice.YES) {
+              if (message instanceof Message.Ballots && choice[0] == Choice.YES) {
                 holder.execute(replica -> replica.onMessage(sender.getId(), message));
               }
-              return !(message instanceof SheetVote
+              return !(message instanceof Message.Ballots
                   || message instanceof Claims
                   || (message instanceof RecoveryReply
                       && sender.equals(holder)
                       && cluster.getWallTimeMs() < replyMs));
             });
     choice[0] = Choice.YES;
-    node.execute(Replica::reevaluateBallots);
+    node.reevaluateBallots();
     cluster.advanceTime(Duration.ofMillis(100));
 
     choice[0] = Choice.NO;
@@ -364,7 +362,7 @@ class RecoveryTest extends ClusterTest {
                 !(message instanceof Vote
                     || (message instanceof BlockProposal && receiver.equals(node))));
     choice[0] = Choice.YES;
-    node.execute(Replica::reevaluateBallots);
+    node.reevaluateBallots();
     cluster.advanceTime(Duration.ofMillis(300));
 
     choice[0] = Choice.NO;

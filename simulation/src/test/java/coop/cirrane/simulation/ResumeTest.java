@@ -40,7 +40,8 @@ class ResumeTest extends ClusterTest {
           process.transmit(
               peerIds,
               isLying && message instanceof RecoveryReply reply
-                  ? new RecoveryReply(reply.epoch(), reply.nonce(), false, 0, List.of(), List.of())
+                  ? new RecoveryReply(
+                      reply.epoch(), reply.nonce(), false, 0, List.of(), List.of(), List.of())
                   : message);
         }
       };

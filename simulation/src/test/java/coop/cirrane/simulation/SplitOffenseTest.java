@@ -42,8 +42,8 @@ class SplitOffenseTest extends ClusterTest {
                 new Behavior() {
                   @Override
                   public void send(NodeProcess process, List<String> peerIds, Message message) {
-                    if (message instanceof Message.SheetVote vote) {
-                      conflictingSheets.add(signSheet(vote.sheet().openingHash(), Choice.NO));
+                    for (Sheet sheet : new Adversary(process).listOwnSheets(message)) {
+                      conflictingSheets.add(signSheet(sheet.openingHash(), Choice.NO));
                     }
                     process.transmit(peerIds, message);
                   }
@@ -106,13 +106,13 @@ class SplitOffenseTest extends ClusterTest {
     advanceSeconds(15);
     assertProposalPasses();
     advanceSeconds(1);
-    var half = (Message.SheetVote) conflictingSheets.getFirst();
+    Message half = conflictingSheets.getFirst();
     assertTrue(
         adversary
             .process()
             .getLedger()
             .getFinalizedState()
-            .findBatch(half.sheet().openingHash())
+            .findBatch(adversary.listOwnSheets(half).getFirst().openingHash())
             .isEmpty());
     sendHalves(List.of(half));
     assertOffenseIsProved(OffenseKind.CONFLICTING_BALLOTS);
@@ -129,13 +129,12 @@ class SplitOffenseTest extends ClusterTest {
               if (sender.equals(leader)) {
                 isLeaderIsolated[0] |=
                     message instanceof Message.BlockProposal proposal
-                        && proposal.block().block().getBody().ballots().stream()
-                            .flatMap(ballots -> ballots.records().stream())
-                            .anyMatch(record -> record.attestation().hasSigner(0));
+                        && proposal.block().block().getBody().ballotSets().stream()
+                            .anyMatch(set -> set.signerIndex() == 0);
                 return !isLeaderIsolated[0];
               }
               return sender.isHonest()
-                  || !(message instanceof Message.SheetVote)
+                  || !(message instanceof Message.Ballots)
                   || (receiver.equals(leader) && !isLeaderIsolated[0]);
             });
     submitProposal();

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
@@ -57,7 +56,8 @@ class SustainedFaultTest extends ClusterTest {
     node.start();
     cluster
         .getNetwork()
-        .setFilter((sender, _, message) -> !(sender.equals(node) && message instanceof SheetVote));
+        .setFilter(
+            (sender, _, message) -> !(sender.equals(node) && message instanceof Message.Ballots));
     submitFor(Duration.ofSeconds(2), ProposalType.DISPATCH_RULE, 40);
     cluster.getNetwork().heal();
     submitFor(Duration.ofSeconds(3), ProposalType.DISPATCH_RULE, 40);
@@ -81,7 +81,7 @@ class SustainedFaultTest extends ClusterTest {
     cluster.getNodes().forEach(SimulatedNode::start);
     advanceSeconds(5);
     choice[0] = Choice.YES;
-    cluster.getNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    cluster.getNodes().forEach(node -> node.reevaluateBallots());
     client.waitUntilSettled(Duration.ofSeconds(3));
   }
 

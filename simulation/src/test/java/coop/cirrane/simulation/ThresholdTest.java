@@ -4,9 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
@@ -63,7 +61,7 @@ class ThresholdTest extends ClusterTest {
     assertEquals(Optional.empty(), client.findOutcome(proposal));
 
     deferringIndexes.remove(3);
-    cluster.getNode(3).execute(Replica::reevaluateBallots);
+    cluster.getNode(3).reevaluateBallots();
     assertOutcome(Outcome.PASSED, proposal);
     assertEquals(requiredWeight, getDecision(proposal).yesWeight());
   }
@@ -117,7 +115,7 @@ class ThresholdTest extends ClusterTest {
           public void send(NodeProcess process, List<String> peerIds, Message message) {
             String leaderId = process.getReplica().getStatus().leaderId();
             process.transmit(
-                message instanceof SheetVote
+                message instanceof Message.Ballots
                     ? new Adversary(process)
                         .getPeerIds().stream().filter(peerId -> !peerId.equals(leaderId)).toList()
                     : peerIds,

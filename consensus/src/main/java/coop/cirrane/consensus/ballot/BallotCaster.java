@@ -1,358 +1,345 @@
 package coop.cirrane.consensus.ballot;
 
-import static java.util.Objects.requireNonNull;
-
-import coop.cirrane.consensus.dissemination.LeaderRoute;
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.LeaderTargets;
-import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
-import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Asks the policy about each batch, signs this node's sheets, and resends them until they are
- * recorded.
+ * Fixes this node's choices, from the chain, its journal and its policy, and passes the new ones to
+ * the {@link SetSigner}. Its work follows the batches that an event names. The batches that were
+ * open at the start of the epoch or the process are visited once, a few per tick.
  */
 public final class BallotCaster {
-  private static final long RESEND_INTERVAL_MS = 1_500;
-
-  /** Bounds the work of one step, and stays below what a leader holds per signer. */
-  private static final int MAX_SHEETS_PER_STEP = 32;
-
-  /**
-   * Bounds the sheets for final batches. A leader records only a few per block, and drops those
-   * beyond a signer's share.
-   */
-  private static final int MAX_LATE_SHEETS_IN_FLIGHT = 48;
-
-  private static final class OwnSheet {
-    /** Packed, since a stalled threshold keeps many batches open. */
-    final byte[] proposalIds;
-
-    final long openingView;
-
-    /** All choices passed to the signer so far. */
-    ChoiceVector choices;
-
-    Message.@Nullable SheetVote vote;
-    long sentWindow = -1;
-    long sentMs;
-    long signedMs;
-
-    /** Whether the opening block is final. The policy may have seen forged content in any other. */
-    boolean isOpeningFinal;
-
-    OwnSheet(Batch batch, ChoiceVector choices) {
-      ByteWriter writer = new ByteWriter(choices.size() * Digest.LENGTH);
-      batch.proposals().forEach(proposal -> writer.write(proposal.id()));
-      this.proposalIds = writer.toBytes();
-      this.openingView = batch.openingHeader().view();
-      this.choices = choices;
-    }
-  }
+  private static final int MAX_BATCHES_PER_STEP = 128;
+  private static final int MAX_ASKED_LOAD_PER_STEP = 4_096;
+  private static final int MAX_BACKLOG_LOAD_PER_TICK = 1_024;
+  private static final int MAX_BACKLOG_BATCHES_PER_TICK = 32;
 
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
-  private final LeaderRoute leaderRoute;
   private final Recovery recovery;
+  private final OwnBallots ballots;
+  private final SetSender sender;
+  private final SetSigner signer;
+  private final LateBallotSender lateSender;
 
-  /** By proposal ID, the choices that an epoch boundary voided. */
-  private final Map<Digest, Choice> carriedChoices;
+  /** The batches with a new offer, or about which the policy has not been asked. */
+  private final NavigableSet<OwnBatch> dueBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
 
-  /** The opening views of the batches that wait for the policy. */
-  private final Map<Digest, Long> dueBatches = new LinkedHashMap<>();
+  private final Set<OwnBatch> unfinalizedBatches = new LinkedHashSet<>();
 
-  private final Map<Digest, OwnSheet> sheets = new LinkedHashMap<>();
-  private final Map<Digest, OwnSheet> unrecordedSheets = new LinkedHashMap<>();
+  /** The batches with a choice that the journal does not cover. */
+  private final Set<OwnBatch> unsignableBatches = new LinkedHashSet<>();
 
-  private boolean hasResendBacklog;
+  private Iterator<Batch> backlog;
+  private long nextBacklogMs = ReplicaContext.NEVER_MS;
 
   public BallotCaster(
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      LeaderRoute leaderRoute,
+      BallotRelay relay,
       Recovery recovery,
-      Map<Digest, Choice> carriedChoices) {
-    this.leaderRoute = leaderRoute;
+      OwnBallots ballots) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.recovery = recovery;
-    this.carriedChoices = carriedChoices;
-    context.replica.getFinalizedState().getBatches().forEach(this::onBatchOpened);
+    this.ballots = ballots;
+    sender = new SetSender(context, certificates, tree, relay, ballots);
+    signer = new SetSigner(context, tree, ballots, sender);
+    lateSender = new LateBallotSender(context, ballots);
+    backlog =
+        isCasting() ? getFinalizedState().getBatches().iterator() : Collections.emptyIterator();
+  }
+
+  private boolean isCasting() {
+    return context.selfIndex >= 0 && !getFinalizedState().needsUpgrade();
   }
 
   public void onBatchOpened(Batch batch) {
-    if (context.selfIndex >= 0 && !sheets.containsKey(batch.openingHash())) {
-      dueBatches.put(batch.openingHash(), batch.openingHeader().view());
+    if (isCasting()) {
+      OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
+      if (!own.isPolicyAsked) {
+        dueBatches.add(own);
+        unfinalizedBatches.add(own);
+      }
     }
   }
 
-  /** Makes every batch with a blank position due again. */
-  public void reevaluate() {
-    sheets.forEach(
-        (openingHash, own) -> {
-          if (own.choices.countBallots() < own.choices.size()) {
-            dueBatches.put(openingHash, own.openingView);
-          }
-        });
+  /** Takes choices that the policy had deferred. A position's first choice stands. */
+  public void addChoices(List<DeferredChoice> choices) {
+    Map<Digest, List<DeferredChoice>> choicesByBatch = new LinkedHashMap<>();
+    for (DeferredChoice choice : choices) {
+      if (choice.deadlineMs() >= context.replica.host().getWallTimeMs()) {
+        choicesByBatch.computeIfAbsent(choice.openingHash(), _ -> new ArrayList<>()).add(choice);
+      }
+    }
+    choicesByBatch.forEach(
+        (openingHash, batchChoices) ->
+            findOpeningState(openingHash)
+                .findBatch(openingHash)
+                .ifPresentOrElse(
+                    batch -> offerChoices(batch, batchChoices),
+                    () -> batchChoices.forEach(ballots::addLateChoice)));
   }
 
-  /** Returns the lowest opening view whose batch has not been passed to the signer. */
-  public long getLowestUnsignedView() {
-    return dueBatches.entrySet().stream()
-        .filter(due -> !sheets.containsKey(due.getKey()))
-        .mapToLong(Map.Entry::getValue)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  private void offerChoices(Batch batch, List<DeferredChoice> choices) {
+    OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
+    ChoiceVector.Builder offered = new ChoiceVector.Builder(own.offered);
+    for (DeferredChoice choice : choices) {
+      int position = choice.position();
+      if (position < batch.size()
+          && own.chosen.get(position) == Choice.BLANK
+          && own.offered.get(position) == Choice.BLANK) {
+        offered.set(position, choice.choice());
+        ballots.trackChoice(own, choice);
+      }
+    }
+    own.offered = offered.build();
+    if (isCasting()) {
+      dueBatches.add(own);
+    }
   }
 
-  /** Returns whether a sheet that can still affect an outcome waits for a block. */
-  public boolean hasWork() {
-    LedgerState finalized = context.replica.getFinalizedState();
-    return unrecordedSheets.keySet().stream()
-        .anyMatch(
-            openingHash ->
-                finalized.findBatch(openingHash).filter(Batch::hasOpenProposals).isPresent());
-  }
-
-  /** Returns sheets for open batches that were signed before the time and that the tip lacks. */
-  public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
-    LedgerState tip = tree.getTipState();
-    return unrecordedSheets.entrySet().stream()
-        .limit(MAX_LATE_SHEETS_IN_FLIGHT)
-        .filter(
-            entry ->
-                entry.getValue().signedMs < signedBeforeMs
-                    && tip.findBatch(entry.getKey()).filter(Batch::hasOpenProposals).isPresent()
-                    && isRecordable(entry.getKey(), entry.getValue(), tip))
-        .limit(maxCount)
-        .map(entry -> requireNonNull(entry.getValue().vote))
-        .map(
-            vote ->
-                BlockBody.ofBallots(
-                    List.of(
-                        new BatchBallots(
-                            vote.sheet().openingHash(),
-                            List.of(
-                                new BallotRecord(
-                                    vote.sheet().choices(),
-                                    new Attestation.Single(
-                                        context.selfIndex, vote.ed25519Signature())))))))
-        .toList();
-  }
-
-  /** Signs for the due batches, except those of a later window: the rejoin rule depends on that. */
+  /** Casts for the due batches, except those of a later window: the rejoin rule depends on that. */
   public void castBallots() {
-    if (dueBatches.isEmpty()) {
+    if (!isCasting()) {
       return;
     }
-    LedgerState tip = tree.getTipState();
-    int sheetCount = 0;
-    for (Iterator<Digest> hashes = dueBatches.keySet().iterator();
-        hashes.hasNext() && sheetCount < MAX_SHEETS_PER_STEP; ) {
-      Batch batch = tip.findBatch(hashes.next()).orElse(null);
+    visitBacklog();
+    int askedLoad = 0;
+    Iterator<OwnBatch> due = dueBatches.iterator();
+    for (int count = 0; due.hasNext() && count < MAX_BATCHES_PER_STEP; count++) {
+      OwnBatch own = due.next();
+      LedgerState state = findOpeningState(own.openingHash);
+      Batch batch = state.findBatch(own.openingHash).orElse(null);
       if (batch != null
-          && VotingRules.maySignBallots(batch.openingHeader().view(), certificates)
+          && VotingRules.maySignBallots(own.getOpeningView().view(), certificates)
+          && (own.isPolicyAsked || askedLoad < MAX_ASKED_LOAD_PER_STEP)
           && !recovery.isAwaitingSheets(batch)) {
-        hashes.remove();
-        sheetCount += signSheet(batch) ? 1 : 0;
+        due.remove();
+        askedLoad += own.isPolicyAsked ? 0 : batch.getLoad();
+        fixChoices(own, batch, state);
       }
+    }
+    signer.signIfDue();
+    lateSender.signIfDue(this::getTargets);
+  }
+
+  private void visitBacklog() {
+    if (!backlog.hasNext()
+        || context.getNowMs() < nextBacklogMs
+        || dueBatches.size() >= MAX_BATCHES_PER_STEP) {
+      return;
+    }
+    nextBacklogMs = context.getNowMs() + Tuning.TICK_INTERVAL_MS / 2;
+    int load = 0;
+    for (int count = 0;
+        backlog.hasNext()
+            && count < MAX_BACKLOG_BATCHES_PER_TICK
+            && load < MAX_BACKLOG_LOAD_PER_TICK;
+        count++) {
+      Batch batch = getFinalizedState().findBatch(backlog.next().openingHash()).orElse(null);
+      if (batch != null) {
+        dueBatches.add(ballots.getOrCreateBatch(batch, context.getEpochNumber()));
+        load += batch.getLoad();
+      }
+    }
+    if (!backlog.hasNext()) {
+      backlog = Collections.emptyIterator(); // Releases the state that it iterated over.
     }
   }
 
-  private boolean signSheet(Batch batch) {
-    Digest openingHash = batch.openingHash();
-    if (!recovery.getHistory().covers(batch.openingHeader().epochView(), openingHash)) {
-      return false;
-    }
-    // A sheet counts only if its opening block becomes final. A later block may hold forged
-    // signatures and never become final, so neither the policy nor this sheet may depend on it.
+  /**
+   * A ballot counts only if its opening block becomes final. A later block may hold forged
+   * signatures and never become final, so neither the policy nor the ballot may depend on it.
+   */
+  private LedgerState findOpeningState(Digest openingHash) {
     PendingBlock opening = tree.find(openingHash);
-    LedgerState state =
-        opening != null && opening.getExecuted() != null
-            ? opening.getExecuted().state()
-            : context.replica.getFinalizedState();
-    OwnSheet previous = sheets.get(openingHash);
-    ChoiceVector recorded =
-        state.findBatch(openingHash).orElseThrow().getRecordedChoices(context.selfIndex);
-    ChoiceVector fixed =
-        recorded.fillBlanks(previous != null ? previous.choices : recovery.getSignedChoices(batch));
-    ChoiceVector choices =
-        ChoiceVector.create(
-            fixed.size(),
-            position ->
-                fixed.get(position) != Choice.BLANK
-                    ? fixed.get(position)
-                    : decide(batch.proposals().get(position), state));
-    if (previous != null && choices.equals(previous.choices)) {
-      return false;
+    return opening != null && opening.getExecuted() != null
+        ? opening.getExecuted().state()
+        : getFinalizedState();
+  }
+
+  private void fixChoices(OwnBatch own, Batch batch, LedgerState state) {
+    ChoiceVector recorded = batch.getRecordedChoices(context.selfIndex);
+    own.signed = recorded.fillBlanks(own.signed);
+    own.chosen = recorded.fillBlanks(own.chosen).fillBlanks(recovery.getSignedChoices(batch));
+    if (own.isPolicyAsked) {
+      own.chosen = own.chosen.fillBlanks(own.offered);
+    } else {
+      askPolicy(own, batch, state);
     }
-    OwnSheet own = previous != null ? previous : new OwnSheet(batch, choices);
-    own.choices = choices;
-    own.isOpeningFinal = opening == null;
-
-    sheets.put(openingHash, own);
-    context.sign(
-        new SigningRequest.SignSheet(context.epoch.id(), batch.openingHeader(), choices),
-        result -> {
-          if (!choices.equals(recorded)) {
-            own.vote =
-                new Message.SheetVote(
-                    context.getEpochNumber(),
-                    new Sheet(openingHash, choices),
-                    result.bls().orElseThrow(),
-                    result.ed25519().orElseThrow());
-            own.sentWindow = -1;
-            own.signedMs = context.getNowMs();
-            unrecordedSheets.put(openingHash, own);
-            if (own.isOpeningFinal && unrecordedSheets.size() > MAX_LATE_SHEETS_IN_FLIGHT) {
-              hasResendBacklog = true;
-            } else {
-              send(own, LeaderTargets.create(certificates, tree));
-            }
-          }
-        });
-    return true;
-  }
-
-  private Choice decide(SignedProposal proposal, LedgerState state) {
-    Choice carried = carriedChoices.isEmpty() ? null : carriedChoices.get(proposal.id());
-    return carried != null ? carried : context.replica.policy().decide(proposal, state);
-  }
-
-  /** Sends each unrecorded sheet to the leaders that lack it, or again if it is overdue. */
-  public void resendSheets(LeaderTargets targets) {
-    LedgerState tip = tree.getTipState();
-    int sheetCount = 0;
-    int lateCount = 0;
-    for (Map.Entry<Digest, OwnSheet> entry : unrecordedSheets.entrySet()) {
-      OwnSheet own = entry.getValue();
-      if (own.isOpeningFinal
-          && (lateCount > MAX_LATE_SHEETS_IN_FLIGHT
-              || !isRecordable(entry.getKey(), own, tip)
-              || ++lateCount > MAX_LATE_SHEETS_IN_FLIGHT)) {
-        continue;
-      }
-      if (context.getNowMs() - own.sentMs >= RESEND_INTERVAL_MS) {
-        own.sentWindow = -1;
-      }
-      if (own.sentWindow < targets.currentWindow()
-          && isRecordable(entry.getKey(), own, tip)
-          && sheetCount++ < MAX_SHEETS_PER_STEP) {
-        send(own, targets);
-      }
-    }
-    hasResendBacklog = sheetCount > MAX_SHEETS_PER_STEP || lateCount > MAX_LATE_SHEETS_IN_FLIGHT;
-  }
-
-  private void send(OwnSheet own, LeaderTargets targets) {
-    Message.SheetVote vote = requireNonNull(own.vote);
-    OptionalInt relay = leaderRoute.takeRelay(vote.sheet().openingHash());
-    context.send(
-        relay.isPresent()
-            ? relay.stream()
-            : targets.streamLeadersAfter(own.sentWindow, context.schedule),
-        vote);
-    own.sentWindow = targets.lastWindow();
-    own.sentMs = context.getNowMs();
-  }
-
-  private boolean isRecordable(Digest openingHash, OwnSheet own, LedgerState state) {
-    return state
-        .findBatch(openingHash)
-        .map(batch -> batch.getRecordedChoices(context.selfIndex))
-        .filter(
-            recorded ->
-                !recorded.conflictsWith(own.choices)
-                    && !recorded.fillBlanks(own.choices).equals(recorded))
-        .isPresent();
-  }
-
-  public void onCommitted(Digest blockHash) {
-    OwnSheet own = sheets.get(blockHash);
-    if (own != null) {
-      own.isOpeningFinal = true;
-    }
-    removeRecordedSheets();
-    if (hasResendBacklog) { // Each block frees the leader's share for this node.
-      resendSheets(LeaderTargets.create(certificates, tree));
+    if (recovery.getHistory().covers(own.getOpeningView(), own.openingHash)) {
+      signer.addBatch(own);
+    } else if (own.chosen.fillsBlankOf(recorded)) {
+      unsignableBatches.add(own);
     }
   }
 
-  private void removeRecordedSheets() {
-    LedgerState finalized = context.replica.getFinalizedState();
-    unrecordedSheets
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().openingView <= finalized.view()
-                    && !isRecordable(entry.getKey(), entry.getValue(), finalized));
-  }
-
-  /** Forgets the batches that need no further sheet. */
-  public void prune() {
-    removeRecordedSheets();
-    LedgerState finalized = context.replica.getFinalizedState();
-    dueBatches
-        .entrySet()
-        .removeIf(
-            due ->
-                due.getValue() <= finalized.view() && finalized.findBatch(due.getKey()).isEmpty());
-    sheets
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().openingView <= finalized.view()
-                    && !unrecordedSheets.containsKey(entry.getKey())
-                    && !dueBatches.containsKey(entry.getKey())
-                    && finalized
-                        .findBatch(entry.getKey())
-                        .filter(Batch::hasOpenProposals)
-                        .isEmpty());
-    if (!finalized.hasQueuedWork() && dueBatches.isEmpty()) {
-      carriedChoices.clear();
+  private void askPolicy(OwnBatch own, Batch batch, LedgerState state) {
+    own.isPolicyAsked = true;
+    ChoiceVector bound = own.chosen;
+    ChoiceVector cast =
+        bound
+            .fillBlanks(recovery.getHistory().findLatestChoices(own.openingHash).orElse(bound))
+            .fillBlanks(own.offered);
+    ChoiceVector decided =
+        cast.countBallots() == batch.size()
+            ? cast
+            : context.replica.policy().decide(batch, cast, state);
+    long wallTimeMs = context.replica.host().getWallTimeMs();
+    own.chosen =
+        cast.fillBlanks(
+            ChoiceVector.create(
+                batch.size(),
+                position ->
+                    decided.get(position) != Choice.BLANK
+                            && cast.get(position) == Choice.BLANK
+                            && batch.getDeadlineMs(position) >= wallTimeMs
+                        ? decided.get(position)
+                        : Choice.BLANK));
+    if (own.header.epoch() < context.getEpochNumber()) {
+      // An earlier epoch has the ballots on the decided positions, except the tracked late ones.
+      ChoiceVector chosen = own.chosen;
+      own.signed =
+          own.signed.fillBlanks(
+              ChoiceVector.create(
+                  batch.size(),
+                  position ->
+                      batch.isDecided(position)
+                              && bound.get(position) == Choice.BLANK
+                              && !own.unrecordedChoices.containsKey(position)
+                          ? chosen.get(position)
+                          : Choice.BLANK));
     }
   }
 
-  /** Returns this node's choices by proposal ID, for the next epoch. */
-  public Map<Digest, Choice> exportChoices() {
-    Map<Digest, Choice> choices = new HashMap<>(carriedChoices);
-    for (OwnSheet own : sheets.values()) {
-      ByteReader proposalIds = new ByteReader(own.proposalIds);
-      for (int position = 0; position < own.choices.size(); position++) {
-        Digest proposalId = Digest.read(proposalIds);
-        if (own.isOpeningFinal && own.choices.get(position) != Choice.BLANK) {
-          choices.put(proposalId, own.choices.get(position));
+  /** Follows every commit of this epoch, that of the boundary block included. */
+  public void onCommitted(ExecutedBlock executed) {
+    LedgerState finalized = executed.state();
+    executed.closedBatches().forEach(this::removeBatch);
+    for (OwnBatch own : List.copyOf(unfinalizedBatches)) {
+      if (executed.block().header().closesEpoch() || own.header.view() <= finalized.view()) {
+        unfinalizedBatches.remove(own);
+        if (finalized.findBatch(own.openingHash).isEmpty()) {
+          removeBatch(own.openingHash);
         }
       }
     }
-    return choices;
+    lateSender.onCommitted(executed);
+    if (!isCasting() || executed.block().header().closesEpoch()) {
+      return;
+    }
+    for (AddedBallots added : executed.addedBallots()) {
+      if (added.signers().get(context.selfIndex)) {
+        Batch batch = finalized.findBatch(added.openingHash()).orElseThrow();
+        ballots.onRecorded(
+            ballots.getOrCreateBatch(batch, context.getEpochNumber()),
+            batch.getRecordedChoices(context.selfIndex));
+      }
+    }
+    sender.onCommitted(executed);
+  }
+
+  private void removeBatch(Digest openingHash) {
+    OwnBatch own = ballots.findBatch(openingHash, context.getEpochNumber());
+    if (own != null) {
+      dueBatches.remove(own);
+      unsignableBatches.remove(own);
+      signer.removeBatch(own);
+    }
+    ballots.removeBatch(openingHash);
+  }
+
+  /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
+  public void resendBallots(LeaderTargets targets) {
+    sender.resendSets(targets);
+    lateSender.resendIfDue(targets);
+  }
+
+  public void runMaintenance() {
+    signer.reserveBatches();
+    resendBallots(getTargets());
+  }
+
+  /** Returns the lowest opening view whose batch the journal may not know yet. */
+  public long getLowestUnreservedView() {
+    if (backlog.hasNext()) {
+      return 0;
+    }
+    return Math.min(
+        dueBatches.isEmpty() ? Long.MAX_VALUE : dueBatches.last().getOpeningView().view(),
+        signer.getLowestUnreservedView());
+  }
+
+  /** Returns own sets for open proposals that an honest leader would have recorded by now. */
+  public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
+    return sender.listOverdueSets(signedBeforeMs, maxCount).stream()
+        .map(set -> BlockBody.ofBallotSets(List.of(set), List.of()))
+        .toList();
+  }
+
+  /** Returns whether a ballot that can still affect an outcome is due for a block. */
+  public boolean hasWork() {
+    return !sender.listOverdueSets(context.getNowMs(), 1).isEmpty();
+  }
+
+  /** Returns whether this node has a choice on an open proposal that only a new epoch can sign. */
+  public boolean hasUnsignableChoice() {
+    for (Iterator<OwnBatch> batches = unsignableBatches.iterator(); batches.hasNext(); ) {
+      OwnBatch own = batches.next();
+      Batch batch = findOpeningState(own.openingHash).findBatch(own.openingHash).orElse(null);
+      if (batch != null
+          && batch.hasOpenBallot(
+              own.chosen.subtract(batch.getRecordedChoices(context.selfIndex)))) {
+        return true;
+      }
+      batches.remove();
+    }
+    return false;
+  }
+
+  /** Returns whether the policy has yet to be asked about a final batch. */
+  public boolean hasUnaskedFinalBatches() {
+    return backlog.hasNext()
+        || dueBatches.descendingSet().stream()
+            .limit(MAX_BATCHES_PER_STEP)
+            .anyMatch(own -> !own.isPolicyAsked && !unfinalizedBatches.contains(own));
+  }
+
+  private LeaderTargets getTargets() {
+    return LeaderTargets.create(certificates, tree);
+  }
+
+  private LedgerState getFinalizedState() {
+    return context.replica.getFinalizedState();
   }
 }

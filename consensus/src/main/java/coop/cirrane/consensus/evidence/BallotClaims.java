@@ -2,6 +2,7 @@ package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.ballot.BallotRecord;
@@ -10,18 +11,23 @@ import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,7 +53,7 @@ final class BallotClaims {
   /** Both limits are per maintenance run. */
   private static final int MAX_FORWARDED_BYTES = 256 << 10;
 
-  private static final int MAX_READ_BATCH_COUNT = 4;
+  private static final int MAX_READ_PART_COUNT = 8;
 
   /** The node from which ballots came. */
   enum Source {
@@ -69,7 +75,12 @@ final class BallotClaims {
   private final RetentionClock clock;
   private final ClaimLog log;
   private final Predicate<Digest> isPendingBlock;
-  private final RecordedSheets recordedSheets;
+
+  /** When each batch left the state, within the retention period, oldest first. */
+  private final SequencedMap<Digest, Long> closedTimesMs = new LinkedHashMap<>();
+
+  private boolean isReading;
+
   private final Map<Integer, SignerBudgets> budgetsBySigner = new LinkedHashMap<>();
 
   /** The unrecorded parts, by batch and signer. */
@@ -86,20 +97,17 @@ final class BallotClaims {
     this.clock = clock;
     this.log = log;
     this.isPendingBlock = isPendingBlock;
-    recordedSheets = new RecordedSheets(context.replica.ledger(), clock);
   }
 
-  /** Unless {@code isVerified}, the signature is checked only when something depends on it. */
-  void addBallots(SignedBallots ballots, Source source, boolean isVerified) {
+  /** The signature is checked only when something depends on it. */
+  void addBallots(BallotSet ballots, Source source) {
     int signerIndex = ballots.signerIndex();
     if (signerIndex >= context.getNodeCount()) {
       return;
     }
     HeldBallots held = new HeldBallots(ballots, clock.getTimeMs());
     held.isLogged = source == Source.CLAIM_LOG;
-    if (isVerified) {
-      held.markVerified();
-    }
+
     for (Part part : held.parts) {
       for (Part earlier : listParts(part.sheet.openingHash(), signerIndex)) {
         if (earlier.getOwner().ballots.equals(ballots)) {
@@ -140,7 +148,7 @@ final class BallotClaims {
   /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
   private boolean isCountable(Part part) {
     Digest openingHash = part.sheet.openingHash();
-    if (!isPendingBlock.test(openingHash) && !recordedSheets.mayHaveRecords(openingHash)) {
+    if (!isPendingBlock.test(openingHash) && !isKnownBatch(openingHash)) {
       return false;
     }
     int signerIndex = part.getOwner().ballots.signerIndex();
@@ -196,19 +204,22 @@ final class BallotClaims {
     return true;
   }
 
-  void onCommitted(Block block) {
-    recordedSheets.onCommitted(block);
+  void onCommitted(ExecutedBlock executed) {
+    Block block = executed.block();
+    executed
+        .closedBatches()
+        .forEach(openingHash -> closedTimesMs.put(openingHash, clock.getTimeMs()));
     for (BatchBallots ballots : block.getBody().ballots()) {
       compareWithRecords(ballots.openingHash(), ballots.records());
     }
     for (BallotSet set : block.getBody().ballotSets()) {
       if (budgetsBySigner.containsKey(set.signerIndex())) {
-        SignedBallots recorded = new SignedBallots.OfSet(set);
-        List<Sheet> sheets = recorded.listSheets();
-        for (int index = 0; index < sheets.size(); index++) {
+        for (int index = 0; index < set.leaves().size(); index++) {
           int leafIndex = index;
           compareWithRecord(
-              set.signerIndex(), sheets.get(index), () -> recorded.toClaim(leafIndex));
+              set.signerIndex(),
+              HeldBallots.toSheet(set.leaves().get(index)),
+              () -> SignedClaim.OfLeaf.fromSet(set, leafIndex));
         }
       }
     }
@@ -244,22 +255,92 @@ final class BallotClaims {
     listHeld().stream()
         .filter(held -> clock.hasExpired(held.retentionStartMs))
         .forEach(this::release);
-    int readBatchCount = 0;
-    for (HeldBallots held : listHeld()) {
-      for (Part part : held.parts) {
-        Digest openingHash = part.sheet.openingHash();
-        if (!part.isCompared
-            && !compareWithState(part)
-            && readBatchCount++ < MAX_READ_BATCH_COUNT) {
-          compareWithRecords(openingHash, recordedSheets.readRecords(openingHash));
-          Optional.ofNullable(partsByBatch.get(openingHash))
-              .ifPresent(parts -> parts.values().forEach(other -> other.isCompared = true));
-        }
-      }
+    List<List<Part>> unreadParts = new ArrayList<>();
+    for (SignerBudgets budgets : budgetsBySigner.values()) {
+      unreadParts.add(
+          budgets.streamItems().toList().stream()
+              .flatMap(held -> held.parts.stream())
+              .filter(part -> !part.isCompared && !compareWithState(part))
+              .toList());
     }
+    readRecordedBallots(unreadParts);
     logBallots();
     budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
-    recordedSheets.prune();
+    while (!closedTimesMs.isEmpty() && clock.hasExpired(closedTimesMs.firstEntry().getValue())) {
+      closedTimesMs.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Compares some parts with the stored blocks, on a worker. Signers take turns, and a part that
+   * contradicts a tally comes first.
+   */
+  private void readRecordedBallots(List<List<Part>> partsBySigner) {
+    List<Part> parts =
+        RoundRobin.interleave(partsBySigner).stream()
+            .sorted(Comparator.comparing(part -> findBatch(part.sheet.openingHash()).isEmpty()))
+            .limit(isReading ? 0 : MAX_READ_PART_COUNT)
+            .toList();
+    if (parts.isEmpty()) {
+      return;
+    }
+    isReading = true;
+    List<BitSet> positions = parts.stream().map(this::selectPositions).toList();
+    context
+        .replica
+        .host()
+        .offload(
+            () ->
+                Streams.zip(
+                        parts.stream(),
+                        positions.stream(),
+                        (part, partPositions) ->
+                            context
+                                .replica
+                                .ledger()
+                                .readBallots(
+                                    context.getEpochNumber(),
+                                    part.sheet.openingHash(),
+                                    part.getOwner().ballots.signerIndex(),
+                                    partPositions))
+                    .toList(),
+            claims -> {
+              isReading = false;
+              for (int index = 0; index < parts.size(); index++) {
+                Part part = parts.get(index);
+                part.isCompared = true;
+                for (SignedClaim.OfBallots claim : claims.get(index)) {
+                  compareWithRecord(
+                      part.getOwner().ballots.signerIndex(), claim.sheet(), () -> claim);
+                }
+              }
+            });
+  }
+
+  /**
+   * Returns one position at which the part contradicts the tally, or all of them if there is none.
+   */
+  private BitSet selectPositions(Part part) {
+    ChoiceVector choices = part.sheet.choices();
+    BitSet positions = SparseChoices.of(choices).listPositions();
+    return findBatch(part.sheet.openingHash())
+        .map(batch -> batch.getRecordedChoices(part.getOwner().ballots.signerIndex()))
+        .map(
+            recorded ->
+                positions.stream()
+                    .filter(
+                        position ->
+                            position < recorded.size()
+                                && recorded.get(position) != Choice.BLANK
+                                && recorded.get(position) != choices.get(position))
+                    .limit(1)
+                    .collect(BitSet::new, BitSet::set, BitSet::or))
+        .orElse(positions);
+  }
+
+  private boolean isKnownBatch(Digest openingHash) {
+    return closedTimesMs.containsKey(openingHash)
+        || context.replica.getFinalizedState().findBatch(openingHash).isPresent();
   }
 
   void logBallots() {
@@ -276,7 +357,7 @@ final class BallotClaims {
     Digest openingHash = part.sheet.openingHash();
     Batch batch = findBatch(openingHash).orElse(null);
     if (batch == null) {
-      part.isCompared = !recordedSheets.mayHaveRecords(openingHash);
+      part.isCompared = context.isOpen() && !isKnownBatch(openingHash);
     } else {
       ChoiceVector recorded = batch.getRecordedChoices(part.getOwner().ballots.signerIndex());
       part.isCompared = !recorded.conflictsWith(part.sheet.choices());
@@ -288,7 +369,7 @@ final class BallotClaims {
   }
 
   /** Returns the ballots to forward now. Signers take turns, each with its countable ones first. */
-  List<SignedBallots> takeDueBallots(long forwardIntervalMs) {
+  List<BallotSet> takeDueBallots(long forwardIntervalMs) {
     long nowMs = context.getNowMs();
     // A closed epoch records nothing more, so there is no reason to wait.
     long dueMs = context.isOpen() ? nowMs : nowMs + FORWARD_AFTER_MS;
@@ -301,7 +382,7 @@ final class BallotClaims {
       }
     }
     queues.sort(Comparator.comparingLong(queue -> queue.getFirst().forwardDueMs));
-    List<SignedBallots> taken = new ArrayList<>();
+    List<BallotSet> taken = new ArrayList<>();
     int byteCount = 0;
     for (HeldBallots held : RoundRobin.interleave(queues)) {
       if (byteCount >= MAX_FORWARDED_BYTES) {
@@ -315,7 +396,7 @@ final class BallotClaims {
   }
 
   /** Returns the verified ballots of one node that this node holds, the countable ones first. */
-  Stream<SignedBallots> streamVerifiedBallots(int signerIndex) {
+  Stream<BallotSet> streamVerifiedBallots(int signerIndex) {
     return Stream.ofNullable(budgetsBySigner.get(signerIndex))
         .flatMap(SignerBudgets::streamItems)
         .filter(held -> held.verify(context))
@@ -333,8 +414,12 @@ final class BallotClaims {
         : List.copyOf(parts.get(signerIndex));
   }
 
+  /** A later epoch has other tallies. */
   private Optional<Batch> findBatch(Digest openingHash) {
-    return context.replica.getFinalizedState().findBatch(openingHash);
+    LedgerState state = context.replica.getFinalizedState();
+    return state.epoch().number() == context.getEpochNumber()
+        ? state.findBatch(openingHash)
+        : Optional.empty();
   }
 
   private void release(HeldBallots held) {
@@ -361,7 +446,7 @@ final class BallotClaims {
 
   /** Returns whether {@code known} has every ballot of {@code choices}, with the same choice. */
   private static boolean covers(ChoiceVector known, ChoiceVector choices) {
-    if (known.size() == choices.size()) {
+    if (known.size() >= choices.size()) {
       return !choices.fillsBlankOf(known) && !choices.conflictsWith(known);
     }
     for (int position = 0; position < choices.size(); position++) {

@@ -6,7 +6,7 @@ import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
@@ -15,6 +15,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.ExecutedBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
@@ -111,8 +111,7 @@ public final class ClaimExchange {
           }
         }
         case ClaimRecord.Commit commit -> detector.onCommitted(commit);
-        case ClaimRecord.Ballots held ->
-            ballotClaims.addBallots(held.ballots(), Source.CLAIM_LOG, false);
+        case ClaimRecord.Ballots held -> ballotClaims.addBallots(held.ballots(), Source.CLAIM_LOG);
         case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
       }
     }
@@ -166,7 +165,7 @@ public final class ClaimExchange {
           for (EarlyVote early : votes.stream().filter(held -> !isEarly(held.vote)).toList()) {
             votes.remove(early);
             if (early.isForwarded) {
-              onClaims(senderIndex, List.of(early.vote));
+              onForwardedVotes(senderIndex, List.of(early.vote));
             } else {
               detector.addVote(senderIndex, early.vote);
             }
@@ -175,59 +174,46 @@ public final class ClaimExchange {
     earlyVotesBySender.values().removeIf(Deque::isEmpty);
   }
 
-  public void onSheet(int senderIndex, Message.SheetVote vote) {
-    holdSheet(
-        vote.sheet(),
-        new Attestation.Single(senderIndex, vote.ed25519Signature()),
-        Source.SIGNER_OR_RELAY);
+  public void onBallots(Message.Ballots ballots) {
+    ballots.sets().forEach(shared -> ballotClaims.addBallots(shared.set(), Source.SIGNER_OR_RELAY));
   }
 
-  public void onBundle(Message.SheetBundle bundle) {
-    for (Message.SheetBundle.Item item : bundle.items()) {
-      holdSheet(
-          new Sheet(bundle.openingHash(), item.choices()),
-          new Attestation.Single(item.signerIndex(), item.ed25519Signature()),
-          Source.SIGNER_OR_RELAY);
-    }
-  }
-
-  private void holdSheet(Sheet sheet, Attestation.Single single, Source source) {
-    ballotClaims.addBallots(new SignedBallots.OfSheet(sheet, single), source, false);
-  }
-
-  public void onCommitted(Block block) {
+  public void onCommitted(ExecutedBlock executed) {
+    Block block = executed.block();
     ClaimRecord.Commit commit =
         new ClaimRecord.Commit(
             context.getEpochNumber(), block.view(), block.hash(), block.header().closesEpoch());
     services.log.addRecord(commit);
     detector.onCommitted(commit);
-    ballotClaims.onCommitted(block);
+    ballotClaims.onCommitted(executed);
   }
 
   /** Takes what can be evidence from a message that arrives after the epoch has closed. */
   public void onLateMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.SheetVote sheet -> onSheet(senderIndex, sheet);
-      case Message.SheetBundle bundle -> onBundle(bundle);
-      case Message.Claims claims -> onClaims(senderIndex, claims.claims());
+      case Message.Ballots ballots -> onBallots(ballots);
+      case Message.Claims claims -> onClaims(senderIndex, claims);
       default -> {}
     }
   }
 
-  public void onClaims(int senderIndex, List<SignedClaim> claims) {
+  public void onClaims(int senderIndex, Message.Claims claims) {
+    for (BallotSet set : claims.sets()) {
+      ballotClaims.addBallots(
+          set, senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
+    }
+    onForwardedVotes(senderIndex, claims.claims());
+  }
+
+  private void onForwardedVotes(int senderIndex, List<SignedClaim> claims) {
     for (SignedClaim claim : claims) {
       int[] signers = claim.attestation().streamSigners().limit(2).toArray();
       if (signers.length != 1 || !claim.attestation().fitsNodeCount(context.getNodeCount())) {
         context.ignoreNode(senderIndex, "a forwarded claim does not have one signer");
         return;
       }
-      if (claim instanceof SignedClaim.OfSheet(Sheet sheet, Attestation.Single single)) {
-        holdSheet(
-            sheet,
-            single,
-            senderIndex == signers[0] ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
-      } else if (claim instanceof OfVote vote && !onForwardedVote(senderIndex, signers[0], vote)) {
+      if (claim instanceof OfVote vote && !onForwardedVote(senderIndex, signers[0], vote)) {
         context.ignoreNode(senderIndex, "invalid signature on a forwarded claim");
         return;
       }
@@ -265,12 +251,19 @@ public final class ClaimExchange {
     return true;
   }
 
-  /** Returns verified signatures of one node, for its recovery. They fit into one message. */
-  public List<SignedClaim> findClaims(int signerIndex) {
-    return Stream.<SignedClaim>concat(
-            detector.findHighestVotes(signerIndex).stream(),
-            ballotClaims.streamVerifiedBallots(signerIndex).map(ballots -> ballots.toClaim(0)))
+  /** Returns verified votes of one node, for its recovery. They fit into one message. */
+  public List<SignedClaim> findVotes(int signerIndex) {
+    return detector.findHighestVotes(signerIndex).stream()
         .limit(Message.MAX_CLAIM_COUNT)
+        .map(SignedClaim.class::cast)
+        .toList();
+  }
+
+  /** Like {@link #findVotes}, for unrecorded ballot sets. */
+  public List<BallotSet> findSets(int signerIndex) {
+    return ballotClaims
+        .streamVerifiedBallots(signerIndex)
+        .limit(Message.MAX_SET_CLAIM_COUNT)
         .toList();
   }
 
@@ -292,14 +285,14 @@ public final class ClaimExchange {
     send(context.streamPeers(), claimsToBroadcast.stream().limit(Message.MAX_CLAIM_COUNT).toList());
     claimsToBroadcast.clear();
     ballotClaims.runMaintenance();
-    List<SignedBallots> dueBallots = ballotClaims.takeDueBallots(FORWARD_INTERVAL_MS);
-    for (List<SignedBallots> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
+    List<BallotSet> dueBallots = ballotClaims.takeDueBallots(FORWARD_INTERVAL_MS);
+    for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
       // A fixed aggregator serves a closed epoch only for the retention period.
-      send(
+      context.send(
           IntStream.concat(
               context.isOpen() ? IntStream.empty() : streamAggregators(),
               IntStream.range(0, FIXED_AGGREGATOR_COUNT).map(context.schedule::getLeader)),
-          chunk.stream().<SignedClaim>map(ballots -> ballots.toClaim(0)).toList());
+          new Message.Claims(context.getEpochNumber(), List.of(), chunk));
     }
     if (!votes.isEmpty() || !dueBallots.isEmpty()) {
       services.log.requestSync();

@@ -1,6 +1,9 @@
 package coop.cirrane.consensus.evidence;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -9,6 +12,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
+import java.util.List;
 
 /** One record of the {@link ClaimLog}. */
 public sealed interface ClaimRecord extends Encodable {
@@ -26,7 +30,7 @@ public sealed interface ClaimRecord extends Encodable {
               reader.readUncompressedBlsSignature());
       case 1 -> new VerifiedVote(epoch, VerifiedVote.readVote(reader));
       case 2 -> new Commit(epoch, reader.readLong(), Digest.read(reader), reader.readBoolean());
-      case 3 -> new Ballots(epoch, SignedBallots.read(reader));
+      case 3 -> new Ballots(epoch, Ballots.readSet(reader));
       default -> new Offense(epoch, Evidence.read(reader));
     };
   }
@@ -67,10 +71,16 @@ public sealed interface ClaimRecord extends Encodable {
   }
 
   /** Unverified ballots that no final block had recorded. */
-  record Ballots(long epoch, SignedBallots ballots) implements ClaimRecord {
+  record Ballots(long epoch, BallotSet ballots) implements ClaimRecord {
+    private static BallotSet readSet(ByteReader reader) {
+      List<BallotSet> sets = BallotSet.readAll(reader, 1);
+      checkArgument(sets.size() == 1, "the set count must be 1, got %s", sets.size());
+      return sets.getFirst();
+    }
+
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(3).writeLong(epoch).write(ballots);
+      BallotSet.writeAll(writer.writeByte(3).writeLong(epoch), List.of(ballots));
     }
   }
 

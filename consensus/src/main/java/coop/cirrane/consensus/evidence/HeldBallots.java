@@ -1,6 +1,8 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.evidence.SignedClaim;
 import java.util.List;
@@ -31,11 +33,11 @@ final class HeldBallots {
     }
 
     SignedClaim toClaim() {
-      return ballots.toClaim(index);
+      return SignedClaim.OfLeaf.fromSet(ballots, index);
     }
   }
 
-  final SignedBallots ballots;
+  final BallotSet ballots;
   final List<Part> parts;
   final int byteCount;
   final long retentionStartMs;
@@ -48,26 +50,26 @@ final class HeldBallots {
   private boolean isChecked;
   private boolean isValid;
 
-  HeldBallots(SignedBallots ballots, long retentionStartMs) {
+  HeldBallots(BallotSet ballots, long retentionStartMs) {
     this.ballots = ballots;
     this.retentionStartMs = retentionStartMs;
-    List<Sheet> sheets = ballots.listSheets();
+    List<Sheet> sheets = ballots.leaves().stream().map(HeldBallots::toSheet).toList();
     parts =
         IntStream.range(0, sheets.size())
             .mapToObj(index -> new Part(sheets.get(index), index))
             .toList();
     unrecordedPartCount = parts.size();
-    // Two bits per position, in the sheet and at most once more in the signed form.
     byteCount =
         OVERHEAD_BYTES
+            + ballots.getByteCount()
             + sheets.stream()
-                .mapToInt(sheet -> PART_OVERHEAD_BYTES + sheet.choices().size() / 2)
+                .mapToInt(sheet -> PART_OVERHEAD_BYTES + sheet.choices().size() / 4)
                 .sum();
   }
 
-  void markVerified() {
-    isChecked = true;
-    isValid = true;
+  /** Returns a sheet that ends at the leaf's last ballot. */
+  static Sheet toSheet(BallotLeaf leaf) {
+    return leaf.toSheet(leaf.choices().getEndPosition());
   }
 
   boolean verify(EpochContext context) {

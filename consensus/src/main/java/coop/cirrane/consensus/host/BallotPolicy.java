@@ -1,8 +1,6 @@
 package coop.cirrane.consensus.host;
 
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 
@@ -10,24 +8,12 @@ import coop.cirrane.ledger.LedgerState;
 @FunctionalInterface
 public interface BallotPolicy {
   /**
-   * Returns the choice, or {@link Choice#BLANK} to defer it. After {@link
-   * Replica#reevaluateBallots} the replica asks again about deferred proposals. It can also ask
-   * again after a restart or a leader change. The block that opens {@code proposal} is neither
-   * final nor verified yet, so an implementation starts external actions only for committed
-   * batches.
+   * Returns a choice for each position of {@code batch} that is blank in {@code castChoices}, or a
+   * blank to defer it. A started replica asks at most once per batch and epoch. A deferred choice
+   * goes to {@code Replica.castBallots} at any later time, also after the outcome.
+   *
+   * <p>The block that opens a new batch is neither final nor verified yet, so an implementation
+   * starts external actions only for committed batches.
    */
-  Choice decide(SignedProposal proposal, LedgerState state);
-
-  /**
-   * Returns a choice for each position of {@code batch} that is blank in {@code castChoices}, or
-   * {@link Choice#BLANK} to defer it. A started replica asks once per batch and epoch.
-   */
-  default ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    return ChoiceVector.create(
-        batch.size(),
-        position ->
-            castChoices.get(position) == Choice.BLANK
-                ? decide(batch.proposals().get(position), state)
-                : Choice.BLANK);
-  }
+  ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state);
 }

@@ -4,7 +4,6 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
@@ -18,11 +17,7 @@ public final class InputTrial {
 
   /** Returns whether {@code body} is one input whose check needs no pairing, or is evidence. */
   static boolean isSingleInput(BlockBody body) {
-    return body.countInputs() == 1
-        && body.ballots().size() <= 1
-        && body.ballots().stream()
-            .flatMap(batch -> batch.records().stream())
-            .allMatch(record -> record.attestation() instanceof Attestation.Single);
+    return body.countInputs() == 1 && body.ballots().isEmpty();
   }
 
   static int countProposalBytes(BlockBody body) {

@@ -99,7 +99,7 @@ public final class BlockReceiver {
       relay.forwardBlock(signed, isFromLeader);
       PendingBlock pending = PendingBlock.createReceived(signed);
       if (senderIndex != header.leaderIndex() && !isRequested) {
-        leaderRoute.onBlockReceived(pending.block(), senderIndex);
+        leaderRoute.onBlockReceived(senderIndex);
       }
       tree.add(pending);
       budget.evictExcessBlocks();

@@ -1,6 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.ballot.SheetPool;
+import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.mempool.Mempool;
@@ -10,10 +10,8 @@ import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.TailBlocks;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
@@ -31,16 +29,7 @@ public final class Proposer {
   /** After this many nullified windows an empty block shortens the next leader's justification. */
   private static final int MAX_EMPTY_WINDOW_COUNT = 4;
 
-  /**
-   * Stretches the batch interval so that checking distinct sheets takes a bounded share of a core.
-   */
-  private static final double BATCH_INTERVAL_MS_PER_RECORD = 0.28;
-
-  /** The single records that cost as much as an aggregate. */
-  private static final int RECORDS_PER_AGGREGATE = 20;
-
   private static final long POLL_INTERVAL_MS = 5;
-  private static final double RECORD_COUNT_DECAY = 0.95;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -48,7 +37,7 @@ public final class Proposer {
   private final Voter voter;
   private final Pacemaker pacemaker;
   private final Mempool mempool;
-  private final SheetPool sheetPool;
+  private final BallotPool ballotPool;
   private final Consumer<PendingBlock> onProposed;
 
   private @Nullable PendingBlock lastProposal;
@@ -57,7 +46,6 @@ public final class Proposer {
   private boolean isWakeUpScheduled;
   private long lastBlockMs = ReplicaContext.NEVER_MS;
   private long lastBatchMs = ReplicaContext.NEVER_MS;
-  private double recordsPerBatch;
 
   public Proposer(
       EpochContext context,
@@ -66,7 +54,7 @@ public final class Proposer {
       Voter voter,
       Pacemaker pacemaker,
       Mempool mempool,
-      SheetPool sheetPool,
+      BallotPool ballotPool,
       Consumer<PendingBlock> onProposed) {
     this.context = context;
     this.certificates = certificates;
@@ -74,36 +62,13 @@ public final class Proposer {
     this.voter = voter;
     this.pacemaker = pacemaker;
     this.mempool = mempool;
-    this.sheetPool = sheetPool;
+    this.ballotPool = ballotPool;
     this.onProposed = onProposed;
   }
 
   /** Notes a possible proposal from before the restart. This node does not continue that window. */
   public void onEarlierProposal(long window) {
     lastAbandonedWindow = Math.max(lastAbandonedWindow, window);
-  }
-
-  public void onCommitted(Block block) {
-    if (block.header().batchSize() > 0) {
-      recordsPerBatch *= RECORD_COUNT_DECAY;
-    }
-    // A batch's records arrive in two blocks or more. The estimate rises at once, before a backlog
-    // forms.
-    for (BatchBallots ballots : block.getBody().ballots()) {
-      recordsPerBatch =
-          Math.max(
-              recordsPerBatch,
-              Math.min(
-                  context.getNodeCount(),
-                  2
-                      * ballots.records().stream()
-                          .mapToInt(
-                              record ->
-                                  record.attestation() instanceof Attestation.Single
-                                      ? 1
-                                      : RECORDS_PER_AGGREGATE)
-                          .sum()));
-    }
   }
 
   /** Returns the newest proposal of this node while it awaits notarization. */
@@ -190,7 +155,7 @@ public final class Proposer {
             ? ReplicaContext.NEVER_MS
             : Math.min(
                 Math.min(batchDueMs, mempool.escalatedInputs.getDueMs()),
-                sheetPool.getDueMs(parent));
+                ballotPool.getDueMs(parent));
     if (workDueMs == Long.MAX_VALUE) {
       boolean isSettled = parentView == certificates.getCommittedView();
       if (isSettled && pacemaker.isWindowEndRequested()) {
@@ -202,7 +167,7 @@ public final class Proposer {
     long blockIntervalMs = pacemaker.getBlockIntervalMs();
     long dueMs = Math.max(lastBlockMs + blockIntervalMs, workDueMs);
     if (nowMs < dueMs) {
-      // Past the block interval, a sheet or proposal that arrives can make a block due earlier.
+      // Past the block interval, a ballot or proposal that arrives can make a block due earlier.
       scheduleWakeUp(
           nowMs < lastBlockMs + blockIntervalMs
               ? lastBlockMs + blockIntervalMs - nowMs
@@ -211,11 +176,13 @@ public final class Proposer {
     }
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
-    boolean hasContent = mempool.escalatedInputs.takeInputs(builder, parent, timestampMs);
-    hasContent |= mempool.takeOtherItems(builder);
-    // The next leader lacks the sheets that were sent before the handoff began.
+    // The next leader lacks the ballots that were sent before the handoff began.
     boolean isLastBlock = view == Views.getLastView(Views.getWindow(view));
-    hasContent |= sheetPool.takeSheets(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
+    boolean hasContent =
+        ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
+    hasContent |= mempool.escalatedInputs.takeInputs(builder, parent, timestampMs);
+    hasContent |= mempool.takeOtherItems(builder);
+    hasContent |= ballotPool.takeSets(builder, parent);
     // Waiting for the next block would delay the batch by more than opening it now advances it.
     if (!builder.isBoundary()
         && nowMs + blockIntervalMs / 2 >= batchDueMs
@@ -223,8 +190,9 @@ public final class Proposer {
       hasContent = true;
       lastBatchMs = nowMs;
     }
+    hasContent |= ballotPool.takeLateBallots(builder, parent);
     if (!hasContent && !isRequired) {
-      scheduleWakeUp(POLL_INTERVAL_MS); // Due sheets may be with the worker.
+      scheduleWakeUp(POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
@@ -234,11 +202,7 @@ public final class Proposer {
 
   private long getBatchIntervalMs() {
     int configuredMs = context.replica.config().batchIntervalMs();
-    return configuredMs > 0
-        ? configuredMs
-        : Math.max(
-            pacemaker.getBlockIntervalMs(),
-            (long) (recordsPerBatch * BATCH_INTERVAL_MS_PER_RECORD));
+    return configuredMs > 0 ? configuredMs : pacemaker.getBlockIntervalMs();
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */

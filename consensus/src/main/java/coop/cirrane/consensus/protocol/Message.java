@@ -1,8 +1,7 @@
 package coop.cirrane.consensus.protocol;
 
-import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -17,7 +16,6 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.crypto.Ed25519Signature;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,6 +30,9 @@ public sealed interface Message extends Encodable {
 
   int MAX_CERTIFICATE_COUNT = 64;
   int MAX_CLAIM_COUNT = 64;
+
+  /** More than an honest node has in flight. */
+  int MAX_SET_CLAIM_COUNT = 256;
 
   long epoch();
 
@@ -49,11 +50,8 @@ public sealed interface Message extends Encodable {
       case 2 -> new Vote(epoch, Statement.read(reader), reader.readUncompressedBlsSignature());
       case 3 -> new Certificates(epoch, readCertificates(reader));
       case 4 ->
-          new SheetVote(
-              epoch,
-              Sheet.read(reader),
-              reader.readUncompressedBlsSignature(),
-              reader.readEd25519Signature());
+          new Ballots(
+              epoch, reader.readBoolean(), SharedSet.readAll(reader, Ballots.MAX_SET_COUNT));
       case 5 -> new Submission(epoch, BlockBody.read(reader));
       case 6 ->
           new Status(
@@ -75,8 +73,10 @@ public sealed interface Message extends Encodable {
               reader.readBoolean(),
               reader.readLong(),
               readCertificates(reader),
-              readClaims(reader));
-      case 15 -> new Claims(epoch, readClaims(reader));
+              readClaims(reader),
+              BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
+      case 15 ->
+          new Claims(epoch, readClaims(reader), BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
       case 17 ->
           new HeadAnnouncement(
               epoch,
@@ -89,11 +89,7 @@ public sealed interface Message extends Encodable {
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
-      default ->
-          new SheetBundle(
-              epoch,
-              Digest.read(reader),
-              reader.readList(SheetBundle.MAX_ITEM_COUNT, SheetBundle.Item::read));
+      default -> new LateVote(epoch, LateBallots.read(reader));
     };
   }
 
@@ -160,53 +156,26 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The sender's own sheet, with an uncompressed BLS signature and an Ed25519 signature. */
-  record SheetVote(
-      long epoch, Sheet sheet, BlsSignature blsSignature, Ed25519Signature ed25519Signature)
-      implements Message {
+  /**
+   * Ballot sets of the sender, or of the nodes that it relays for, whose signatures it has
+   * verified.
+   *
+   * @param isForRelay whether the receiver should pass the sets on to the leader
+   */
+  record Ballots(long epoch, boolean isForRelay, List<SharedSet> sets) implements Message {
+    public static final int MAX_SET_COUNT = 64;
+
     @Override
     public void write(ByteWriter writer) {
-      writer
-          .writeByte(4)
-          .writeLong(epoch)
-          .write(sheet)
-          .writeFixed(blsSignature.toBytes())
-          .writeFixed(ed25519Signature.toBytes());
+      SharedSet.writeAll(writer.writeByte(4).writeLong(epoch).writeBoolean(isForRelay), sets);
     }
   }
 
-  /** Other nodes' sheets for one batch, which a relay passes on without verifying them. */
-  record SheetBundle(long epoch, Digest openingHash, List<Item> items) implements Message {
-    public static final int MAX_ITEM_COUNT = 64;
-
-    /** One node's choices, signed as in {@link SheetVote}. */
-    public record Item(
-        int signerIndex,
-        ChoiceVector choices,
-        BlsSignature blsSignature,
-        Ed25519Signature ed25519Signature)
-        implements Encodable {
-      static Item read(ByteReader reader) {
-        return new Item(
-            reader.readCount(Limits.MAX_NODE_COUNT - 1),
-            ChoiceVector.read(reader),
-            reader.readUncompressedBlsSignature(),
-            reader.readEd25519Signature());
-      }
-
-      @Override
-      public void write(ByteWriter writer) {
-        writer
-            .writeCount(signerIndex)
-            .write(choices)
-            .writeFixed(blsSignature.toBytes())
-            .writeFixed(ed25519Signature.toBytes());
-      }
-    }
-
+  /** The sender's own choices on closed batches. */
+  record LateVote(long epoch, LateBallots record) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(16).writeLong(epoch).write(openingHash).writeList(items);
+      writer.writeByte(16).writeLong(epoch).write(record);
     }
   }
 
@@ -379,7 +348,8 @@ public sealed interface Message extends Encodable {
       boolean isReady,
       long highestWindow,
       List<Certificate> certificates,
-      List<SignedClaim> claims)
+      List<SignedClaim> claims,
+      List<BallotSet> sets)
       implements Message {
     public static final long NO_JOURNAL = -1;
 
@@ -393,14 +363,20 @@ public sealed interface Message extends Encodable {
           .writeLong(highestWindow)
           .writeList(certificates)
           .writeList(claims);
+      BallotSet.writeAll(writer, sets);
     }
   }
 
   /** Signed claims that disagree with the chain, passed on so that they meet conflicting ones. */
-  record Claims(long epoch, List<SignedClaim> claims) implements Message {
+  record Claims(long epoch, List<SignedClaim> claims, List<BallotSet> sets) implements Message {
+    public Claims(long epoch, List<SignedClaim> claims) {
+      this(epoch, claims, List.of());
+    }
+
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(15).writeLong(epoch).writeList(claims);
+      BallotSet.writeAll(writer, sets);
     }
   }
 }

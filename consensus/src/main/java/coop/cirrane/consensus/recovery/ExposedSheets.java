@@ -11,7 +11,7 @@ import java.util.Map;
  * contradict them if its policy now decides differently, so they bind it.
  */
 final class ExposedSheets {
-  private static final int MAX_BATCH_COUNT = 1_024;
+  private static final int MAX_BATCH_COUNT = 32_768;
 
   private final Map<Digest, ChoiceVector> choicesByBatch = new LinkedHashMap<>();
 
@@ -21,7 +21,10 @@ final class ExposedSheets {
       choicesByBatch.merge(
           sheet.openingHash(),
           sheet.choices(),
-          (first, second) -> first.size() == second.size() ? first.fillBlanks(second) : first);
+          (first, second) -> {
+            int size = Math.max(first.size(), second.size());
+            return first.resize(size).fillBlanks(second.resize(size));
+          });
     }
   }
 

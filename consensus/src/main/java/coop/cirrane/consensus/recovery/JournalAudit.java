@@ -7,6 +7,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
@@ -15,9 +16,11 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -40,13 +43,12 @@ final class JournalAudit {
   /** Returns the choices that this node is known to have signed before it started. */
   ChoiceVector getSignedChoices(Batch batch) {
     ChoiceVector blank = ChoiceVector.createBlank(batch.size());
-    ChoiceVector exposed =
-        exposedSheets.getChoicesByBatch().getOrDefault(batch.openingHash(), blank);
+    ChoiceVector exposed = exposedSheets.getChoicesByBatch().get(batch.openingHash());
     return getHistory
         .get()
-        .findChoices(batch.openingHash())
+        .findChoices(context.getEpochNumber(), batch.openingHash())
         .orElse(blank)
-        .fillBlanks(exposed.size() == batch.size() ? exposed : blank);
+        .fillBlanks(exposed == null ? blank : exposed.resize(batch.size()));
   }
 
   void checkStoredState() {
@@ -59,12 +61,11 @@ final class JournalAudit {
     if (block.header().leaderIndex() == context.selfIndex) {
       checkStatement(new Statement(VoteKind.PROPOSE, block.view(), block.hash()));
     }
-    block
-        .getBody()
-        .ballots()
-        .forEach(
-            ballots ->
-                executed.state().findBatch(ballots.openingHash()).ifPresent(this::checkBatch));
+    for (AddedBallots added : executed.addedBallots()) {
+      if (added.signers().get(context.selfIndex) && !block.header().closesEpoch()) {
+        executed.state().findBatch(added.openingHash()).ifPresent(this::checkBatch);
+      }
+    }
   }
 
   /** Requires a verified certificate. */
@@ -93,12 +94,16 @@ final class JournalAudit {
   }
 
   void checkSheets(Message.RecoveryReply reply) {
-    for (SignedClaim claim : reply.claims()) {
-      if (claim instanceof SignedClaim.OfSheet signed
-          && signed.attestation().hasSigner(context.selfIndex)
-          && !getHistory.get().contains(signed.sheet())
-          && signed.verify(context.replica.scheme(), context.epoch)) {
-        exposedSheets.add(signed.sheet());
+    for (BallotSet set : reply.sets()) {
+      List<Sheet> missingSheets =
+          set.leaves().stream()
+              .map(leaf -> leaf.toSheet(leaf.choices().getEndPosition()))
+              .filter(sheet -> !getHistory.get().contains(context.getEpochNumber(), sheet))
+              .toList();
+      if (set.signerIndex() == context.selfIndex
+          && !missingSheets.isEmpty()
+          && set.verify(context.replica.scheme(), context.epoch)) {
+        missingSheets.forEach(exposedSheets::add);
       }
     }
   }
@@ -120,8 +125,9 @@ final class JournalAudit {
   private void checkChoices(Batch batch, ChoiceVector signedChoices) {
     SigningHistory history = getHistory.get();
     if (signedChoices.countBallots() > 0
-        && history.covers(batch.openingHeader().epochView(), batch.openingHash())
-        && !history.contains(new Sheet(batch.openingHash(), signedChoices))) {
+        && history.covers(batch.getOpeningView(context.getEpochNumber()), batch.openingHash())
+        && !history.contains(
+            context.getEpochNumber(), new Sheet(batch.openingHash(), signedChoices))) {
       markStale("a sheet for the batch of view " + batch.openingHeader().view());
     }
   }

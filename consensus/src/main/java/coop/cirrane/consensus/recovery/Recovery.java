@@ -77,14 +77,15 @@ public final class Recovery {
     return attempt != null
         ? attempt.audit.getSignedChoices(batch)
         : history
-            .findChoices(batch.openingHash())
+            .findChoices(replica.getFinalizedState().epoch().number(), batch.openingHash())
             .orElseGet(() -> ChoiceVector.createBlank(batch.size()));
   }
 
   /** Returns whether a new choice could still contradict one that a peer has yet to expose. */
   public boolean isAwaitingSheets(Batch batch) {
     return attempt != null
-        && batch.openingHeader().view() <= lastEarlierView
+        && (batch.openingHeader().epoch() < replica.getFinalizedState().epoch().number()
+            || batch.openingHeader().view() <= lastEarlierView)
         && attempt.answers.isAnswerOutstanding()
         && getSignedChoices(batch).countBallots() < batch.size();
   }

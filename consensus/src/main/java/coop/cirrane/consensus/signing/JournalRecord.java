@@ -50,7 +50,7 @@ public sealed interface JournalRecord extends Encodable {
     }
   }
 
-  /** All choices signed so far for the batch that was opened at {@code opening}. */
+  /** Choices signed in the epoch of {@code opening}, which is where the batch counts as opened. */
   record SignedSheet(EpochView opening, Sheet sheet) implements JournalRecord {
     @Override
     public void write(ByteWriter writer) {

@@ -5,9 +5,12 @@ import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.vote.Statement;
@@ -25,7 +28,7 @@ import java.util.Set;
  */
 public final class Signer {
   private static final SigningResult DONE =
-      new SigningResult(Optional.empty(), Optional.empty(), Optional.empty());
+      new SigningResult(Optional.empty(), Optional.empty(), List.of(), Optional.empty());
 
   private final Ed25519Signer ed25519Key;
   private final BlsSigner blsKey;
@@ -52,7 +55,10 @@ public final class Signer {
       results.add(
           switch (request) {
             case SignVote vote -> signVote(vote);
-            case SignSheet sheet -> signSheet(sheet);
+            case SigningRequest.SignBallots ballots -> signBallots(ballots);
+            case SigningRequest.SignLateBallots late ->
+                signEd25519(
+                    LateBallots.toSignedBytes(late.epochId(), late.sequence(), late.items()));
             case SignRejoin rejoin ->
                 signEd25519(Rejoin.toSignedBytes(rejoin.epochId(), rejoin.nonce()));
             case RaiseFloor raise -> raiseFloor(raise);
@@ -72,7 +78,7 @@ public final class Signer {
     SignedVote vote = new SignedVote(request.epochId().epoch(), statement, request.notarization());
     Optional<String> refusal = history.check(vote);
     if (refusal.isPresent()) {
-      return new SigningResult(Optional.empty(), Optional.empty(), refusal);
+      return SigningResult.createRefusal(refusal.get());
     }
     if (!history.contains(vote.epoch(), statement)) {
       addRecord(vote);
@@ -80,32 +86,60 @@ public final class Signer {
     byte[] message = statement.toSignedBytes(request.epochId());
     return statement.kind() == VoteKind.PROPOSE
         ? signEd25519(message)
-        : new SigningResult(Optional.empty(), Optional.of(blsKey.sign(message)), Optional.empty());
+        : new SigningResult(
+            Optional.empty(), Optional.of(blsKey.sign(message)), List.of(), Optional.empty());
   }
 
-  private SigningResult signSheet(SignSheet request) {
-    BlockHeader opening = request.opening();
-    Sheet sheet = new Sheet(opening.computeHash(), request.choices());
-    SignedSheet signed = new SignedSheet(opening.epochView(), sheet);
-    Optional<String> refusal =
-        opening.epoch() == request.epochId().epoch()
-                && opening.batchSize() == sheet.choices().size()
-            ? history.check(signed)
-            : Optional.of(
-                "the sheet does not match the epoch and batch size of its opening header");
-    if (refusal.isPresent()) {
-      return new SigningResult(Optional.empty(), Optional.empty(), refusal);
+  private SigningResult signBallots(SigningRequest.SignBallots request) {
+    long epoch = request.epochId().epoch();
+    List<SignedSheet> records = new ArrayList<>();
+    List<BallotLeaf> leaves = new ArrayList<>();
+    List<Sheet> sheets = new ArrayList<>();
+    for (SigningRequest.BatchChoices batch : request.batches()) {
+      BlockHeader opening = batch.opening();
+      Sheet sheet = new Sheet(opening.computeHash(), batch.choices());
+      if (opening.epoch() > epoch || opening.batchSize() != sheet.choices().size()) {
+        return SigningResult.createRefusal(
+            "the choices do not match the epoch and batch size of their opening header");
+      }
+      SignedSheet signed = new SignedSheet(opening.getOpeningView(epoch), sheet);
+      Optional<String> refusal = history.check(signed);
+      if (sheet.choices().countBallots() == 0) {
+        if (refusal.isEmpty()) { // A reservation that the journal cannot make costs no other batch.
+          records.add(signed);
+        }
+      } else if (refusal.isPresent()) {
+        return SigningResult.createRefusal(refusal.get());
+      } else {
+        records.add(signed);
+        sheets.add(sheet);
+        leaves.add(new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices())));
+      }
     }
-    if (!history.contains(sheet)) {
-      addRecord(signed);
+    try {
+      if (!leaves.isEmpty()) {
+        BallotSet.checkLeaves(leaves); // Distinct batches cannot conflict with each other.
+      }
+    } catch (IllegalArgumentException e) {
+      return SigningResult.createRefusal(String.valueOf(e.getMessage()));
     }
-    byte[] message = sheet.toSignedBytes(request.epochId());
-    return new SigningResult(
-        Optional.of(ed25519Key.sign(message)), Optional.of(blsKey.sign(message)), Optional.empty());
+    records.stream()
+        .filter(signed -> !history.contains(epoch, signed.sheet()))
+        .forEach(this::addRecord);
+    if (leaves.isEmpty()) {
+      return DONE;
+    }
+    return SigningResult.createSigned(
+        ed25519Key.sign(BallotSet.toSignedBytes(request.epochId(), leaves)),
+        request.signsShares()
+            ? sheets.stream()
+                .map(sheet -> blsKey.sign(sheet.toSignedBytes(request.epochId())))
+                .toList()
+            : List.of());
   }
 
   private SigningResult raiseFloor(RaiseFloor request) {
-    history.raiseFloor(request.floor(), Set.copyOf(request.retainedOpeningHashes()));
+    history.raiseFloor(request.floor(), Set.copyOf(request.releasedOpeningHashes()));
     journal.replace(history.toRecords());
     unsyncedRecords.clear();
     return DONE;
@@ -126,8 +160,7 @@ public final class Signer {
   }
 
   private SigningResult signEd25519(byte[] message) {
-    return new SigningResult(
-        Optional.of(ed25519Key.sign(message)), Optional.empty(), Optional.empty());
+    return SigningResult.createSigned(ed25519Key.sign(message), List.of());
   }
 
   private void addRecord(JournalRecord record) {

@@ -32,6 +32,8 @@ public final class SigningHistory {
   private boolean isVotingForced;
 
   private final NavigableMap<EpochView, List<SignedVote>> votes = new TreeMap<>();
+
+  /** Per batch, the choices of the latest epoch in which the node signed for it. */
   private final Map<Digest, SignedSheet> sheets = new LinkedHashMap<>();
 
   public SigningHistory(List<JournalRecord> records) {
@@ -81,7 +83,7 @@ public final class SigningHistory {
     if (!covers(signed.opening(), sheet.openingHash())) {
       return Optional.of("the journal does not cover the batch opened at " + signed.opening());
     }
-    return findChoices(sheet.openingHash())
+    return findChoices(signed.opening().epoch(), sheet.openingHash())
         .filter(sheet.choices()::conflictsWith)
         .map(_ -> "the sheet conflicts with an earlier one for batch " + sheet.openingHash());
   }
@@ -97,7 +99,11 @@ public final class SigningHistory {
 
   /** Returns whether the journal holds all of the node's ballots for a batch. */
   public boolean covers(EpochView opening, Digest openingHash) {
-    return covers(opening) || (isUsable() && sheets.containsKey(openingHash));
+    SignedSheet known = sheets.get(openingHash);
+    if (known == null || known.opening().epoch() < opening.epoch()) {
+      return covers(opening);
+    }
+    return isUsable() && known.opening().epoch() == opening.epoch();
   }
 
   public boolean contains(long epoch, Statement statement) {
@@ -105,16 +111,25 @@ public final class SigningHistory {
         .anyMatch(vote -> vote.statement().equals(statement));
   }
 
-  public boolean contains(Sheet sheet) {
-    return findChoices(sheet.openingHash())
+  /** {@code sheet} may be shorter than its batch, as that of a leaf is. */
+  public boolean contains(long epoch, Sheet sheet) {
+    return findChoices(epoch, sheet.openingHash())
         .filter(
             choices ->
-                choices.size() == sheet.choices().size()
-                    && sheet.choices().fillBlanks(choices).equals(choices))
+                sheet.choices().size() <= choices.size()
+                    && !choices.conflictsWith(sheet.choices())
+                    && !sheet.choices().fillsBlankOf(choices))
         .isPresent();
   }
 
-  public Optional<ChoiceVector> findChoices(Digest openingHash) {
+  public Optional<ChoiceVector> findChoices(long epoch, Digest openingHash) {
+    return Optional.ofNullable(sheets.get(openingHash))
+        .filter(signed -> signed.opening().epoch() == epoch)
+        .map(signed -> signed.sheet().choices());
+  }
+
+  /** Returns the choices of the latest epoch in which the node signed for the batch. */
+  public Optional<ChoiceVector> findLatestChoices(Digest openingHash) {
     return Optional.ofNullable(sheets.get(openingHash)).map(signed -> signed.sheet().choices());
   }
 
@@ -154,11 +169,14 @@ public final class SigningHistory {
   }
 
   private static SignedSheet mergeSheets(SignedSheet earlier, SignedSheet later) {
+    if (earlier.opening().epoch() != later.opening().epoch()) {
+      return later;
+    }
     ChoiceVector choices = earlier.sheet().choices().fillBlanks(later.sheet().choices());
     return new SignedSheet(earlier.opening(), new Sheet(earlier.sheet().openingHash(), choices));
   }
 
-  void raiseFloor(EpochView requestedFloor, Set<Digest> retainedOpeningHashes) {
+  void raiseFloor(EpochView requestedFloor, Set<Digest> releasedOpeningHashes) {
     EpochView newFloor = floor == null || floor.isBefore(requestedFloor) ? requestedFloor : floor;
     votes.headMap(newFloor).clear();
     sheets
@@ -166,7 +184,7 @@ public final class SigningHistory {
         .removeIf(
             signed ->
                 signed.opening().toWindowStart().isBefore(newFloor)
-                    && (isStale || !retainedOpeningHashes.contains(signed.sheet().openingHash())));
+                    && (isStale || releasedOpeningHashes.contains(signed.sheet().openingHash())));
     floor = newFloor;
     isStale = false;
     isVotingForced = false;

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.signing;
 
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -15,21 +16,29 @@ import java.util.Optional;
 
 /** An operation of the signer. */
 public sealed interface SigningRequest extends Encodable {
-  int MAX_RETAINED_BATCH_COUNT = 1 << 20;
+  int MAX_RELEASED_BATCH_COUNT = 1 << 20;
 
   static SigningRequest read(ByteReader reader) {
-    return switch (reader.readTag(6)) {
+    return switch (reader.readTag(7)) {
       case 0 ->
           new SignVote(
               EpochId.read(reader), Statement.read(reader), reader.readOptional(Certificate::read));
       case 1 ->
-          new SignSheet(EpochId.read(reader), BlockHeader.read(reader), ChoiceVector.read(reader));
+          new SignBallots(
+              EpochId.read(reader),
+              reader.readList(SignBallots.MAX_BATCH_COUNT, BatchChoices::read),
+              reader.readBoolean());
       case 2 -> new SignRejoin(EpochId.read(reader), Digest.read(reader));
       case 3 ->
           new RaiseFloor(
-              EpochView.read(reader), reader.readList(MAX_RETAINED_BATCH_COUNT, Digest::read));
+              EpochView.read(reader), reader.readList(MAX_RELEASED_BATCH_COUNT, Digest::read));
       case 4 -> new MarkStale();
-      default -> new ForceVoting(EpochView.read(reader));
+      case 5 -> new ForceVoting(EpochView.read(reader));
+      default ->
+          new SignLateBallots(
+              EpochId.read(reader),
+              reader.readCount(Integer.MAX_VALUE),
+              reader.readList(LateBallots.MAX_ITEM_COUNT, LateBallots.Item::read));
     };
   }
 
@@ -42,14 +51,40 @@ public sealed interface SigningRequest extends Encodable {
     }
   }
 
+  /** New choices on one batch. All blank, they reserve the right to vote on it later. */
+  record BatchChoices(BlockHeader opening, ChoiceVector choices) implements Encodable {
+    static BatchChoices read(ByteReader reader) {
+      return new BatchChoices(BlockHeader.read(reader), ChoiceVector.read(reader));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(opening).write(choices);
+    }
+  }
+
   /**
-   * Signs a sheet with both keys. An all-blank sheet reserves the right to vote on the batch later.
+   * Signs the ballot set with one leaf per batch that is not all blank, or refuses all of it. The
+   * batches must be ordered by opening hash.
+   *
+   * @param signsShares whether to sign each leaf's ballots as a sheet too, with the BLS key
    */
-  record SignSheet(EpochId epochId, BlockHeader opening, ChoiceVector choices)
+  record SignBallots(EpochId epochId, List<BatchChoices> batches, boolean signsShares)
+      implements SigningRequest {
+    public static final int MAX_BATCH_COUNT = 1_024;
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(1).write(epochId).writeList(batches).writeBoolean(signsShares);
+    }
+  }
+
+  /** Signs late ballots. They count for nothing and break no rule, so this needs no journal. */
+  record SignLateBallots(EpochId epochId, int sequence, List<LateBallots.Item> items)
       implements SigningRequest {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(1).write(epochId).write(opening).write(choices);
+      writer.writeByte(6).write(epochId).writeCount(sequence).writeList(items);
     }
   }
 
@@ -62,13 +97,14 @@ public sealed interface SigningRequest extends Encodable {
   }
 
   /**
-   * Refuses all further signatures before {@code floor}, except sheets for the retained batches,
-   * and drops the other records before it. This makes a missing or stale journal usable again.
+   * Refuses all further signatures before {@code floor}, except ballots on the batches that the
+   * journal knows. It drops the votes before the floor, and the released batches among those. This
+   * makes a missing or stale journal usable again.
    */
-  record RaiseFloor(EpochView floor, List<Digest> retainedOpeningHashes) implements SigningRequest {
+  record RaiseFloor(EpochView floor, List<Digest> releasedOpeningHashes) implements SigningRequest {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(3).write(floor).writeList(retainedOpeningHashes);
+      writer.writeByte(3).write(floor).writeList(releasedOpeningHashes);
     }
   }
 

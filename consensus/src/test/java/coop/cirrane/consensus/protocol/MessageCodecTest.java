@@ -15,7 +15,6 @@ import coop.cirrane.consensus.protocol.Message.Claims;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.RelayAck;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
@@ -24,8 +23,8 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.DecodingException;
@@ -83,7 +82,13 @@ class MessageCodecTest {
                   epochId,
                   values.nextCertificate().statement(),
                   createCertificates(values).stream().findFirst()),
-              new SignSheet(epochId, values.nextHeader(values.nextDigest()), values.nextChoices(9)),
+              new SigningRequest.SignBallots(
+                  epochId,
+                  List.of(
+                      new SigningRequest.BatchChoices(
+                          values.nextHeader(values.nextDigest()), values.nextChoices(9))),
+                  true),
+              new SigningRequest.SignLateBallots(epochId, 3, values.nextLateBallots().items()),
               new SignRejoin(epochId, values.nextDigest()),
               new RaiseFloor(createEpochView(values), values.nextList(0, 3, values::nextDigest)),
               new MarkStale(),
@@ -127,6 +132,7 @@ class MessageCodecTest {
     BlsSignature signature =
         BlsSignature.fromBytes(values.nextBytes(BlsSignature.UNCOMPRESSED_LENGTH));
     List<Certificate> certificates = createCertificates(values);
+    List<BallotSet> sets = values.nextList(0, 3, values::nextBallotSet);
     List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
     return List.of(
         new BlockProposal(epoch, values.nextSignedBlock(), certificates),
@@ -134,13 +140,17 @@ class MessageCodecTest {
         new RelayAck(epoch, number),
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),
-        new SheetVote(epoch, values.nextSheet(), signature, values.nextEd25519Signature()),
-        new Message.SheetBundle(
+        new Message.Ballots(
             epoch,
-            values.nextDigest(),
-            List.of(
-                new Message.SheetBundle.Item(
-                    7, values.nextSheet().choices(), signature, values.nextEd25519Signature()))),
+            isPresent,
+            sets.stream()
+                .map(
+                    set ->
+                        new SharedSet(
+                            set,
+                            Collections.nCopies(isPresent ? set.leaves().size() : 0, signature)))
+                .toList()),
+        new Message.LateVote(epoch, values.nextLateBallots()),
         new Submission(epoch, values.nextBody()),
         new Message.Escalation(epoch, isPresent, values.nextBody()),
         new Message.Decline(epoch, number),
@@ -156,8 +166,8 @@ class MessageCodecTest {
         new BarrierQuery(epoch, number),
         new BarrierReply(epoch, number, certificates.stream().findFirst()),
         new RecoveryQuery(epoch, number, isPresent),
-        new RecoveryReply(epoch, number, isPresent, number, certificates, claims),
-        new Claims(epoch, claims));
+        new RecoveryReply(epoch, number, isPresent, number, certificates, claims, sets),
+        new Claims(epoch, claims, sets));
   }
 
   private static List<Certificate> createCertificates(RandomValues values) {

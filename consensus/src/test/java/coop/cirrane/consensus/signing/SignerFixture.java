@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
+import coop.cirrane.consensus.signing.SigningRequest.SignBallots;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -109,7 +109,7 @@ final class SignerFixture implements SigningJournal {
    * Returns a request for a sheet of a batch of three; {@code choices} holds '-', 'y', 'n' or 'a'
    * per position.
    */
-  static SignSheet createSheet(long epoch, long view, String choices) {
+  static SignBallots createSheet(long epoch, long view, String choices) {
     Digest zero = Digest.ZERO;
     BlockHeader opening =
         new BlockHeader(
@@ -129,10 +129,14 @@ final class SignerFixture implements SigningJournal {
             zero,
             zero,
             zero);
-    return new SignSheet(
+    return new SignBallots(
         createEpochId(epoch),
-        opening,
-        ChoiceVector.create(
-            choices.length(), index -> Choice.values()["-yna".indexOf(choices.charAt(index))]));
+        List.of(
+            new SigningRequest.BatchChoices(
+                opening,
+                ChoiceVector.create(
+                    choices.length(),
+                    index -> Choice.values()["-yna".indexOf(choices.charAt(index))]))),
+        true);
   }
 }

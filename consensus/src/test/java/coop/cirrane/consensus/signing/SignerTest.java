@@ -14,17 +14,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
+import coop.cirrane.consensus.signing.SigningRequest.SignBallots;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -165,10 +171,66 @@ class SignerTest {
 
   @Test
   void refusesASheetThatDoesNotMatchItsHeader() {
-    SignSheet sheet = createSheet(0, 1, "yyy");
     assertFalse(fixture.isAccepted(createSheet(0, 1, "yyyy")));
-    assertFalse(
-        fixture.isAccepted(new SignSheet(createEpochId(1), sheet.opening(), sheet.choices())));
+    assertFalse(fixture.isAccepted(moveToEpoch(0, createSheet(1, 1, "yyy"))));
+  }
+
+  @Test
+  void signsOneRootForSeveralBatchesOrRefusesThemAll() {
+    List<SigningRequest.BatchChoices> batches =
+        Stream.of(createSheet(0, 1, "y--"), createSheet(0, 2, "---"), createSheet(0, 3, "-na"))
+            .map(request -> request.batches().getFirst())
+            .sorted(Comparator.comparing(batch -> batch.opening().computeHash()))
+            .toList();
+    assertFalse(fixture.isAccepted(new SignBallots(createEpochId(0), batches.reversed(), true)));
+    SigningResult result = fixture.process(new SignBallots(createEpochId(0), batches, true));
+
+    List<BallotLeaf> leaves =
+        batches.stream()
+            .filter(batch -> batch.choices().countBallots() > 0)
+            .map(
+                batch ->
+                    new BallotLeaf(
+                        batch.opening().computeHash(), SparseChoices.of(batch.choices())))
+            .toList();
+    assertEquals(
+        Optional.of(fixture.ed25519Key.sign(BallotSet.toSignedBytes(createEpochId(0), leaves))),
+        result.ed25519());
+    assertEquals(
+        Lists.transform(
+            leaves, leaf -> fixture.blsKey.sign(leaf.toSheet(3).toSignedBytes(createEpochId(0)))),
+        result.shares());
+
+    fixture.restart();
+    List<SigningRequest.BatchChoices> conflicting =
+        Stream.of(createSheet(0, 2, "y--"), createSheet(0, 3, "-y-"))
+            .map(request -> request.batches().getFirst())
+            .sorted(Comparator.comparing(batch -> batch.opening().computeHash()))
+            .toList();
+    assertFalse(fixture.isAccepted(new SignBallots(createEpochId(0), conflicting, false)));
+    assertTrue(fixture.isAccepted(createSheet(0, 2, "n--")));
+  }
+
+  @Test
+  void aCarriedBatchCountsAsOpenedAtTheStartOfEachLaterEpoch() {
+    assertTrue(fixture.isAccepted(createSheet(0, 1, "y--")));
+    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "n--"))));
+    fixture.process(new RaiseFloor(new EpochView(1, 64), List.of()));
+    fixture.restart();
+
+    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "y--"))));
+    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "-y-"))));
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "n--")), "the journal has dropped epoch 0");
+    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 2, "y--"))));
+    assertTrue(fixture.isAccepted(moveToEpoch(2, createSheet(0, 2, "y--"))));
+  }
+
+  private static SignBallots moveToEpoch(long epoch, SignBallots request) {
+    return new SignBallots(createEpochId(epoch), request.batches(), false);
+  }
+
+  private static Digest getOpeningHash(SignBallots request) {
+    return request.batches().getFirst().opening().computeHash();
   }
 
   @Test
@@ -186,13 +248,13 @@ class SignerTest {
   }
 
   @Test
-  void pruningKeepsTheRetainedSheetsAndNeverLowersTheFloor() {
-    SignSheet retained = createSheet(0, 1, "y--");
+  void pruningDropsOnlyTheReleasedBatchesAndNeverLowersTheFloor() {
+    SignBallots retained = createSheet(0, 1, "y--");
     fixture.process(retained);
     fixture.process(createSheet(0, 2, "y--"));
     fixture.process(
-        new RaiseFloor(new EpochView(0, 64), List.of(retained.opening().computeHash())));
-    fixture.process(new RaiseFloor(new EpochView(0, 0), List.of(retained.opening().computeHash())));
+        new RaiseFloor(new EpochView(0, 64), List.of(getOpeningHash(createSheet(0, 2, "---")))));
+    fixture.process(new RaiseFloor(new EpochView(0, 0), List.of()));
     assertTrue(fixture.isAccepted(createSheet(0, 1, "yn-")));
     assertFalse(fixture.isAccepted(createSheet(0, 1, "n--")));
     assertFalse(fixture.isAccepted(createSheet(0, 2, "yn-")));
@@ -200,12 +262,12 @@ class SignerTest {
 
   @Test
   void aStaleJournalRetainsNoSheet() {
-    SignSheet sheet = createSheet(0, 1, "y--");
+    SignBallots sheet = createSheet(0, 1, "y--");
     fixture.process(sheet);
     fixture.process(new MarkStale());
     fixture.restart();
     assertFalse(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
-    fixture.process(new RaiseFloor(new EpochView(0, 64), List.of(sheet.opening().computeHash())));
+    fixture.process(new RaiseFloor(new EpochView(0, 64), List.of()));
     assertFalse(fixture.isAccepted(createSheet(0, 1, "yn-")));
     assertTrue(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
   }
@@ -248,16 +310,18 @@ class SignerTest {
     if (draw == 0) {
       return new RaiseFloor(
           new EpochView(epoch, view),
-          List.of(createSheet(0, random.nextInt(29, 35), "---").opening().computeHash()));
+          List.of(getOpeningHash(createSheet(0, random.nextInt(29, 35), "---"))));
     }
     return draw < 12
-        ? createSheet(
+        ? moveToEpoch(
             epoch,
-            view,
-            random
-                .ints(3, 0, 5)
-                .mapToObj(index -> "--yna".substring(index, index + 1))
-                .collect(Collectors.joining()))
+            createSheet(
+                random.nextLong(epoch + 1),
+                view,
+                random
+                    .ints(3, 0, 5)
+                    .mapToObj(index -> "--yna".substring(index, index + 1))
+                    .collect(Collectors.joining())))
         : createVote(epoch, VoteKind.values()[random.nextInt(4)], view, random.nextInt(2));
   }
 
@@ -266,9 +330,10 @@ class SignerTest {
       return vote.epochId().equals(other.epochId())
           && vote.statement().conflictsWith(other.statement());
     }
-    return first instanceof SignSheet sheet
-        && second instanceof SignSheet other
-        && sheet.opening().equals(other.opening())
-        && sheet.choices().conflictsWith(other.choices());
+    return first instanceof SignBallots sheet
+        && second instanceof SignBallots other
+        && sheet.epochId().equals(other.epochId())
+        && getOpeningHash(sheet).equals(getOpeningHash(other))
+        && sheet.batches().getFirst().choices().conflictsWith(other.batches().getFirst().choices());
   }
 }

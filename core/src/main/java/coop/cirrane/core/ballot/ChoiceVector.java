@@ -128,6 +128,13 @@ public final class ChoiceVector implements Encodable {
     return -1;
   }
 
+  /** Returns the first {@code newSize} choices, with blanks after the last position. */
+  public ChoiceVector resize(int newSize) {
+    return newSize == size
+        ? this
+        : create(newSize, index -> index < size ? get(index) : Choice.BLANK);
+  }
+
   /** Returns {@code length} choices from {@code firstIndex} on. */
   public ChoiceVector copyRange(int firstIndex, int length) {
     return firstIndex == 0 && length == size
@@ -135,7 +142,7 @@ public final class ChoiceVector implements Encodable {
         : create(length, index -> get(firstIndex + index));
   }
 
-  /** Returns whether this vector has a ballot where {@code earlier}, of the same size, is blank. */
+  /** Returns whether this vector has a ballot where {@code earlier}, no shorter, is blank. */
   public boolean fillsBlankOf(ChoiceVector earlier) {
     for (int index = 0; index < packed.length; index++) {
       if ((Byte.toUnsignedInt(packed[index]) & ~maskBallots(earlier.packed[index])) != 0) {

@@ -12,6 +12,7 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.Epoch;
@@ -116,7 +117,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             config.toReplicaConfig(),
             getScheme(),
             storage.getLedger(),
-            (_, _) -> Choice.YES,
+            (batch, _, _) -> ChoiceVector.create(batch.size(), _ -> Choice.YES),
             this,
             this);
     thread.execute(

@@ -4,12 +4,16 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -240,9 +244,18 @@ public final class DoubleSigner implements AutoCloseable {
   private Message signSheet(Block block, Choice choice) {
     Sheet sheet =
         new Sheet(block.hash(), ChoiceVector.create(block.header().batchSize(), _ -> choice));
-    byte[] bytes = sheet.toSignedBytes(epoch.id());
-    return new Message.SheetVote(
-        epoch.number(), sheet, keys.toBlsKey().sign(bytes), keys.toEd25519Key().sign(bytes));
+    List<BallotLeaf> leaves =
+        List.of(new BallotLeaf(block.hash(), SparseChoices.of(sheet.choices())));
+    BallotSet set =
+        new BallotSet(
+            epoch.snapshot().indexOf(nodeId),
+            leaves,
+            keys.toEd25519Key().sign(BallotSet.toSignedBytes(epoch.id(), leaves)));
+    return new Message.Ballots(
+        epoch.number(),
+        false,
+        List.of(
+            new SharedSet(set, List.of(keys.toBlsKey().sign(sheet.toSignedBytes(epoch.id()))))));
   }
 
   private void watchProofs(CirraneClient client) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
@@ -66,6 +67,9 @@ public record BallotRoutes(
     gateway.awaitBarrier();
     if (gateway.readState(LedgerState::hasQueuedWork)) {
       throw new ApiException(ErrorCode.UNAVAILABLE, "an epoch change is in progress");
+    }
+    if (gateway.call(Replica::hasUnaskedFinalBatches).join()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the node is still reading the open proposals");
     }
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
  * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
  * evaluates the rules on a new batch, and passes blank positions and outcomes to the policy thread.
  */
-public final class PolicyEngine implements ReplicaListener, AutoCloseable {
+public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCloseable {
   private static final long TICK_INTERVAL_MS = 500;
 
   private final PolicyThread thread;
@@ -96,6 +97,7 @@ public final class PolicyEngine implements ReplicaListener, AutoCloseable {
     thread.schedule(this::onTick, TICK_INTERVAL_MS);
   }
 
+  @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
     BitSet blankPositions = new BitSet();
     IntStream.range(0, batch.size())

@@ -3,10 +3,15 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
@@ -20,10 +25,13 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** What a faulty process can do with its keys, bypassing its signer. */
@@ -157,11 +165,53 @@ public record Adversary(NodeProcess process) {
         process.getKeys().bls().sign(statement.toSignedBytes(epochId)));
   }
 
-  public SheetVote signSheet(EpochId epochId, Sheet sheet) {
+  /** Returns a set with one leaf and its share. The sheet must hold a ballot. */
+  public Message.Ballots signSheet(EpochId epochId, Sheet sheet) {
     Keys keys = process.getKeys();
-    byte[] bytes = sheet.toSignedBytes(epochId);
-    return new SheetVote(
-        getEpoch().number(), sheet, keys.bls().sign(bytes), keys.ed25519().sign(bytes));
+    List<BallotLeaf> leaves =
+        List.of(new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices())));
+    BallotSet set =
+        new BallotSet(
+            Math.max(0, getIndex()),
+            leaves,
+            keys.ed25519().sign(BallotSet.toSignedBytes(epochId, leaves)));
+    return new Message.Ballots(
+        getEpoch().number(),
+        false,
+        List.of(new SharedSet(set, List.of(keys.bls().sign(sheet.toSignedBytes(epochId))))));
+  }
+
+  /** Returns the leaves of this node's own sets in {@code message}, as sheets. */
+  public List<Sheet> listOwnSheets(Message message) {
+    List<Sheet> sheets = new ArrayList<>();
+    if (message instanceof Message.Ballots ballots) {
+      LedgerState state = process.getLedger().getFinalizedState();
+      for (SharedSet shared : ballots.sets()) {
+        for (BallotLeaf leaf : shared.set().leaves()) {
+          int size = state.findBatch(leaf.openingHash()).map(Batch::size).orElse(0);
+          if (shared.set().signerIndex() == getIndex()) {
+            sheets.add(leaf.toSheet(Math.max(size, leaf.choices().getEndPosition())));
+          }
+        }
+      }
+    }
+    return sheets;
+  }
+
+  /** Returns a sheet that contradicts every ballot of {@code sheet}. */
+  public static Sheet createOpposite(Sheet sheet) {
+    ChoiceVector choices = sheet.choices();
+    return new Sheet(
+        sheet.openingHash(),
+        ChoiceVector.create(
+            choices.size(), index -> choices.get(index) == Choice.NO ? Choice.YES : Choice.NO));
+  }
+
+  /** Returns {@code ballots} with each set replaced. */
+  public static Message.Ballots replaceSets(
+      Message.Ballots ballots, UnaryOperator<SharedSet> replace) {
+    return new Message.Ballots(
+        ballots.epoch(), ballots.isForRelay(), ballots.sets().stream().map(replace).toList());
   }
 
   public BlockProposal signBlock(Block block, List<Certificate> certificates) {

@@ -2,7 +2,6 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Claims;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -22,7 +21,9 @@ public final class CensoringLeader implements Behavior {
     boolean isCensored =
         message instanceof Claims
             || message instanceof Message.Escalation
-            || (censorsSubmissions ? message instanceof Submission : message instanceof SheetVote);
+            || (censorsSubmissions
+                ? message instanceof Submission
+                : message instanceof Message.Ballots);
     if (!isCensored) {
       Behavior.super.receive(process, peerId, message);
     }

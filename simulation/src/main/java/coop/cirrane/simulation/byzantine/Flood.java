@@ -5,10 +5,11 @@ import coop.cirrane.consensus.protocol.Message.BarrierQuery;
 import coop.cirrane.consensus.protocol.Message.ChainRequest;
 import coop.cirrane.consensus.protocol.Message.Claims;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
@@ -16,10 +17,8 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeSet;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -51,28 +50,12 @@ public enum Flood {
     return switch (this) {
       case VOTES -> adversary.signVote(adversary.drawStatement());
       case SHEETS -> signUnknownSheet(adversary);
-      case RELAYED_SHEETS -> {
-        SheetVote vote = signUnknownSheet(adversary);
-        yield new Message.SheetBundle(
-            epochNumber,
-            vote.sheet().openingHash(),
-            List.of(
-                new Message.SheetBundle.Item(
-                    adversary.drawInt(nodeCount),
-                    vote.sheet().choices(),
-                    vote.blsSignature(),
-                    vote.ed25519Signature())));
-      }
-      case FORWARDED_CLAIMS -> {
-        SheetVote vote = signUnknownSheet(adversary);
-        yield new Claims(
-            epochNumber,
-            List.of(
-                new SignedClaim.OfSheet(
-                    vote.sheet(),
-                    new Attestation.Single(
-                        adversary.drawInt(nodeCount), vote.ed25519Signature()))));
-      }
+      case RELAYED_SHEETS ->
+          new Message.Ballots(
+              epochNumber,
+              adversary.drawBoolean(),
+              List.of(new SharedSet(forgeSet(adversary), List.of())));
+      case FORWARDED_CLAIMS -> new Claims(epochNumber, List.of(), List.of(forgeSet(adversary)));
       case PROPOSALS ->
           new Submission(
               epochNumber,
@@ -127,7 +110,15 @@ public enum Flood {
     };
   }
 
-  private static SheetVote signUnknownSheet(Adversary adversary) {
+  private static BallotSet forgeSet(Adversary adversary) {
+    BallotSet own = signUnknownSheet(adversary).sets().getFirst().set();
+    return new BallotSet(
+        adversary.drawInt(adversary.getEpoch().snapshot().nodeCount()),
+        own.leaves(),
+        own.signature());
+  }
+
+  private static Message.Ballots signUnknownSheet(Adversary adversary) {
     return adversary.signSheet(
         adversary.getEpoch().id(),
         new Sheet(adversary.drawDigest(), ChoiceVector.create(1, _ -> Choice.YES)));

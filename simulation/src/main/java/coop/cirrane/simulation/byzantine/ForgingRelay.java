@@ -1,24 +1,27 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
 
 /**
- * Passes on sheets with altered choices or signatures, and invents sheets in the names of other
+ * Passes on ballot sets with altered choices or signatures, and invents sets in the names of other
  * nodes.
  */
 public final class ForgingRelay implements Behavior {
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
     Adversary adversary = new Adversary(process);
-    if (message instanceof SheetVote vote && adversary.getEpoch().snapshot().indexOf(peerId) >= 0) {
-      sendForgery(adversary, adversary.getEpoch().snapshot().indexOf(peerId), vote);
+    if (message instanceof Message.Ballots ballots
+        && adversary.getEpoch().snapshot().indexOf(peerId) >= 0) {
+      ballots.sets().stream()
+          .limit(1)
+          .forEach(shared -> sendForgery(adversary, shared.set().signerIndex(), shared));
     }
     Behavior.super.receive(process, peerId, message);
   }
@@ -26,35 +29,39 @@ public final class ForgingRelay implements Behavior {
   @Override
   public void send(NodeProcess process, List<String> peerIds, Message message) {
     Adversary adversary = new Adversary(process);
-    if (message instanceof SheetVote vote) {
+    if (!(message instanceof Message.Ballots ballots)) {
+      process.transmit(peerIds, message);
+    } else if (!adversary.listOwnSheets(message).isEmpty()) {
       for (int count = 0; count < 3; count++) {
         sendForgery(
-            adversary, adversary.drawInt(adversary.getEpoch().snapshot().nodeCount() + 1), vote);
+            adversary,
+            adversary.drawInt(adversary.getEpoch().snapshot().nodeCount() + 1),
+            ballots.sets().getFirst());
       }
-    }
-    if (!(message instanceof Message.SheetBundle)) {
       process.transmit(peerIds, message);
     }
   }
 
-  private static void sendForgery(Adversary adversary, int signerIndex, SheetVote vote) {
-    ChoiceVector choices = vote.sheet().choices();
-    Sheet opposite =
-        new Sheet(
-            vote.sheet().openingHash(),
-            ChoiceVector.create(
-                choices.size(), index -> choices.get(index) == Choice.NO ? Choice.YES : Choice.NO));
-    SheetVote forged = adversary.signSheet(adversary.getEpoch().id(), opposite);
-    Message.SheetBundle.Item item =
-        new Message.SheetBundle.Item(
-            signerIndex,
-            adversary.drawBoolean() ? choices : opposite.choices(),
-            (adversary.drawBoolean() ? vote : forged).blsSignature(),
-            (adversary.drawBoolean() ? vote : forged).ed25519Signature());
-    Message bundle = new Message.SheetBundle(vote.epoch(), opposite.openingHash(), List.of(item));
-    adversary
-        .process()
-        .transmit(List.of(adversary.process().getReplica().getStatus().leaderId()), bundle);
+  private static void sendForgery(Adversary adversary, int signerIndex, SharedSet genuine) {
+    BallotLeaf leaf = genuine.set().leaves().getFirst();
+    SharedSet forged =
+        adversary
+            .signSheet(
+                adversary.getEpoch().id(),
+                Adversary.createOpposite(leaf.toSheet(leaf.choices().getEndPosition())))
+            .sets()
+            .getFirst();
+    List<BallotLeaf> leaves = (adversary.drawBoolean() ? genuine : forged).set().leaves();
+    List<BlsSignature> shares = (adversary.drawBoolean() ? genuine : forged).shares();
+    SharedSet mixed =
+        new SharedSet(
+            new BallotSet(
+                signerIndex,
+                leaves,
+                (adversary.drawBoolean() ? genuine : forged).set().signature()),
+            shares.size() == leaves.size() ? shares : List.of());
+    Message bundle = new Message.Ballots(adversary.getEpoch().number(), false, List.of(mixed));
+    adversary.sendToLeader(bundle);
     adversary.process().schedule(adversary.drawInt(500), () -> adversary.sendToSubset(bundle));
   }
 }

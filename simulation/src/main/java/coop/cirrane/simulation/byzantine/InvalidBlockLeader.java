@@ -98,7 +98,13 @@ public final class InvalidBlockLeader implements Behavior {
               batch.openingHash(), ChoiceVector.create(batch.proposals().size(), _ -> Choice.YES));
       BlsSignature signature =
           adversary.aggregate(
-              List.of(adversary.signSheet(adversary.getEpoch().id(), sheet).blsSignature()));
+              List.of(
+                  adversary
+                      .signSheet(adversary.getEpoch().id(), sheet)
+                      .sets()
+                      .getFirst()
+                      .shares()
+                      .getFirst()));
       builder.addBallots(
           sheet.openingHash(),
           new BallotRecord(

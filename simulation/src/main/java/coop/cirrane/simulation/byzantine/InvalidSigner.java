@@ -1,8 +1,9 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
@@ -12,8 +13,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Sends some votes, proposals and sheets with a wrong or undecodable signature; of a sheet's two,
- * one stays valid.
+ * Sends some votes, proposals and ballot sets with a wrong or undecodable signature. Either a set's
+ * own signature or its shares stay valid.
  */
 public final class InvalidSigner implements Behavior {
   @Override
@@ -25,22 +26,24 @@ public final class InvalidSigner implements Behavior {
             ? message
             : switch (message) {
               case Vote vote -> new Vote(vote.epoch(), vote.statement(), drawSignature(adversary));
-              case SheetVote vote when adversary.drawBoolean() ->
-                  new SheetVote(
-                      vote.epoch(),
-                      vote.sheet(),
-                      drawSignature(adversary),
-                      vote.ed25519Signature());
-              case SheetVote vote ->
-                  new SheetVote(
-                      vote.epoch(),
-                      vote.sheet(),
-                      vote.blsSignature(),
-                      process.getKeys().ed25519().sign(new byte[1]));
+              case Message.Ballots ballots ->
+                  Adversary.replaceSets(ballots, shared -> forgeSet(adversary, shared));
               case Message.Submission submission when !submission.items().proposals().isEmpty() ->
                   forgeProposal(process, submission);
               default -> message;
             });
+  }
+
+  private static SharedSet forgeSet(Adversary adversary, SharedSet shared) {
+    BallotSet set = shared.set();
+    return !shared.shares().isEmpty() && adversary.drawBoolean()
+        ? new SharedSet(set, shared.shares().stream().map(_ -> drawSignature(adversary)).toList())
+        : new SharedSet(
+            new BallotSet(
+                set.signerIndex(),
+                set.leaves(),
+                adversary.process().getKeys().ed25519().sign(new byte[1])),
+            shared.shares());
   }
 
   private static Message forgeProposal(NodeProcess process, Message.Submission submission) {

@@ -35,7 +35,8 @@ public final class LyingResponder implements Behavior {
               adversary.drawBoolean(),
               adversary.drawInt(100) - 1,
               drawCertificate(adversary).stream().toList(),
-              claims));
+              claims,
+              List.of()));
     } else {
       Behavior.super.receive(process, peerId, message);
     }

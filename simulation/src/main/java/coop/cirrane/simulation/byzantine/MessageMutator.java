@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -65,11 +64,13 @@ public final class MessageMutator implements Behavior {
           .ifPresent(mutation -> process.transmit(peerIds, mutation));
     } else if (message instanceof Vote && adversary.drawInt(4) == 0) {
       process.transmit(peerIds, adversary.signVote(adversary.drawStatement()));
-    } else if (message instanceof SheetVote vote && adversary.drawBoolean()) {
+    } else if (message instanceof Message.Ballots ballots && adversary.drawBoolean()) {
       Sheet sheet =
           new Sheet(
-              adversary.drawBoolean() ? vote.sheet().openingHash() : adversary.drawDigest(),
-              ChoiceVector.create(adversary.drawInt(9), _ -> Choice.ABSTAIN));
+              adversary.drawBoolean()
+                  ? ballots.sets().getFirst().set().leaves().getFirst().openingHash()
+                  : adversary.drawDigest(),
+              ChoiceVector.create(1 + adversary.drawInt(9), _ -> Choice.ABSTAIN));
       process.transmit(peerIds, adversary.signSheet(adversary.getEpoch().id(), sheet));
     }
     process.transmit(peerIds, message);

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.codec.ByteReader;
@@ -63,7 +62,8 @@ public final class Replayer implements Behavior {
             ? message
             : switch (message) {
               case Vote vote -> adversary.signVote(foreign, vote.statement());
-              case SheetVote vote -> adversary.signSheet(foreign, vote.sheet());
+              case Message.Ballots _ when !adversary.listOwnSheets(message).isEmpty() ->
+                  adversary.signSheet(foreign, adversary.listOwnSheets(message).getFirst());
               default -> message;
             });
   }

@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -20,14 +20,15 @@ public final class CancellingSigner implements Behavior {
     if (message instanceof Vote vote) {
       process.transmit(
           peerIds, new Vote(vote.epoch(), vote.statement(), addError(process, vote.signature())));
-    } else if (message instanceof SheetVote vote) {
+    } else if (message instanceof Message.Ballots ballots) {
       process.transmit(
           peerIds,
-          new SheetVote(
-              vote.epoch(),
-              vote.sheet(),
-              addError(process, vote.blsSignature()),
-              vote.ed25519Signature()));
+          Adversary.replaceSets(
+              ballots,
+              shared ->
+                  new SharedSet(
+                      shared.set(),
+                      shared.shares().stream().map(share -> addError(process, share)).toList())));
     } else {
       process.transmit(peerIds, message);
     }

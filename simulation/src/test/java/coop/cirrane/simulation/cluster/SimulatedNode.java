@@ -195,6 +195,13 @@ public final class SimulatedNode {
     }
   }
 
+  /** Casts what the vote pattern now says about the ballots that it has deferred. */
+  public void reevaluateBallots() {
+    if (process != null) {
+      process.reevaluateBallots();
+    }
+  }
+
   /** Starts a read barrier, whose result is checked against the commits that exist now. */
   public void startBarrier(Consumer<BarrierResult> onResult) {
     execute(

@@ -14,7 +14,6 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
@@ -57,6 +56,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final Signer signer;
   private final Ledger ledger;
   private final Replica replica;
+  private final SimulatedPolicy policy;
   private final List<PendingSignature> pendingSignatures = new ArrayList<>();
   private final Set<Digest> droppedProposalIds = new HashSet<>();
   private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
@@ -87,6 +87,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             disk,
             costs,
             processor);
+    policy = new SimulatedPolicy(cluster, node, options.votePattern);
     replica =
         new Replica(
             new NodeIdentity(
@@ -96,11 +97,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
                 : options.config,
             scheme,
             ledger,
-            (proposal, _) -> {
-              Choice choice = options.votePattern.decide(node.getIndex(), proposal);
-              cluster.getInvariants().onPolicyChoice(node, proposal, choice);
-              return choice;
-            },
+            policy,
             this,
             this);
     processor.schedule(0, () -> node.getBehavior().onStart(this));
@@ -117,6 +114,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
         1,
         config.voteRouting(),
         config.bootstrapPeerIds());
+  }
+
+  void reevaluateBallots() {
+    processor.enqueue(
+        () -> replica.castBallots(policy.takeChoices(getLedger().getFinalizedState())));
   }
 
   void start() {

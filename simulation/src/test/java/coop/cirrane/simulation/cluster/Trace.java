@@ -7,13 +7,11 @@ import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Certificates;
 import coop.cirrane.consensus.protocol.Message.ChainResponse;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -57,7 +55,11 @@ public final class Trace {
               describe(proposal.block().block()) + describe(proposal.certificates());
           case Vote vote -> describe(vote.statement());
           case Certificates certificates -> describe(certificates.certificates());
-          case SheetVote vote -> vote.sheet().openingHash() + " " + vote.sheet().choices();
+          case Message.Ballots ballots ->
+              Lists.transform(
+                      ballots.sets(),
+                      shared -> shared.set().signerIndex() + ": " + shared.set().leaves())
+                  .toString();
           case Submission submission -> describe(submission.items());
           case Status status ->
               "height "
@@ -91,7 +93,11 @@ public final class Trace {
   static String describe(SigningRequest request) {
     return switch (request) {
       case SignVote vote -> "e" + vote.epochId().epoch() + " " + describe(vote.statement());
-      case SignSheet sheet -> "sheet " + sheet.opening().computeHash() + " " + sheet.choices();
+      case SigningRequest.SignBallots ballots ->
+          "ballots "
+              + Lists.transform(
+                  ballots.batches(),
+                  batch -> batch.opening().computeHash() + " " + batch.choices());
       case SignRejoin rejoin -> "rejoin " + rejoin.nonce();
       default -> request.toString();
     };
@@ -112,10 +118,11 @@ public final class Trace {
   }
 
   static String describe(BlockBody body) {
-    return "{%d proposals, %d batches of ballots, %d withdrawals, %d evidence, rejoins %s}"
+    return "{%d proposals, %d batches of aggregates, %d sets, %d withdrawals, %d evidence, rejoins %s}"
         .formatted(
             body.proposals().size(),
             body.ballots().size(),
+            body.ballotSets().size(),
             body.withdrawals().size(),
             body.evidence().size(),
             Lists.transform(body.rejoins(), Rejoin::nodeIndex));

@@ -8,7 +8,6 @@ import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
-import coop.cirrane.consensus.signing.SigningRequest.SignSheet;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.Sheet;
@@ -110,7 +109,7 @@ public final class Invariants {
         .findHeader(sheet.openingHash())
         .filter(
             header ->
-                header.epoch() == epoch.number() && header.batchSize() == sheet.choices().size())
+                header.epoch() == epoch.number() && header.batchSize() >= sheet.choices().size())
         .isPresent();
   }
 
@@ -235,20 +234,25 @@ public final class Invariants {
       rollback.onRejoinSigned(rejoin.nonce());
     } else if (rollback != null
         && rollback.isUndetectedResume()
-        && (request instanceof SignVote || request instanceof SignSheet)) {
+        && (request instanceof SignVote || request instanceof SigningRequest.SignBallots)) {
       addFaultyNode(nodeId);
     }
     if (!isEnabled || isFaulty(nodeId)) {
       return;
     }
-    if (request instanceof SignSheet sheet) {
-      if (!signing.addSheet(
-          nodeId,
-          sheet.epochId().epoch(),
-          sheet.opening().computeHash(),
-          sheet.choices(),
-          earlier -> rollback != null && rollback.excusesContradicting(earlier))) {
-        addFaultyNode(nodeId);
+    if (request instanceof SigningRequest.SignBallots ballots) {
+      long epochNumber = ballots.epochId().epoch();
+      for (SigningRequest.BatchChoices batch : ballots.batches()) {
+        if (!isFaulty(nodeId)
+            && !signing.addSheet(
+                nodeId,
+                epochNumber,
+                batch.opening().computeHash(),
+                batch.choices(),
+                earlier ->
+                    rollback != null && rollback.excusesContradicting(epochNumber, earlier))) {
+          addFaultyNode(nodeId);
+        }
       }
     } else if (request instanceof SignVote vote) {
       Snapshot snapshot = getEpoch(vote.epochId().epoch()).snapshot();

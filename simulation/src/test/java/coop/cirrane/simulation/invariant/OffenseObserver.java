@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.invariant;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.SheetVote;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Attestation;
@@ -51,7 +50,7 @@ final class OffenseObserver {
 
   /** Returns the offenses that {@code message} newly completes. */
   List<Offense> observe(SimulatedNode node, SimulatedNode sender, Message message) {
-    if (!(message instanceof Vote || message instanceof SheetVote)
+    if (!(message instanceof Vote || message instanceof Message.Ballots)
         || message.epoch() != node.getStatus().epoch()
         || invariants.isIgnored(node, sender, message.epoch())) {
       return List.of();
@@ -65,8 +64,8 @@ final class OffenseObserver {
     }
     SignedClaim claim = found.get();
     Object subject =
-        message instanceof SheetVote vote
-            ? vote.sheet().openingHash()
+        claim instanceof SignedClaim.OfBallots ballots
+            ? ballots.sheet().openingHash()
             : (Object) ((Vote) message).statement().window();
     Map<SignedClaim, Long> earlierClaims =
         receivedTimesMs.computeIfAbsent(
@@ -86,10 +85,13 @@ final class OffenseObserver {
   private Optional<SignedClaim> findClaim(
       SimulatedNode node, Epoch epoch, int signerIndex, Message message) {
     return switch (message) {
-      case SheetVote vote when invariants.isSheetOfKnownBatch(epoch, vote.sheet()) ->
-          Optional.of(
-              new SignedClaim.OfSheet(
-                  vote.sheet(), new Attestation.Single(signerIndex, vote.ed25519Signature())));
+      case Message.Ballots ballots ->
+          ballots.sets().stream()
+              .filter(shared -> shared.set().signerIndex() == signerIndex)
+              .map(shared -> SignedClaim.OfLeaf.fromSet(shared.set(), 0))
+              .filter(leaf -> invariants.isSheetOfKnownBatch(epoch, leaf.sheet()))
+              .map(SignedClaim.class::cast)
+              .findFirst();
       case Vote vote
           when vote.statement().kind() != VoteKind.PROPOSE
               && vote.statement().window() == Views.getWindow(node.getStatus().view()) ->

@@ -7,8 +7,11 @@ import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -32,7 +35,7 @@ final class Rollback {
   private final Set<Statement> earlierStatements;
   private final Set<Sheet> earlierSheets;
   private final Set<Digest> rejoinNonces = new HashSet<>();
-  private final Set<Sheet> exposedSheets = new HashSet<>();
+  private final Set<BallotLeaf> exposedLeaves = new HashSet<>();
   private @Nullable RecoveryQuery query;
   private long queryMs;
   private boolean isVoteExposed;
@@ -50,7 +53,7 @@ final class Rollback {
   void onQuery(RecoveryQuery newQuery, long nowMs) {
     if (query == null || newQuery.nonce() != query.nonce()) {
       queryMs = nowMs;
-      exposedSheets.clear(); // Another process or epoch has started.
+      exposedLeaves.clear(); // Another process or epoch has started.
     }
     query = newQuery;
   }
@@ -60,13 +63,14 @@ final class Rollback {
     if (query == null || reply.epoch() != query.epoch() || reply.nonce() != query.nonce()) {
       return;
     }
+    addExposedSets(reply.sets(), nodeIndex);
     for (SignedClaim claim :
         Iterables.concat(
             reply.claims(),
             Lists.transform(reply.certificates(), SignedClaim.OfVote::fromCertificate))) {
       if (claim.attestation().hasSigner(nodeIndex)) {
         switch (claim) {
-          case SignedClaim.OfBallots signed -> exposedSheets.add(signed.sheet());
+          case SignedClaim.OfBallots signed -> exposedLeaves.add(toLeaf(signed.sheet()));
           case SignedClaim.OfVote vote -> {
             if (!hasRejoined
                 && journal.covers(new EpochView(reply.epoch(), vote.statement().view()))
@@ -99,8 +103,17 @@ final class Rollback {
     for (BatchBallots ballots : body.ballots()) {
       ballots.records().stream()
           .filter(record -> record.attestation().hasSigner(nodeIndex))
-          .forEach(record -> exposedSheets.add(new Sheet(ballots.openingHash(), record.choices())));
+          .forEach(
+              record ->
+                  exposedLeaves.add(toLeaf(new Sheet(ballots.openingHash(), record.choices()))));
     }
+    addExposedSets(body.ballotSets(), nodeIndex);
+  }
+
+  private void addExposedSets(List<BallotSet> sets, int nodeIndex) {
+    sets.stream()
+        .filter(set -> set.signerIndex() == nodeIndex)
+        .forEach(set -> exposedLeaves.addAll(set.leaves()));
   }
 
   /** Returns whether a signature now comes from an old journal that nobody has exposed. */
@@ -108,10 +121,14 @@ final class Rollback {
     return !hasRejoined && !isVoteExposed;
   }
 
-  boolean excusesContradicting(Sheet sheet) {
+  boolean excusesContradicting(long epoch, Sheet sheet) {
     return !isVoteExposed
         && earlierSheets.contains(sheet)
-        && !journal.contains(sheet)
-        && !exposedSheets.contains(sheet);
+        && !journal.contains(epoch, sheet)
+        && !exposedLeaves.contains(toLeaf(sheet));
+  }
+
+  private static BallotLeaf toLeaf(Sheet sheet) {
+    return new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices()));
   }
 }

@@ -1,6 +1,8 @@
 package coop.cirrane.simulation.invariant;
 
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -71,6 +73,7 @@ final class TallyInvariant {
     BlockBody body = executed.block().getBody();
     executed.openedBatch().ifPresent(batch -> openBatch(epoch, batch));
     body.ballots().forEach(ballots -> addBallots(epoch, ballots));
+    body.ballotSets().forEach(set -> addSet(epoch, set));
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         check(
@@ -80,7 +83,9 @@ final class TallyInvariant {
         checkDecision(epoch, executed.block(), decision);
       }
     }
-    body.ballots().forEach(ballots -> checkUndecided(epoch, batches.get(ballots.openingHash())));
+    executed
+        .addedBallots()
+        .forEach(added -> checkUndecided(epoch, batches.get(added.openingHash())));
     if (executed.block().header().closesEpoch()) {
       closeEpoch(executed.state().epoch().snapshot());
     }
@@ -114,25 +119,38 @@ final class TallyInvariant {
       record
           .attestation()
           .streamSigners()
-          .forEach(
-              nodeIndex -> {
-                for (int position = 0; position < batch.choices().length; position++) {
-                  if (batch.choices()[position][nodeIndex] == Choice.BLANK) {
-                    Ballot ballot =
-                        new Ballot(
-                            epoch.snapshot().getNode(nodeIndex).nodeId(),
-                            batch.proposals().get(position).id(),
-                            record.choices().get(position));
-                    check(
-                        ballot.choice() == Choice.BLANK
-                            || policyBallots.contains(ballot)
-                            || isFaulty.test(ballot.nodeId()),
-                        "not a choice of the node's policy",
-                        ballot);
-                    batch.choices()[position][nodeIndex] = ballot.choice();
-                  }
-                }
-              });
+          .forEach(nodeIndex -> addChoices(epoch, batch, nodeIndex, record.choices()));
+    }
+  }
+
+  /** Counts a leaf even if its batch has closed, which cannot change a decision any more. */
+  private void addSet(Epoch epoch, BallotSet set) {
+    check(set.verify(scheme, epoch), "not signed under this epoch's snapshot", set);
+    for (BallotLeaf leaf : set.leaves()) {
+      OpenBatch batch = batches.get(leaf.openingHash());
+      if (batch != null && leaf.choices().getEndPosition() <= batch.choices().length) {
+        addChoices(
+            epoch, batch, set.signerIndex(), leaf.choices().toVector(batch.choices().length));
+      }
+    }
+  }
+
+  private void addChoices(Epoch epoch, OpenBatch batch, int nodeIndex, ChoiceVector choices) {
+    for (int position = 0; position < batch.choices().length; position++) {
+      if (batch.choices()[position][nodeIndex] == Choice.BLANK) {
+        Ballot ballot =
+            new Ballot(
+                epoch.snapshot().getNode(nodeIndex).nodeId(),
+                batch.proposals().get(position).id(),
+                choices.get(position));
+        check(
+            ballot.choice() == Choice.BLANK
+                || policyBallots.contains(ballot)
+                || isFaulty.test(ballot.nodeId()),
+            "not a choice of the node's policy",
+            ballot);
+        batch.choices()[position][nodeIndex] = ballot.choice();
+      }
     }
   }
 

@@ -51,7 +51,7 @@ final class RandomWorkload {
           client.getProposals().get(random.nextInt(client.getProposals().size())), node);
     } else if (draw < 21) {
       (random.nextBoolean() ? List.of(node) : cluster.getNodes())
-          .forEach(target -> target.execute(Replica::reevaluateBallots));
+          .forEach(target -> target.reevaluateBallots());
     } else if (draw == 21) {
       node.execute(replica -> replica.probeNodes(_ -> {}));
       cluster.getNodes().forEach(target -> target.execute(Replica::yieldLeadership));

@@ -1,6 +1,5 @@
 package coop.cirrane.simulation.scenario;
 
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.ProposalType;
@@ -103,7 +102,7 @@ final class TimelyRun {
   }
 
   private void reevaluateBallots() {
-    cluster.getNodes().forEach(node -> node.execute(Replica::reevaluateBallots));
+    cluster.getNodes().forEach(node -> node.reevaluateBallots());
   }
 
   /**

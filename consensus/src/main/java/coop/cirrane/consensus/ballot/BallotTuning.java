@@ -1,0 +1,50 @@
+package coop.cirrane.consensus.ballot;
+
+import coop.cirrane.ledger.BallotLimits;
+
+/**
+ * When nodes sign ballots and leaders record them. These values affect speed and disk use, never
+ * safety. journal/ballot-sets.md holds the measurements behind them.
+ */
+final class BallotTuning {
+  /** What a signer keeps in flight, and a leader keeps of the sets that it got from that signer. */
+  static final int MAX_BYTES_PER_SIGNER = 96 << 10;
+
+  /** A separate share, so that what a relay replays cannot displace the signer's own sets. */
+  static final int MAX_RELAYED_BYTES_PER_SIGNER = 32 << 10;
+
+  /** Half of a block's limit, so that a set for old batches leaves space for the recent ones. */
+  static final int MAX_LOAD_PER_SET = BallotLimits.MAX_LOAD_PER_BLOCK / 2;
+
+  /** Spreads the decisions on a backlog over many blocks, which then stay quick to execute. */
+  static final int MAX_BACKLOG_BALLOTS_PER_BLOCK = 2_048;
+
+  /** Ballots on a batch of this age count as backlog. */
+  static final long BACKLOG_AGE_MS = 6_000;
+
+  /** Many nodes make the same later choices only on a batch of at most this size. */
+  static final int MAX_SMALL_BATCH_SIZE = 16;
+
+  /** A node whose sets are recorded whole signs at this multiple of its token interval. */
+  static final double PACE_FACTOR = 1.5;
+
+  static final long RESEND_INTERVAL_MS = 1_500;
+
+  /** How long ballots that decide nothing wait for others. */
+  static final long HOLD_MS = 150;
+
+  private static final long SMALL_BATCH_HOLD_MS_PER_NODE = 2;
+  private static final long MAX_HOLD_MS = 1_500;
+
+  private BallotTuning() {}
+
+  /**
+   * Small batches mean a low rate, at which each further record costs a decision's disk budget 125
+   * bytes and a block. A large cluster therefore waits longer for its slow members.
+   */
+  static long getHoldMs(int nodeCount, int batchSize) {
+    return batchSize > MAX_SMALL_BATCH_SIZE
+        ? HOLD_MS
+        : Math.min(MAX_HOLD_MS, HOLD_MS + SMALL_BATCH_HOLD_MS_PER_NODE * nodeCount);
+  }
+}

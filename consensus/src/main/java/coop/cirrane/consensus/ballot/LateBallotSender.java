@@ -1,0 +1,99 @@
+package coop.cirrane.consensus.ballot;
+
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.pacing.LeaderTargets;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.ExecutedBlock;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Records this node's choices on closed batches, one signed record at a time. */
+final class LateBallotSender {
+  private final EpochContext context;
+  private final Map<Digest, DeferredChoice> choices;
+  private @Nullable LateBallots record;
+  private boolean isSigning;
+  private long sentWindow;
+  private long resendMs;
+
+  LateBallotSender(EpochContext context, OwnBallots ballots) {
+    this.context = context;
+    choices = ballots.getLateChoices();
+  }
+
+  void signIfDue(Supplier<LeaderTargets> getTargets) {
+    if (isSigning || record != null || choices.isEmpty()) {
+      return;
+    }
+    List<LateBallots.Item> items = new ArrayList<>();
+    for (Iterator<DeferredChoice> due = choices.values().iterator();
+        due.hasNext() && items.size() < LateBallots.MAX_ITEM_COUNT; ) {
+      DeferredChoice choice = due.next();
+      if (isExpired(choice)) {
+        due.remove();
+      } else {
+        items.add(new LateBallots.Item(choice.proposalId(), choice.choice()));
+      }
+    }
+    if (items.isEmpty()) {
+      return;
+    }
+    int sequence = context.replica.getFinalizedState().getLateBallotSequence(context.selfIndex);
+    isSigning = true;
+    context.sign(
+        new SigningRequest.SignLateBallots(context.epoch.id(), sequence, items),
+        result -> {
+          isSigning = false;
+          record =
+              new LateBallots(context.selfIndex, sequence, items, result.ed25519().orElseThrow());
+          resendMs = ReplicaContext.NEVER_MS;
+          resendIfDue(getTargets.get());
+        },
+        () -> isSigning = false);
+  }
+
+  void resendIfDue(LeaderTargets targets) {
+    if (record == null) {
+      return;
+    }
+    // An earlier process may have used the sequence number, and the member's quota may be spent.
+    if (record.sequence()
+            != context.replica.getFinalizedState().getLateBallotSequence(context.selfIndex)
+        || record.items().stream().allMatch(item -> isExpired(choices.get(item.proposalId())))) {
+      record = null;
+      return;
+    }
+    if (context.getNowMs() >= resendMs) {
+      sentWindow = -1;
+    }
+    if (sentWindow < targets.currentWindow()) {
+      context.send(
+          targets.streamLeadersAfter(sentWindow, context.schedule),
+          new Message.LateVote(context.getEpochNumber(), record));
+      sentWindow = targets.lastWindow();
+      resendMs = context.getNowMs() + BallotTuning.RESEND_INTERVAL_MS;
+    }
+  }
+
+  private boolean isExpired(@Nullable DeferredChoice choice) {
+    return choice == null || choice.deadlineMs() < context.replica.host().getWallTimeMs();
+  }
+
+  void onCommitted(ExecutedBlock executed) {
+    for (LateBallots recorded : executed.block().getBody().lateBallots()) {
+      if (recorded.signerIndex() == context.selfIndex) {
+        recorded.items().forEach(item -> choices.remove(item.proposalId()));
+        record = null;
+      }
+    }
+  }
+}

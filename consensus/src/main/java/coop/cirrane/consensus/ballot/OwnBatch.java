@@ -1,0 +1,66 @@
+package coop.cirrane.consensus.ballot;
+
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.ledger.Batch;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** This node's choices on one batch. It lives as long as the batch, across epochs. */
+final class OwnBatch {
+  /** Newest first, so that a backlog never delays a new batch. */
+  static final Comparator<OwnBatch> NEWEST_FIRST =
+      Comparator.<OwnBatch, EpochView>comparing(own -> own.header.epochView())
+          .reversed()
+          .thenComparing(own -> own.openingHash);
+
+  final BlockHeader header;
+  final Digest openingHash;
+
+  /** The delivered choices that no final block holds yet, by position. */
+  final Map<Integer, DeferredChoice> unrecordedChoices = new LinkedHashMap<>();
+
+  /** What the node would choose where nothing binds it: delivered and carried choices. */
+  ChoiceVector offered;
+
+  /** The choices that bind the node in {@link #epoch}. */
+  ChoiceVector chosen;
+
+  /** Those of them that this process has passed to the signer, or need no signature. */
+  ChoiceVector signed;
+
+  long epoch;
+  boolean isPolicyAsked;
+
+  /** Whether the journal has been told of the batch in this epoch. */
+  boolean isReserved;
+
+  OwnBatch(Batch batch, long epoch) {
+    header = batch.openingHeader();
+    openingHash = batch.openingHash();
+    offered = ChoiceVector.createBlank(batch.size());
+    chosen = offered;
+    signed = offered;
+    this.epoch = epoch;
+  }
+
+  /** Turns the choices of an earlier epoch into offers, which the node signs again. */
+  void enterEpoch(long newEpoch) {
+    if (epoch != newEpoch) {
+      epoch = newEpoch;
+      offered = chosen.fillBlanks(offered);
+      chosen = ChoiceVector.createBlank(header.batchSize());
+      signed = chosen;
+      isPolicyAsked = false;
+      isReserved = false;
+    }
+  }
+
+  EpochView getOpeningView() {
+    return header.getOpeningView(epoch);
+  }
+}

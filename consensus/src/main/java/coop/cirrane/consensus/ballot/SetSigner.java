@@ -1,0 +1,214 @@
+package coop.cirrane.consensus.ballot;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Merges this node's new choices into ballot sets, at the pace that its token bucket allows. A node
+ * whose ballots end up in aggregates spends no tokens, and signs at once.
+ */
+final class SetSigner {
+  /** Choices that arrive one by one are worth a short wait, even if they aggregate. */
+  private static final double MIN_DEFERRED_PACE_SHARE = 0.25;
+
+  private final EpochContext context;
+  private final BlockTree tree;
+  private final OwnBallots ballots;
+  private final SetSender sender;
+  private final NavigableSet<OwnBatch> unsignedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
+  /** The batches that the journal must learn of before its floor passes them. */
+  private final NavigableSet<OwnBatch> unreservedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
+  private boolean isSigning;
+  private boolean isWakeUpScheduled;
+  private long lastSignedMs = ReplicaContext.NEVER_MS;
+
+  /** After a refusal, this many batches are signed one by one, so that only the cause is lost. */
+  private int isolatedBatchCount;
+
+  SetSigner(EpochContext context, BlockTree tree, OwnBallots ballots, SetSender sender) {
+    this.context = context;
+    this.tree = tree;
+    this.ballots = ballots;
+    this.sender = sender;
+  }
+
+  void addBatch(OwnBatch own) {
+    if (!own.isReserved) {
+      unreservedBatches.add(own);
+    }
+    if (own.chosen.fillsBlankOf(own.signed)) {
+      unsignedBatches.add(own);
+    }
+  }
+
+  void removeBatch(OwnBatch own) {
+    unsignedBatches.remove(own);
+    unreservedBatches.remove(own);
+  }
+
+  long getLowestUnreservedView() {
+    return unreservedBatches.isEmpty()
+        ? Long.MAX_VALUE
+        : unreservedBatches.last().getOpeningView().view();
+  }
+
+  /** Tells the journal of the batches without a ballot, so that it covers later choices on them. */
+  void reserveBatches() {
+    List<SigningRequest.BatchChoices> items = new ArrayList<>();
+    while (!unreservedBatches.isEmpty()
+        && items.size() < SigningRequest.SignBallots.MAX_BATCH_COUNT) {
+      OwnBatch own = unreservedBatches.last();
+      markReserved(own);
+      items.add(
+          new SigningRequest.BatchChoices(
+              own.header, ChoiceVector.createBlank(own.header.batchSize())));
+    }
+    if (!items.isEmpty()) {
+      context.sign(new SigningRequest.SignBallots(context.epoch.id(), items, false), _ -> {});
+    }
+  }
+
+  private void markReserved(OwnBatch own) {
+    if (!own.isReserved) {
+      own.isReserved = true;
+      unreservedBatches.remove(own);
+      ballots.onJournaled(own.openingHash, own.getOpeningView());
+    }
+  }
+
+  void signIfDue() {
+    if (isSigning || isWakeUpScheduled || unsignedBatches.isEmpty() || !sender.hasCapacity()) {
+      return;
+    }
+    boolean hasShares = isAggregatable();
+    long waitMs = lastSignedMs + getIntervalMs(hasShares) - context.getNowMs();
+    if (waitMs <= 0) {
+      signSet(hasShares);
+      return;
+    }
+    isWakeUpScheduled = true;
+    context.runLater(
+        waitMs,
+        () -> {
+          isWakeUpScheduled = false;
+          context.requestAdvance();
+        });
+  }
+
+  /** Returns whether enough other nodes are likely to sign the same sheets. */
+  private boolean isAggregatable() {
+    return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
+        && unsignedBatches.size() <= SharedSet.MAX_SHARE_COUNT
+        && unsignedBatches.stream()
+            .allMatch(
+                own ->
+                    own.signed.countBallots() == 0
+                        || own.header.batchSize() <= BallotTuning.MAX_SMALL_BATCH_SIZE);
+  }
+
+  private long getIntervalMs(boolean hasShares) {
+    double share = 1;
+    if (hasShares) {
+      boolean isDeferred =
+          unsignedBatches.stream().anyMatch(own -> !own.unrecordedChoices.isEmpty());
+      share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
+    }
+    return (long) (share * BallotTuning.PACE_FACTOR * sender.getTokenIntervalMs());
+  }
+
+  private void signSet(boolean hasShares) {
+    Map<OwnBatch, ChoiceVector> choicesByBatch = takeChoices();
+    if (choicesByBatch.isEmpty()) {
+      return;
+    }
+    List<SigningRequest.BatchChoices> items = new ArrayList<>();
+    List<BallotLeaf> leaves = new ArrayList<>();
+    choicesByBatch.forEach(
+        (own, choices) -> {
+          own.signed = own.signed.fillBlanks(choices);
+          markReserved(own);
+          items.add(new SigningRequest.BatchChoices(own.header, choices));
+          leaves.add(new BallotLeaf(own.openingHash, SparseChoices.of(choices)));
+        });
+    isSigning = true;
+    lastSignedMs = context.getNowMs();
+    context.sign(
+        new SigningRequest.SignBallots(context.epoch.id(), items, hasShares),
+        result -> {
+          isSigning = false;
+          sender.addSet(
+              new SharedSet(
+                  new BallotSet(context.selfIndex, leaves, result.ed25519().orElseThrow()),
+                  result.shares()));
+          if (!unsignedBatches.isEmpty()) {
+            context.requestAdvance();
+          }
+        },
+        () -> onRefused(choicesByBatch));
+  }
+
+  /** Returns the choices for one set, ordered by opening hash. */
+  private Map<OwnBatch, ChoiceVector> takeChoices() {
+    Map<OwnBatch, ChoiceVector> choicesByBatch =
+        new TreeMap<>(Comparator.comparing(own -> own.openingHash));
+    LedgerState tip = tree.getTipState();
+    int maxLeafCount = isolatedBatchCount > 0 ? 1 : BallotSet.MAX_LEAF_COUNT;
+    isolatedBatchCount = Math.max(0, isolatedBatchCount - 1);
+    int byteCount = 0;
+    int load = 0;
+    int backlogBallotCount = 0;
+    while (!unsignedBatches.isEmpty()
+        && choicesByBatch.size() < maxLeafCount
+        && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
+      OwnBatch own = unsignedBatches.first();
+      ChoiceVector choices = own.chosen.subtract(own.signed);
+      int ballotCount = choices.countBallots();
+      byteCount += ballotCount == 0 ? 0 : SparseChoices.of(choices).getByteCount();
+      load += tip.findBatch(own.openingHash).map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
+      if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
+        break;
+      }
+      unsignedBatches.remove(own);
+      if (ballotCount > 0) {
+        choicesByBatch.put(own, choices);
+      }
+      if (own.header.timestampMs() < tip.timestampMs() - BallotTuning.BACKLOG_AGE_MS) {
+        backlogBallotCount += ballotCount;
+      }
+    }
+    return choicesByBatch;
+  }
+
+  private void onRefused(Map<OwnBatch, ChoiceVector> choicesByBatch) {
+    isSigning = false;
+    if (choicesByBatch.size() > 1) {
+      choicesByBatch.forEach(
+          (own, choices) -> {
+            own.signed = own.signed.subtract(choices);
+            if (ballots.findBatch(own.openingHash, context.getEpochNumber()) != null) {
+              unsignedBatches.add(own);
+            }
+          });
+      isolatedBatchCount = unsignedBatches.size();
+    }
+  }
+}

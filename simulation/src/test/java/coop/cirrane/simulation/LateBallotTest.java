@@ -1,0 +1,122 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Dissent that arrives after the outcome stays on the record. */
+class LateBallotTest extends ClusterTest {
+  private static final int DISSENTER_INDEX = 6;
+
+  private SignedProposal passWithoutDissenter(Duration lifetime) {
+    start(
+        createOptions(1, 7)
+            .setVotePattern((index, _) -> index == DISSENTER_INDEX ? Choice.BLANK : Choice.YES));
+    SignedProposal proposal = client.submit(ProposalType.DISPATCH_RULE, lifetime);
+    assertOutcome(Outcome.PASSED, proposal);
+    return proposal;
+  }
+
+  private void castNo(SignedProposal proposal) {
+    Entry.Decision decision = getDecision(proposal);
+    SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
+    cluster.getInvariants().onPolicyChoice(node, proposal, Choice.NO);
+    node.execute(
+        replica ->
+            replica.castBallots(
+                List.of(
+                    new DeferredChoice(
+                        proposal.id(),
+                        decision.openingHash(),
+                        decision.position(),
+                        proposal.proposal().deadlineMs(),
+                        Choice.NO))));
+  }
+
+  private List<LateBallots.Item> listLateItems() {
+    return cluster.getInvariants().getBlocks().stream()
+        .flatMap(block -> block.getBody().lateBallots().stream())
+        .flatMap(record -> record.items().stream())
+        .toList();
+  }
+
+  private void closeBatches() {
+    advanceSeconds(11);
+    assertProposalPasses();
+    advanceSeconds(1);
+  }
+
+  @Test
+  void aChoiceSoonAfterTheOutcomeIsRecordedInItsBatch() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    cluster.advanceTime(Duration.ofMillis(600));
+    castNo(proposal);
+    advanceSeconds(1);
+
+    Batch batch =
+        cluster
+            .getNode(0)
+            .getProcess()
+            .getLedger()
+            .getFinalizedState()
+            .findBatch(getDecision(proposal).openingHash())
+            .orElseThrow();
+    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+    assertEquals(0, getDecision(proposal).noWeight());
+    assertEquals(List.of(), listLateItems());
+  }
+
+  @Test
+  void aChoiceAfterItsBatchHasClosedIsRecordedOnceAlsoInALaterEpoch() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    closeBatches();
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.LateVote));
+    castNo(proposal);
+    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    cluster.getNetwork().heal();
+    advanceSeconds(10);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
+  }
+
+  @Test
+  void aChoiceThatMissesItsBatchBecomesALateRecord() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                sender.getIndex() != DISSENTER_INDEX || !(message instanceof Message.Ballots));
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    castNo(proposal);
+    closeBatches();
+    advanceSeconds(2);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void aNodeMakesNoChoiceAfterTheDeadline() {
+    SignedProposal proposal = passWithoutDissenter(Duration.ofSeconds(2));
+    advanceSeconds(3);
+    long height = getCommittedHeight();
+    castNo(proposal);
+    advanceSeconds(3);
+
+    assertEquals(height, getCommittedHeight());
+  }
+}
