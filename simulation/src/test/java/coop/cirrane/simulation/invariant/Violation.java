@@ -37,8 +37,7 @@ public final class Violation extends AssertionError {
     }
   }
 
-  private static final Set<Kind> KNOWN_FAULTS =
-      EnumSet.of(Kind.RECEIPT_COST, Kind.PROPOSAL_DELAY, Kind.EXPIRY_DELAY, Kind.LOST_WINDOW);
+  private static final Set<Kind> KNOWN_FAULTS = EnumSet.of(Kind.RECEIPT_COST);
 
   private static final String REQUESTED_FAULTS =
       System.getenv().getOrDefault("CIRRANE_KNOWN_FAULTS", "");
