@@ -88,3 +88,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node stops when its data directory is full.
+      - alert: CirraneClockWrong
+        expr: abs(cirrane_clock_offset_seconds) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node's clock differs from its peers' clocks. At 2 s it stops voting.
+      - alert: CirraneSignerUnreachable
+        expr: cirrane_signer_connected == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The node cannot reach its signer, so it does not vote.
+      - alert: CirraneDuplicateNode
+        expr: increase(cirrane_peer_duplicate_reports_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A second process uses this node's keys. Stop it before the two sign conflicting votes.
+      - alert: CirraneQuotaExhausted
+        expr: cirrane_quota_exhausted > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A quota refuses this member's proposals. Run cirrane status.
+      - alert: CirraneDeclinesToLead
+        expr: avg_over_time(cirrane_declines_to_lead[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: The node is too slow or too far behind to lead. Run cirrane status.

@@ -65,6 +65,7 @@ public final class CirraneNode implements AutoCloseable {
 
   private final SignatureScheme scheme = NativeSignatureScheme.INSTANCE;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final SigningService signer;
   private final PrometheusMeterRegistry meterRegistry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ListenerList listeners = new ListenerList();
@@ -113,7 +114,7 @@ public final class CirraneNode implements AutoCloseable {
     StartupChecks.checkNoFork(directory);
     StartupChecks.checkGenesis(directory, genesis, scheme);
     replicaThread = resources.add(new ReplicaThread(this::fail));
-    SigningService signer =
+    signer =
         resources.add(
             config.signer() == null
                 ? new LocalSigner(
@@ -213,7 +214,8 @@ public final class CirraneNode implements AutoCloseable {
         transport::getSentByteCount,
         transport::getPeerReleases,
         maintenance::fetchReceipt,
-        () -> policy.getStatus().toHealth());
+        () -> policy.getStatus().toHealth(),
+        signer::isConnected);
   }
 
   private PolicyEngine openPolicy(DecidedProposals decidedProposals) throws IOException {

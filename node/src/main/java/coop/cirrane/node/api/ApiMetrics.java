@@ -19,15 +19,15 @@ final class ApiMetrics {
 
   ApiMetrics(MeterRegistry registry) {
     this.registry = registry;
-    receivedProposals = registry.counter("cirrane.api.proposals.received");
-    sentReceipts = registry.counter("cirrane.api.receipts.streamed");
+    receivedProposals = createCounter("proposals.received", "Proposals that this node accepted");
+    sentReceipts = createCounter("receipts.streamed", "Receipts sent on proposal streams");
   }
 
   void countResponse(int status) {
     responsesByStatus
         .computeIfAbsent(
             status,
-            _ -> registry.counter("cirrane.api.responses", "status", Integer.toString(status)))
+            _ -> createCounter("responses", "HTTP responses", "status", Integer.toString(status)))
         .increment();
   }
 
@@ -38,13 +38,23 @@ final class ApiMetrics {
                 refusalsByCode.computeIfAbsent(
                     refusal.code(),
                     code ->
-                        registry.counter(
-                            "cirrane.api.proposals.refused", "code", Json.toName(code))))
+                        createCounter(
+                            "proposals.refused",
+                            "Proposals that this node refused",
+                            "code",
+                            Json.toName(code))))
         .orElse(receivedProposals)
         .increment();
   }
 
   void countReceipts(int count) {
     sentReceipts.increment(count);
+  }
+
+  private Counter createCounter(String name, String description, String... tags) {
+    return Counter.builder("cirrane.api." + name)
+        .description(description)
+        .tags(tags)
+        .register(registry);
   }
 }

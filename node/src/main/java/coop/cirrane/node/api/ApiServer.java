@@ -106,7 +106,7 @@ public final class ApiServer implements AutoCloseable {
     new OpenProposalRoutes(node.archive(), gateway).register(router);
     new StatusRoute(node, gateway, monitor).register(router);
     new RecoveryRoutes(node.nodeId(), gateway).register(router);
-    new DiagnosticRoutes(node, monitor, connectionTotals).register(router);
+    new DiagnosticRoutes(node, gateway, monitor, connectionTotals).register(router);
   }
 
   public Router getRouter() {

@@ -10,6 +10,7 @@ import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 
 /** The routes that describe this process. None of them is a view of the ledger. */
@@ -18,12 +19,18 @@ final class DiagnosticRoutes {
       ImmutableSet.of("/metrics", "/v1/diagnostics");
 
   private final NodeAccess node;
+  private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
   private final ConnectionGuard.Totals connectionTotals;
   private final ProcessUsage usage;
 
-  DiagnosticRoutes(NodeAccess node, NodeMonitor monitor, ConnectionGuard.Totals connectionTotals) {
+  DiagnosticRoutes(
+      NodeAccess node,
+      ReplicaGateway gateway,
+      NodeMonitor monitor,
+      ConnectionGuard.Totals connectionTotals) {
     this.node = node;
+    this.gateway = gateway;
     this.monitor = monitor;
     this.connectionTotals = connectionTotals;
     usage = new ProcessUsage(node.dataDirectory());
@@ -67,9 +74,9 @@ final class DiagnosticRoutes {
 
   private ApiResponse checkReadiness() {
     ReplicaStatus status = monitor.fetchStatus().join();
-    if (status.phase() != ReplicaStatus.Phase.READY) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE, "node " + node.nodeId() + " is " + Json.toName(status.phase()));
+    List<String> faults = NodeFaults.listFaults(node, gateway, status);
+    if (!faults.isEmpty()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, String.join(" ", faults));
     }
     Optional<String> ballotFault = node.ballotHealth().get().findFault();
     if (ballotFault.isPresent()) {

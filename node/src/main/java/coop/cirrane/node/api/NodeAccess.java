@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -34,4 +35,5 @@ public record NodeAccess(
     LongSupplier peerBytesSent,
     Supplier<Map<String, Release>> peerReleases,
     BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers,
-    Supplier<BallotHealth> ballotHealth) {}
+    Supplier<BallotHealth> ballotHealth,
+    BooleanSupplier isSignerConnected) {}

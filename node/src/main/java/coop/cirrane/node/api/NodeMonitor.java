@@ -114,4 +114,9 @@ final class NodeMonitor implements ReplicaListener {
       }
     }
   }
+
+  /** Returns whether a head is stored within {@code waitMs}. */
+  boolean awaitNextHead(long waitMs) throws InterruptedException {
+    return nextHead.await(waitMs, TimeUnit.MILLISECONDS);
+  }
 }

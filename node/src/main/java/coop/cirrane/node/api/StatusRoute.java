@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 /** Explains which decisions the reachable nodes can make. */
 final class StatusRoute {
   private static final String COMMIT_QUORUM = "commit quorum";
+  private static final long STALL_TIME_MS = 2_000;
   private static final int MAX_NAMED_NODE_COUNT = 10;
 
   private final NodeAccess node;
@@ -40,7 +41,7 @@ final class StatusRoute {
     charter.register(router);
   }
 
-  private ClusterStatus collectStatus() {
+  private ClusterStatus collectStatus() throws InterruptedException {
     Reachability reachability = gateway.<Reachability>callWithCallback(Replica::probeNodes).join();
     ReplicaStatus status = monitor.fetchStatus().join();
     Epoch epoch = reachability.epoch();
@@ -71,8 +72,9 @@ final class StatusRoute {
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     BallotHealth ballots = node.ballotHealth().get();
     return new ClusterStatus(
-        ballots.explain()
-            + explainStatus(status.phase(), thresholds, missingNodes)
+        explainOwnFaults(status)
+            + ballots.explain()
+            + explainProgress(status, thresholds, missingNodes)
             + CharterStatusRoutes.explainLimits(versions, exhaustedQuotas),
         node.nodeId(),
         Json.toName(status.phase()),
@@ -96,30 +98,48 @@ final class StatusRoute {
         name, requiredWeight, Math.max(0, requiredWeight - reachableWeight));
   }
 
-  private static String explainStatus(
-      ReplicaStatus.Phase phase,
+  private String explainOwnFaults(ReplicaStatus status) {
+    List<String> sentences = NodeFaults.listFaults(node, gateway, status);
+    if (sentences.isEmpty()) {
+      return status
+          .declineReason()
+          .map(reason -> "This node leaves its turns as leader to others, because " + reason + ". ")
+          .orElse("");
+    }
+    return String.join(" ", sentences) + " ";
+  }
+
+  private String explainProgress(
+      ReplicaStatus status,
       List<ClusterStatus.Threshold> thresholds,
-      List<ClusterStatus.MissingNode> missingNodes) {
-    String prefix =
-        phase == ReplicaStatus.Phase.READY
-            ? ""
-            : "This node is " + Json.toName(phase) + " and does not vote. ";
+      List<ClusterStatus.MissingNode> missingNodes)
+      throws InterruptedException {
+    if (thresholds.getFirst().missingWeight() > 0) {
+      return "Nothing can commit among the nodes that this node reaches. "
+          + describeRemedy(thresholds.getFirst().missingWeight(), missingNodes);
+    }
+    if (isStalled(status)) {
+      return "Proposals wait here and no block commits, although enough weight answers. Some of those nodes do not vote;"
+          + " /v1/ready or /v1/status of each names the cause, such as its clock, its signer or its disk.";
+    }
     List<ClusterStatus.Threshold> blocked =
         thresholds.stream().filter(threshold -> threshold.missingWeight() > 0).toList();
     if (blocked.isEmpty()) {
-      return prefix
-          + "The reachable nodes can pass every type. A proposal that stays open waits for ballots; see its tally.";
+      return "The reachable nodes can pass every type. A proposal that stays open waits for ballots; see its tally.";
     }
-    if (thresholds.getFirst().missingWeight() > 0) {
-      return prefix
-          + "Nothing can commit among the nodes that this node reaches. "
-          + describeRemedy(thresholds.getFirst().missingWeight(), missingNodes);
-    }
-    return prefix
-        + "Blocks commit, but these types cannot pass: "
+    return "The reachable nodes form a commit quorum, but these types cannot pass: "
         + String.join(", ", Lists.transform(blocked, ClusterStatus.Threshold::name))
         + ". "
         + describeRemedy(blocked.getLast().missingWeight(), missingNodes);
+  }
+
+  /** An idle ledger has no recent commit either, so a new proposal gets time for its block. */
+  private boolean isStalled(ReplicaStatus status) throws InterruptedException {
+    long commitTimeMs = monitor.getProgress().commitTimeMs();
+    return status.pendingProposalCount() > 0
+        && System.currentTimeMillis() - commitTimeMs > STALL_TIME_MS
+        && !monitor.awaitNextHead(STALL_TIME_MS)
+        && monitor.getProgress().commitTimeMs() == commitTimeMs;
   }
 
   private static String describeRemedy(

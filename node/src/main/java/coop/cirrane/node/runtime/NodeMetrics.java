@@ -59,37 +59,75 @@ public final class NodeMetrics implements ReplicaListener {
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
-    blockCount = registry.counter("cirrane.committed.blocks");
-    offenseCount = registry.counter("cirrane.offenses");
-    droppedProposalCount = registry.counter("cirrane.dropped.proposals");
-    threadDelay = registry.timer("cirrane.replica.delay");
+    blockCount =
+        Counter.builder("cirrane.committed.blocks")
+            .description("Blocks committed since the process started")
+            .register(registry);
+    offenseCount =
+        Counter.builder("cirrane.offenses")
+            .description("Offenses committed since the process started")
+            .register(registry);
+    droppedProposalCount =
+        Counter.builder("cirrane.dropped.proposals")
+            .description("Proposals received here and given up before any block opened them")
+            .register(registry);
+    threadDelay =
+        Timer.builder("cirrane.replica.delay")
+            .description("How late a timer runs on the replica thread")
+            .register(registry);
     for (Outcome outcome : Outcome.values()) {
       decisionCounts.put(
-          outcome, registry.counter("cirrane.decisions", "outcome", Json.toName(outcome)));
+          outcome,
+          Counter.builder("cirrane.decisions")
+              .description("Decisions committed since the process started")
+              .tag("outcome", Json.toName(outcome))
+              .register(registry));
     }
     for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
       Gauge.builder("cirrane.phase", () -> readStatus(current -> current.phase() == phase ? 1 : 0))
+          .description("1 for the current phase")
           .tag("phase", Json.toName(phase))
           .register(registry);
     }
-    addGauge("epoch", () -> readStatus(ReplicaStatus::epoch));
-    addGauge("view", () -> readStatus(ReplicaStatus::view));
-    addGauge("finalized.height", () -> readStatus(ReplicaStatus::finalizedHeight));
-    addGauge("pending.proposals", () -> readStatus(ReplicaStatus::pendingProposalCount));
-    addGauge("ledger.entries", () -> ledgerSize);
-    addGauge("block.timestamp.seconds", () -> blockTimeMs / 1e3);
-    addGauge("total.weight", () -> totalWeight);
-    addGauge("commit.quorum.weight", () -> commitQuorum);
-    addGauge("node.weight", () -> nodeWeight);
+    addGauge("epoch", "The current epoch", () -> readStatus(ReplicaStatus::epoch));
+    addGauge("view", "The current view of the epoch", () -> readStatus(ReplicaStatus::view));
+    addGauge(
+        "finalized.height",
+        "The height of the newest final block",
+        () -> readStatus(ReplicaStatus::finalizedHeight));
+    addGauge(
+        "pending.proposals",
+        "Proposals received here that no final block has opened",
+        () -> readStatus(ReplicaStatus::pendingProposalCount));
+    addGauge("ledger.entries", "The size of the final ledger", () -> ledgerSize);
+    addGauge(
+        "block.timestamp.seconds", "The time of the newest final block", () -> blockTimeMs / 1e3);
+    addGauge("total.weight", "The weight of all nodes in the epoch", () -> totalWeight);
+    addGauge("commit.quorum.weight", "The weight that a commit needs", () -> commitQuorum);
+    addGauge(
+        "node.weight", "This node's weight, or 0 if the epoch lacks its keys", () -> nodeWeight);
+    addGauge(
+        "clock.offset.seconds",
+        "How far this node's clock is ahead of its peers' clocks",
+        () -> readStatus(ReplicaStatus::clockOffsetMs) / 1e3);
+    addGauge(
+        "view.timeout.seconds",
+        "The time that this node waits for a leader",
+        () -> readStatus(ReplicaStatus::viewTimeoutMs) / 1e3);
+    addGauge(
+        "declines.to.lead",
+        "1 while this node is too slow or too far behind to lead",
+        () -> readStatus(current -> current.declineReason().isPresent() ? 1 : 0));
     FunctionCounter.builder(
             "cirrane.nullified.windows",
             this,
             metrics -> metrics.readStatus(ReplicaStatus::nullifiedWindowCount))
+        .description("Leader windows that ended early")
         .register(registry);
   }
 
-  private void addGauge(String name, Supplier<Number> getValue) {
-    Gauge.builder("cirrane." + name, getValue).register(registry);
+  private void addGauge(String name, String description, Supplier<Number> getValue) {
+    Gauge.builder("cirrane." + name, getValue).description(description).register(registry);
   }
 
   private double readStatus(ToDoubleFunction<ReplicaStatus> getValue) {

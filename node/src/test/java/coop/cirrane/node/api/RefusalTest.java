@@ -70,7 +70,8 @@ class RefusalTest {
             real.peerBytesSent(),
             real.peerReleases(),
             real.fetchReceiptFromPeers(),
-            real.ballotHealth());
+            real.ballotHealth(),
+            real.isSignerConnected());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =
         new ProposalIntake(
