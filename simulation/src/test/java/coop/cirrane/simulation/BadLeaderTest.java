@@ -18,6 +18,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.byzantine.AdaptiveLeader;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -31,10 +32,12 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a faulty node that breaks no signing rule can cost the others. */
 class BadLeaderTest extends ClusterTest {
@@ -267,6 +270,41 @@ class BadLeaderTest extends ClusterTest {
     }
     advanceSeconds(2);
     assertTrue(hasBlockInWindow(nextWindow));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void blocksThatTheSuccessorNeverGetsDoNotVoidItsWindow(long seed) {
+    Behavior spoiler =
+        new AdaptiveLeader(
+            _ ->
+                new AdaptiveLeader.Strategy(
+                    AdaptiveLeader.Pace.FAST,
+                    AdaptiveLeader.Content.NOTHING,
+                    Views.WINDOW_LENGTH,
+                    AdaptiveLeader.LastBlock.ALL_NODES,
+                    0));
+    start(createOptions(seed, 7).setBehavior(0, spoiler).setRegionIndexes(_ -> 0));
+    Schedule schedule = new Schedule(getEpoch());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                sender.isHonest()
+                    || !(message instanceof Message.BlockProposal proposal)
+                    || receiver.getIndex()
+                        != schedule.getLeader(
+                            Views.getWindow(proposal.block().block().view()) + 1));
+    while (getWindow() < 30) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(20));
+    }
+    assertEquals(
+        List.of(),
+        LongStream.range(1, 29)
+            .filter(window -> schedule.getLeader(window) != 0 && !hasBlockInWindow(window))
+            .boxed()
+            .toList());
   }
 
   @Test

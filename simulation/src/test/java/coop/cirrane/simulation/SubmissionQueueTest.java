@@ -3,6 +3,9 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Rejection;
@@ -17,21 +20,21 @@ import org.junit.jupiter.api.Test;
 
 /** The limits on the proposals that wait in one node for a block. */
 class SubmissionQueueTest extends ClusterTest {
+  private List<SignedProposal> createProposals(int memberIndex, int count, String value) {
+    return Stream.generate(
+            () ->
+                client.createProposal(
+                    ProposalType.DISPATCH_RULE, "key", value, Duration.ofHours(1)))
+        .filter(
+            signed ->
+                signed.proposal().memberId().equals(SimulatedCluster.formatMemberId(memberIndex)))
+        .limit(count)
+        .toList();
+  }
+
   /** Submits proposals of one member at one instant, and returns how many the node accepted. */
   private long countAccepted(int memberIndex, int count, String value) {
-    List<SignedProposal> proposals =
-        Stream.generate(
-                () ->
-                    client.createProposal(
-                        ProposalType.DISPATCH_RULE, "key", value, Duration.ofHours(1)))
-            .filter(
-                signed ->
-                    signed
-                        .proposal()
-                        .memberId()
-                        .equals(SimulatedCluster.formatMemberId(memberIndex)))
-            .limit(count)
-            .toList();
+    List<SignedProposal> proposals = createProposals(memberIndex, count, value);
     List<Optional<Rejection>> results = new ArrayList<>();
     cluster
         .getNode(0)
@@ -92,6 +95,26 @@ class SubmissionQueueTest extends ClusterTest {
             .toList();
     assertEquals(6_001, values.size());
     assertTrue(values.indexOf("2") < 3_000, "position " + values.indexOf("2"));
+  }
+
+  @Test
+  void aMemberWithABacklogAtEveryNodeGetsOnlyItsShareOfEachBlock() {
+    start(createOptions(1, 4));
+    for (SimulatedNode node : cluster.getNodes()) {
+      List<SignedProposal> proposals = createProposals(0, 2_000, "1");
+      node.execute(replica -> proposals.forEach(replica::submitProposal));
+    }
+    cluster.advanceTime(Duration.ofMillis(300));
+    SignedProposal other = createProposals(1, 1, "2").getFirst();
+    cluster.getNode(0).execute(replica -> replica.submitProposal(other));
+
+    assertEquals(Outcome.PASSED, client.waitForOutcome(other, Duration.ofMillis(500)));
+    advanceSeconds(5);
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    assertEquals(8_001, blocks.stream().mapToInt(block -> block.header().batchSize()).sum());
+    assertEquals(
+        Tuning.MEMBER_PROPOSALS_PER_BLOCK + 1,
+        blocks.stream().mapToInt(block -> block.header().batchSize()).max().orElseThrow());
   }
 
   @Test

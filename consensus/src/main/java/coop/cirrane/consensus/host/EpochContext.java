@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
  * runs after the epoch is closed.
  */
 public final class EpochContext {
+  private static final int MAX_PEER_DRAW_COUNT = 16;
+
   public final ReplicaContext replica;
   public final Epoch epoch;
   public final Schedule schedule;
@@ -119,7 +121,7 @@ public final class EpochContext {
 
   /** Returns a random peer: on even attempts a near one, on odd attempts any one by weight. */
   public int samplePeer(int attempt) {
-    for (int draw = attempt; ; draw |= 1) {
+    for (int draw = attempt, drawCount = 0; ; draw |= 1, drawCount++) {
       int peer;
       if (draw % 2 == 0 && selfIndex >= 0) {
         int[] nearNodes = schedule.getZone(selfIndex).nodesByWeight();
@@ -127,7 +129,9 @@ public final class EpochContext {
       } else {
         peer = schedule.sampleByWeight(nextRandomLong());
       }
-      if (!getNodeId(peer).equals(replica.identity().nodeId())) {
+      // An ignored peer's answer would be dropped. After a fork, all peers may be ignored.
+      if (!getNodeId(peer).equals(replica.identity().nodeId())
+          && (!isIgnored(peer) || drawCount >= MAX_PEER_DRAW_COUNT)) {
         return peer;
       }
     }

@@ -36,7 +36,7 @@ public final class Tuning {
   public static final int MEAN_VIEWS_PER_TIMEOUT = 3;
 
   /** After this many windows without a block, the next leader leads even if it is slow. */
-  public static final int MAX_SKIPPED_WINDOW_COUNT = 3;
+  public static final int MAX_SKIPPED_WINDOW_COUNT = 4;
 
   /** A rejoin ends no younger window, so that rejoin records cannot shorten honest windows. */
   public static final long MIN_WINDOW_MS = 1_000;

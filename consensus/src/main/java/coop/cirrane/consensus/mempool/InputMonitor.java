@@ -62,8 +62,9 @@ public final class InputMonitor {
     }
   }
 
-  public boolean hasInput() {
-    return input != null;
+  /** Returns whether inputs are overdue. That lasts through the pause between two of them. */
+  public boolean hasOverdueInputs() {
+    return input != null || context.getNowMs() - selectedMs < 2 * pacemaker.getTimeoutMs();
   }
 
   /** Returns whether the leader has had a timeout for the input, and has omitted it. */

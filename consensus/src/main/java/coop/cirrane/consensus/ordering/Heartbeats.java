@@ -12,7 +12,7 @@ import coop.cirrane.consensus.safety.CertificateStore;
 public final class Heartbeats {
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final Pacemaker pacemaker;
+
   private final Availability availability;
   private final Voter voter;
   private final Proposer proposer;
@@ -28,7 +28,7 @@ public final class Heartbeats {
       Proposer proposer) {
     this.context = context;
     this.certificates = certificates;
-    this.pacemaker = pacemaker;
+
     this.availability = availability;
     this.voter = voter;
     this.proposer = proposer;
@@ -49,15 +49,9 @@ public final class Heartbeats {
     if (!voter.isEnabled() || !context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
       return;
     }
-    availability
-        .findDeclineReason()
-        .ifPresent(
-            reason -> {
-              if (!pacemaker.isWindowMandatory()) {
-                declineWindow(window, reason);
-              }
-              declineWindow(window + 1, reason);
-            });
+    if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT) {
+      availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
+    }
     long intervalMs =
         context.isLeader(window)
             ? Tuning.HEARTBEAT_INTERVAL_MS
@@ -74,13 +68,13 @@ public final class Heartbeats {
     }
   }
 
-  private void declineWindow(long window, String reason) {
-    if (context.isLeader(window) && window > lastDeclinedWindow) {
-      lastDeclinedWindow = window;
-      context.log("this node declines to lead window " + window + ", because " + reason);
-      context.send(
-          context.schedule.streamNodesByWeight(),
-          new Message.Decline(context.getEpochNumber(), window));
-    }
+  /** Covers further windows, since skipped ones pass faster than a slow node's next message. */
+  private void declineWindows(long window, String reason) {
+    lastDeclinedWindow = window + 2L * Tuning.UPCOMING_WINDOW_COUNT;
+    context.log(
+        "this node declines to lead up to window " + lastDeclinedWindow + ", because " + reason);
+    context.send(
+        context.schedule.streamNodesByWeight(),
+        new Message.Decline(context.getEpochNumber(), lastDeclinedWindow));
   }
 }

@@ -68,7 +68,7 @@ public final class ProgressMonitor {
   public void tick() {
     long nowMs = context.getNowMs();
     long timeoutMs = pacemaker.getTimeoutMs();
-    pacemaker.runTimers(getWait(), inputMonitor.hasInput());
+    pacemaker.runTimers(getWait(), inputMonitor.hasOverdueInputs());
     voter.resendVotes(timeoutMs);
 
     fetcher.requestMissingBlocks();

@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
+import java.util.Arrays;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** What this node has heard from the leaders of the current and the upcoming windows. */
 final class LeaderPresence {
@@ -16,15 +15,18 @@ final class LeaderPresence {
   /** By window, the later of its leader's last heartbeat and the time when one became due. */
   private final NavigableMap<Long, Long> heardMsByWindow = new TreeMap<>();
 
-  private final NavigableSet<Long> declinedWindows = new TreeSet<>();
+  /** By node, the last window that it has declined. It leads none up to that. */
+  private final long[] lastDeclinedWindows;
 
   LeaderPresence(EpochContext context) {
     this.context = context;
+    lastDeclinedWindows = new long[context.getNodeCount()];
+    Arrays.fill(lastDeclinedWindows, -1);
   }
 
   void onWindowStarted(long window) {
     heardMsByWindow.headMap(window).clear();
-    declinedWindows.headSet(window).clear();
+
     for (int offset = 0; offset <= Tuning.UPCOMING_WINDOW_COUNT; offset++) {
       heardMsByWindow.putIfAbsent(window + offset, context.getNowMs());
     }
@@ -36,16 +38,8 @@ final class LeaderPresence {
             context.schedule.getLeader(window) == nodeIndex ? context.getNowMs() : heardMs);
   }
 
-  void onDecline(int nodeIndex, long window) {
-    if (heardMsByWindow.containsKey(window) && context.schedule.getLeader(window) == nodeIndex) {
-      declinedWindows.add(window);
-    }
-  }
-
-  /** Forgets the silence and the refusal of the window's leader. */
-  void reset(long window) {
-    heardMsByWindow.put(window, context.getNowMs());
-    declinedWindows.remove(window);
+  void onDecline(int nodeIndex, long lastWindow) {
+    lastDeclinedWindows[nodeIndex] = Math.max(lastDeclinedWindows[nodeIndex], lastWindow);
   }
 
   void restartTimers() {
@@ -53,7 +47,7 @@ final class LeaderPresence {
   }
 
   boolean isDeclined(long window) {
-    return declinedWindows.contains(window);
+    return lastDeclinedWindows[context.schedule.getLeader(window)] >= window;
   }
 
   /** Requires the current window. */

@@ -40,7 +40,13 @@ public final class Pacemaker {
   private long windowWaitMs;
   private boolean hasTimedOut;
   private boolean hasStalled;
+
+  /**
+   * Whether so many windows before this one had no block that its leader is not skipped. A cluster
+   * in which every node is slow would otherwise have no leader.
+   */
   private boolean isWindowMandatory;
+
   private long windowToEnd = -1;
 
   public Pacemaker(EpochContext context, CertificateStore certificates, ViewTimeout timeout) {
@@ -71,20 +77,12 @@ public final class Pacemaker {
     return hasTimedOut;
   }
 
-  /**
-   * Returns whether so many windows before this one had no block that its leader neither declines
-   * nor is skipped. A cluster in which every node is slow would otherwise have no leader.
-   */
-  public boolean isWindowMandatory() {
-    return isWindowMandatory;
-  }
-
   public void onHeartbeat(int nodeIndex) {
     presence.onHeartbeat(nodeIndex);
   }
 
-  public void onDecline(int nodeIndex, long window) {
-    presence.onDecline(nodeIndex, window);
+  public void onDecline(int nodeIndex, long lastWindow) {
+    presence.onDecline(nodeIndex, lastWindow);
   }
 
   /** Only the leader's vote, or votes that include an honest one, make this node follow. */
@@ -93,7 +91,9 @@ public final class Pacemaker {
       nullifyingNodes.set(senderIndex);
       nullifyingWeight += context.getWeight(senderIndex);
     }
-    presence.onDecline(senderIndex, window);
+    if (window <= Views.getWindow(view) + 1 && senderIndex == context.schedule.getLeader(window)) {
+      presence.onDecline(senderIndex, window);
+    }
   }
 
   /** Counts the current view as timed out, because its leader omits an input. */
@@ -138,7 +138,7 @@ public final class Pacemaker {
           window - Math.ceilDiv(certificates.getNotarizedView() + 1, Views.WINDOW_LENGTH)
               >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
       if (isWindowMandatory) {
-        presence.reset(window);
+        presence.restartTimers();
       }
     }
     return isNewWindow;
@@ -202,7 +202,9 @@ public final class Pacemaker {
     long window = Views.getWindow(view);
     return hasTimedOut
         || windowWaitMs >= getWindowLimitMs()
-        || presence.isDeclined(window)
+        || (isWindowMandatory
+            ? nullifyingNodes.get(context.schedule.getLeader(window))
+            : presence.isDeclined(window))
         || presence.getSilenceMs(window) >= getTimeoutMs() + Tuning.HEARTBEAT_INTERVAL_MS
         || includesHonestNode(nullifyingWeight);
   }

@@ -1,0 +1,126 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.CostModel;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.Slowdowns;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An honest node that is slow leaves its windows to others, unless every node is slow. */
+class SlowNodeTest extends ClusterTest {
+  enum Slowness {
+    DISK,
+    LINK,
+    CPU,
+    CLOCK;
+
+    void apply(SimulatedCluster cluster, SimulatedNode node) {
+      switch (this) {
+        case DISK -> node.setMaxStallMs(1_000);
+        case LINK -> cluster.getNetwork().setSendDelayMs(node, 500);
+        case CPU -> Slowdowns.setCpuPercent(node, 5);
+        case CLOCK -> node.setClockOffsetMs(-60_000);
+      }
+    }
+  }
+
+  /**
+   * Submits to {@code node} every 20 ms, and returns the longest time to a decision's block. A
+   * refusal counts as infinite.
+   */
+  private long measureMaxLatencyMs(SimulatedNode node, Duration duration) {
+    Map<SignedProposal, Long> submittedMs = new LinkedHashMap<>();
+    List<Rejection> rejections = new ArrayList<>();
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 20) {
+      SignedProposal proposal =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      long startMs = cluster.getWallTimeMs();
+      node.execute(
+          replica ->
+              replica
+                  .submitProposal(proposal)
+                  .ifPresentOrElse(rejections::add, () -> submittedMs.put(proposal, startMs)));
+      cluster.advanceTime(Duration.ofMillis(20));
+    }
+    long maxLatencyMs = rejections.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Map.Entry<SignedProposal, Long> entry : submittedMs.entrySet()) {
+      assertOutcome(Outcome.PASSED, entry.getKey());
+      maxLatencyMs =
+          Math.max(maxLatencyMs, getEntry(entry.getKey()).timestampMs() - entry.getValue());
+    }
+    return maxLatencyMs;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theWindowsOfASlowNodeAreSkippedWithoutATimeout(Slowness slowness) {
+    start(new ClusterOptions(1, List.of(25, 15, 15, 15, 15, 15)).setCosts(CostModel.ONE_CORE));
+    SimulatedNode slowNode = cluster.getNode(0);
+    slowness.apply(cluster, slowNode);
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(12));
+    long height = getCommittedHeight();
+
+    long maxLatencyMs = measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(20));
+
+    assertTrue(maxLatencyMs < 600, "a decision took " + maxLatencyMs + " ms");
+    assertEquals(
+        0,
+        cluster.getInvariants().getBlocks().stream()
+            .skip(height)
+            .map(Block::header)
+            .filter(header -> header.leaderIndex() == 0 && Views.isWindowStart(header.view()))
+            // It has to lead a window that follows several without a block.
+            .filter(
+                header ->
+                    header.view() - header.parentView()
+                        <= Tuning.MAX_SKIPPED_WINDOW_COUNT * Views.WINDOW_LENGTH)
+            .count());
+    assertTrue(slowNode.getStatus().declineReason().isPresent());
+  }
+
+  @Test
+  void aNodeLeadsAgainWhenItIsNoLongerSlow() {
+    start(new ClusterOptions(1, List.of(25, 15, 15, 15, 15, 15)));
+    cluster.getNode(0).setMaxStallMs(1_000);
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(5));
+    assertTrue(cluster.getNode(0).getStatus().declineReason().isPresent());
+    cluster.getNode(0).setMaxStallMs(0);
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(12));
+    long height = getCommittedHeight();
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(10));
+    assertTrue(
+        cluster.getInvariants().getBlocks().stream()
+            .skip(height)
+            .anyMatch(block -> block.header().leaderIndex() == 0));
+  }
+
+  @Test
+  void aClusterOfSlowNodesKeepsCommittingAndRecoversWithThem() {
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(node -> node.setMaxStallMs(600));
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(10));
+    cluster.getNodes().forEach(node -> node.setMaxStallMs(0));
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(3));
+
+    long maxLatencyMs = measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(5));
+    assertTrue(maxLatencyMs < 600, "a decision took " + maxLatencyMs + " ms");
+  }
+}
