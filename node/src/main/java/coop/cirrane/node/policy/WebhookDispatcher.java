@@ -51,6 +51,9 @@ final class WebhookDispatcher {
 
   private static final long IDLE_POLL_INTERVAL_MS = 250;
 
+  /** Longer than the retry delay and a timeout. An older failure says nothing about the present. */
+  private static final long ERROR_LIFETIME_MS = 90_000;
+
   private record Retry(AwaitingBatch batch, long dueMs) {}
 
   private final PolicyThread thread;
@@ -77,6 +80,7 @@ final class WebhookDispatcher {
   private boolean isPolling;
   private boolean isClosed;
   private @Nullable String error;
+ private long errorMs;
 
   /** Requires that {@code rules} has a webhook. */
   WebhookDispatcher(
@@ -108,6 +112,10 @@ final class WebhookDispatcher {
 
   void onTick() {
     long nowMs = thread.getElapsedMs();
+    if (error != null && runningCount == 0 && nowMs - errorMs > ERROR_LIFETIME_MS) {
+      error = null;
+      window.onSuccess(nowMs);
+    }
     while (!laterQuestions.isEmpty()) {
       Map.Entry<WebhookQuestion, Long> oldest = laterQuestions.entrySet().iterator().next();
       boolean hasRoom = questionsByItem.size() <= MAX_PENDING_ITEM_COUNT;
@@ -375,6 +383,7 @@ final class WebhookDispatcher {
 
   private void recordFailure(WebhookRequest request, Throwable failure) {
     error = String.valueOf(failure.getMessage());
+ errorMs = thread.getElapsedMs();
     if (window.onFailure(request.startMs, thread.getElapsedMs())) {
       LOG.warn(
           "A webhook request for {} proposals failed, and is retried: {}",

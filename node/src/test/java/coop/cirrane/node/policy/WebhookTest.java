@@ -131,6 +131,17 @@ class WebhookTest {
   }
 
   @Test
+  void failureIsForgottenWhenNothingIsLeftToAsk() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), 500, Map.of());
+    fixture.castVote(proposal, Choice.NO);
+    fixture.advanceTime(60_000);
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+    fixture.advanceTime(31_000);
+    assertFalse(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @Test
   void timeoutCoversTheResponseBody() throws Exception {
     fixture.reload(createPolicy("timeout_ms: 1000"));
     fixture.commitProposal();
