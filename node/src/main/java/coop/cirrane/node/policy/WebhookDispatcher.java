@@ -80,7 +80,7 @@ final class WebhookDispatcher {
   private boolean isPolling;
   private boolean isClosed;
   private @Nullable String error;
- private long errorMs;
+  private long errorMs;
 
   /** Requires that {@code rules} has a webhook. */
   WebhookDispatcher(
@@ -383,7 +383,7 @@ final class WebhookDispatcher {
 
   private void recordFailure(WebhookRequest request, Throwable failure) {
     error = String.valueOf(failure.getMessage());
- errorMs = thread.getElapsedMs();
+    errorMs = thread.getElapsedMs();
     if (window.onFailure(request.startMs, thread.getElapsedMs())) {
       LOG.warn(
           "A webhook request for {} proposals failed, and is retried: {}",

@@ -1,20 +1,21 @@
 package coop.cirrane.node.api;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import coop.cirrane.core.json.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import coop.cirrane.node.TestSupport;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.TestSupport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A broken policy and unanswered ballots are visible to a load balancer and to monitoring. */
 class BallotHealthTest {
@@ -30,25 +31,34 @@ class BallotHealthTest {
       Path policyFile = requireNonNull(cluster.getNode(0).getConfig().policy().file());
       String policy = Files.readString(policyFile);
       Files.writeString(policyFile, policy.replace("default", "defualt"));
-      TestSupport.waitUntil("the node is not ready", () -> cluster.get(0, "/v1/ready").statusCode() == 503);
+      TestSupport.waitUntil(
+          "the node is not ready", () -> cluster.get(0, "/v1/ready").statusCode() == 503);
       assertTrue(cluster.get(0, "/v1/ready").body().contains("its policy file is invalid"));
       assertEquals(200, cluster.get(0, "/v1/health").statusCode());
 
-      assertEquals(202, cluster.post(0, "/v1/proposals", cluster.createProposal("open", "1")).statusCode());
+      assertEquals(
+          202, cluster.post(0, "/v1/proposals", cluster.createProposal("open", "1")).statusCode());
       TestSupport.waitUntil(
-          "the proposal awaits the operator", () -> getBallotStatus(cluster).path("awaiting_operator_count").asInt() == 1);
+          "the proposal awaits the operator",
+          () -> getBallotStatus(cluster).path("awaiting_operator_count").asInt() == 1);
       assertTrue(getBallotStatus(cluster).path("policy_invalid").asBoolean());
       assertFalse(cluster.get(0, "/v1/status").body().contains("defualt"));
       String metrics = cluster.get(0, "/metrics").body();
       assertTrue(metrics.contains("cirrane_policy_invalid 1"), metrics);
-      String alerts = Files.readString(Path.of(System.getProperty("cirrane.root"), "packaging/alerts.yml"));
+      String alerts =
+          Files.readString(Path.of(System.getProperty("cirrane.root"), "packaging/alerts.yml"));
       List<String> alertedNames =
-          Pattern.compile("cirrane_policy_\\w+").matcher(alerts).results().map(MatchResult::group).toList();
+          Pattern.compile("cirrane_policy_\\w+")
+              .matcher(alerts)
+              .results()
+              .map(MatchResult::group)
+              .toList();
       assertEquals(4, alertedNames.size());
       alertedNames.forEach(name -> assertTrue(metrics.contains("\n" + name + " "), name));
 
       Files.writeString(policyFile, policy);
-      TestSupport.waitUntil("the node is ready", () -> cluster.get(0, "/v1/ready").statusCode() == 200);
+      TestSupport.waitUntil(
+          "the node is ready", () -> cluster.get(0, "/v1/ready").statusCode() == 200);
     }
   }
 }

@@ -29,17 +29,19 @@ final class Condition {
   }
 
   private static Cel createCel() {
+    CelOptions options =
+        CelOptions.current()
+            .enableHeterogeneousNumericComparisons(true)
+            .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
+            .comprehensionMaxIterations(MAX_ITERATION_COUNT)
+            .maxRegexProgramSize(MAX_REGEX_PROGRAM_SIZE)
+            .build();
     CelBuilder builder =
         CelFactory.plannerCelBuilder()
-            .setOptions(
-                CelOptions.current()
-                    .enableHeterogeneousNumericComparisons(true)
-                    .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
-                    .comprehensionMaxIterations(MAX_ITERATION_COUNT)
-                    .maxRegexProgramSize(MAX_REGEX_PROGRAM_SIZE)
-                    .build())
+            .setOptions(options)
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
             .setResultType(SimpleType.BOOL);
+    DoubleArithmetic.install(builder, options);
     RuleVariables.TYPES.forEach(builder::addVar);
     return builder.build();
   }

@@ -59,6 +59,14 @@ class RuleSetTest {
       value.exists(price, price == 0); [1, -0.0]; NO
       string(value) == string(0.0); -0.0; NO
       value == 0.1; 1.000e-1; NO
+      -value == 0; 0; NO
+      value * -1.0 >= 0; 0; NO
+      value.a / value.b < 0; {"a": 0, "b": -5}; YES
+      value.a / value.b >= 1; {"a": 0, "b": 0}; MANUAL
+      value.a - value.b + value.b == 7; {"a": 7, "b": 2}; NO
+      double(value) < 0; "-0"; YES
+      double(value) < 0; "NaN"; MANUAL
+      double(value) == 5.0 && -current_version * 2 + 1 == -5 && key + "s" == "peaks"; 5; NO
       value == 0; 9007199254740993; YES
       value > 500; 123456789012345678901234567890; NO
       value > 500; 1e400; NO
