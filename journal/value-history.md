@@ -44,6 +44,16 @@ entry as a candidate for every key and type, and its postings name them all. The
 Counting node ballots would give a member with 20 nodes 20 times the participation. A member
 gets one choice per decision, and `split_count` and `dissent_count` keep a minority among its nodes visible.
 
+Ballots are read per entry, and cost about seven times as much as the entry itself with four nodes, so such a page holds 250 entries.
+After its first entry, a report drops the start time from its query. With it, the client must accept a gap before every page.
+
+## At 20 million entries
+
+Four nodes ran on a ledger of 20,000,917 entries and 13 GB. The machine was overloaded, so the times are no figures. Each query ran three times:
+the newest page, a rare and an absent key newest first, a period in the middle, an ID prefix, the value of a hot and of a rare key at a past time,
+a scheduled key, and keys by prefix. All were within a factor of about ten of the newest page; none scans the ledger. Reports of 3,123 and
+180,489 decisions differed in time by less than their sizes. A search for part of a key does scan keys, 50,000 per page.
+
 ## Proofs from a backup
 
 A backup holds blocks and no index. A second implementation of receipts over one scan would be faster, but would repeat the rules for ballots,

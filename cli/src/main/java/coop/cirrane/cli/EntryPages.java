@@ -5,6 +5,7 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.epoch.Epoch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -25,15 +26,21 @@ public final class EntryPages {
       Duration timeout,
       BiConsumer<ProvenEntry, Epoch> visitor) {
     Epoch epoch = null;
+    EntryQuery nextQuery = query;
     CompletableFuture<EntryList> request =
         client.listEntries(query.withRange(query.fromIndex(), ApiLimits.MAX_PAGE_SIZE), timeout);
     while (request != null) {
       EntryList page = ClientSession.await(request);
       Long nextIndex = page.nextIndex();
+      if (!page.entries().isEmpty()) {
+        // Times never fall. Without a start time, the client refuses a gap before the next page.
+        nextQuery = query.withPeriod(new TimeRange(0, query.period().untilMs()));
+      }
       request =
           nextIndex == null || nextIndex >= endIndex
               ? null
-              : client.listEntries(query.withRange(nextIndex, ApiLimits.MAX_PAGE_SIZE), timeout);
+              : client.listEntries(
+                  nextQuery.withRange(nextIndex, ApiLimits.MAX_PAGE_SIZE), timeout);
       for (ProvenEntry item : page.entries()) {
         if (item.entry().index() >= endIndex) {
           return;

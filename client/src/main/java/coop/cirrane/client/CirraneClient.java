@@ -177,7 +177,7 @@ public final class CirraneClient implements AutoCloseable {
 
   /**
    * Proves {@code receipt} against {@code head}, with all transitions since genesis. Fails with
-   * {@link VerificationException} if the head is not authentic.
+   * {@link coop.cirrane.core.receipt.VerificationException} if the head is not authentic.
    */
   public CompletableFuture<VerifiedReceipt> proveAgainstHead(
       Receipt receipt, Head head, Duration timeout) {

@@ -40,8 +40,10 @@ class InputFileFuzzTest {
     Map.of(
             "proposals.csv",
             """
-        type;key;value;deadline;expected_version
-        tariff_parameter;peak;0,15;14d;0
+        type;key;value;deadline;expected_version;effective;rationale;notes
+        tariff_parameter;peak;0,15;14d;0;2027-04-01T00:00+02:00;why;1
+        weight_change;a;1
+        weight_change;b;2
         dispatch_rule;limits;"{""max"": 5}";;
         """,
             "proposals.jsonl",

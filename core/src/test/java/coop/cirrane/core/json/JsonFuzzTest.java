@@ -45,6 +45,7 @@ class JsonFuzzTest {
                 "valid/receipt-epoch-2.json", Receipt.class,
                 "valid/receipt-shared-signature.json", Receipt.class,
                 "valid/receipt-withdrawn.json", Receipt.class,
+                "valid/receipt-several-changes.json", Receipt.class,
                 "valid/evidence-conflicting-ballots.json", EvidenceProof.class,
                 "valid/evidence-finalize-and-nullify.json", EvidenceProof.class,
                 "valid/epoch-chain-epoch-2.json", EpochChain.class)

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
@@ -36,6 +37,10 @@ final class EntryRoutes {
   private static final int EVENTS_PER_WRITE = 256;
   private static final ImmutableSet<String> ID_PREFIX_PARAMETERS =
       ImmutableSet.of("id_prefix", "limit", "known_epoch", "ballots");
+
+  /** Reading the ballots of an entry costs several times as much as the entry. */
+  private static final int MAX_PAGE_SIZE_WITH_BALLOTS = 250;
+
   private static final long HEARTBEAT_INTERVAL_MS = 10_000;
 
   private final LedgerArchive archive;
@@ -72,7 +77,6 @@ final class EntryRoutes {
     TimeRange period =
         new TimeRange(
             request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
-    int pageSize = request.getPageSize();
     long knownEpoch = request.getKnownEpoch();
     String ballotsText = request.findText("ballots").orElse("false");
     checkArgument(
@@ -80,6 +84,10 @@ final class EntryRoutes {
         "ballots must be true or false, got \"%s\"",
         ballotsText);
     boolean hasBallots = ballotsText.equals("true");
+    int pageSize =
+        Math.min(
+            request.getPageSize(),
+            hasBallots ? MAX_PAGE_SIZE_WITH_BALLOTS : ApiLimits.MAX_PAGE_SIZE);
     Optional<String> idPrefix = request.findText("id_prefix");
     if (idPrefix.isPresent()) {
       checkArgument(

@@ -41,7 +41,8 @@ final class ValueHistory {
     if (isInForce && latest.ledgerIndex() < ledgerSize) {
       return Optional.of(latest);
     }
-    if (ledgerSize == 0) {
+    // A key whose only version is scheduled needs no history, which this node may lack.
+    if (ledgerSize == 0 || (latest.version() == 1 && latest.effectiveMs().isPresent())) {
       return Optional.empty();
     }
     long datedIndex = findDatedIndex(maxEffectiveMs);

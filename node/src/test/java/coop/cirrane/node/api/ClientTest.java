@@ -10,14 +10,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.MemberSigner;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -31,6 +34,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -240,6 +244,57 @@ class ClientTest {
         (_, body) -> body.replaceFirst("\"choice\":\"yes\"", "\"choice\":\"no\""),
         each -> each.getTally(first.id(), TIMEOUT),
         "/v1/proposals");
+  }
+
+  @Test
+  void refusesAValueOrAPageOfAnotherTimeAndAlteredBallots() throws IOException {
+    CirraneClient client = cluster.createClient(cluster.getUrl(0));
+    MemberSigner signer = MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0));
+    String type = ProposalType.DISPATCH_RULE;
+    Instant future = Instant.parse("2200-01-01T00:00:00Z");
+    Entry first = client.propose(cluster.createProposal("dated", "1"), TIMEOUT).join().entry();
+    Entry second =
+        client
+            .propose(
+                signer.signProposal(
+                    List.of(new KeyChange(type, "dated", "2")), "", future, TIMEOUT),
+                TIMEOUT)
+            .join()
+            .entry();
+    BiFunction<String, String, String> readScheduledValue =
+        (_, _) ->
+            cluster
+                .get(0, "/v1/values?type=dispatch_rule&key=dated&at_ms=" + future.toEpochMilli())
+                .body();
+    EntryQuery query = EntryQuery.forRange(first.index(), 2);
+
+    assertRefused(readScheduledValue, each -> each.getValue(type, "dated", TIMEOUT), "/v1/values");
+    assertRefused(
+        readScheduledValue,
+        each -> each.getValueAt(type, "dated", future.minusMillis(1), TIMEOUT),
+        "/v1/values");
+    assertRefused(
+        (_, _) -> cluster.get(0, "/v1/entries?from=" + first.index()).body(),
+        each -> each.listEntries(query.withPeriod(new TimeRange(0, first.timestampMs())), TIMEOUT),
+        "/v1/entries");
+    assertRefused(
+        (_, _) -> cluster.get(0, "/v1/entries?limit=1&before=" + (second.index() + 1)).body(),
+        each -> each.listEntries(query.reverse().withRange(second.index(), 1), TIMEOUT),
+        "/v1/entries");
+    for (String counted : List.of("nnnnn", "yyyy")) {
+      assertRefused(
+          (_, body) ->
+              body.replaceFirst(
+                  "\"counted\":.*?}",
+                  "\"counted\":\"%s\",\"late\":\"%s\"}"
+                      .formatted(counted, "-".repeat(counted.length()))),
+          each -> each.listEntries(query.withBallots(), TIMEOUT),
+          "/v1/entries");
+    }
+    assertRefused(
+        (target, _) -> cluster.get(0, target.replace("ballots=true", "ballots=false")).body(),
+        each -> each.listEntries(query.withBallots(), TIMEOUT),
+        "/v1/entries");
   }
 
   /** Asserts that the client asks again after an altered answer, and accepts the unaltered one. */
