@@ -2,6 +2,7 @@ package coop.cirrane.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
@@ -10,9 +11,11 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
@@ -22,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -138,6 +142,43 @@ class BallotLimitsTest {
     assertTrue(
         spareByteCount >= 0 && spareByteCount < LedgerLimits.MAX_BALLOT_BYTES / 10,
         "spare bytes: " + spareByteCount);
+  }
+
+  @Test
+  void sheetsFillTheBallotBytesExactly() {
+    chain = new TestChain(createNetwork(Limits.MAX_NODE_COUNT));
+    String choices = "y".repeat(3_672); // Each record then counts as 1,024 bytes.
+    Digest batch = openBatches(1, choices.length()).getFirst();
+    BlockBuilder builder = startBlock();
+
+    assertEquals(
+        LedgerLimits.MAX_BALLOT_BYTES / 1_024,
+        countAdmitted(index -> addSheet(builder, batch, choices, index)));
+  }
+
+  @Test
+  void aBlockThatTakesNoTokenWritesNoBudgetRow() {
+    chain.vote(openBatches(1, 1).getFirst(), "y", 0);
+
+    assertNull(StateTable.openActive(chain.store()).getState(StateKeys.forSignerBudgets()));
+  }
+
+  @Test
+  void aWithdrawalCountsOnlyForAProposalThatStaysOpen() {
+    SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    Withdrawal withdrawal = chain.network().createWithdrawal(proposal);
+    assertFalse(startBlock().addWithdrawal(withdrawal));
+    Digest batch = chain.openBatch(proposal);
+
+    ExecutedBlock block =
+        chain.commitBlock(
+            builder -> {
+              assertTrue(builder.addBallots(batch, chain.signSheet(batch, "y", ALL_NODES)));
+              assertTrue(builder.addWithdrawal(withdrawal));
+            });
+
+    assertEquals(Outcome.PASSED, block.decisions().getFirst().decision().outcome());
+    assertEquals(Optional.empty(), block.decisions().getFirst().withdrawal());
   }
 
   @Test
