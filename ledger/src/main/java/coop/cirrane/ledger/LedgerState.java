@@ -73,7 +73,9 @@ public interface LedgerState {
 
   Optional<Batch> findBatch(Digest openingHash);
 
-  /** Returns the batches that accept ballots, oldest first. */
+  /**
+   * Returns a lazy view of the batches that accept ballots, oldest first, carried ones included.
+   */
   Collection<Batch> getBatches();
 
   /** Returns the sequence number that the node's next {@link LateBallots} must have. */
@@ -90,7 +92,7 @@ public interface LedgerState {
   /** Returns whether this software implements the rules version of {@link #epoch}. */
   boolean isSupported();
 
-  /** Returns whether carry-over proposals or an epoch boundary wait for a block. */
+  /** Returns whether the next block is due without any input, as an epoch boundary is. */
   boolean hasQueuedWork();
 
   /** Returns whether a child block with this time may hold a node's request for a new epoch. */

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosedBatchLimitTest {
-  private final TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10, 10));
+  private TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10, 10));
 
   private void decideBatches(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
@@ -40,7 +40,8 @@ class ClosedBatchLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void limitsBatchesClosedAfterAnEpochChange(int excessCount) {
+  void limitsBatchesClosedAfterAVersion1EpochChange(int excessCount) {
+    chain = TestChain.createVersion1(chain.network());
     decideBatches(LedgerLimits.MAX_CLOSED_BATCHES_PER_BLOCK + excessCount - 1);
     chain.approveProposals(
         chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"));

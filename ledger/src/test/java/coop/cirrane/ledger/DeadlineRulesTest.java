@@ -100,14 +100,10 @@ class DeadlineRulesTest {
 
   @Test
   void boundaryExtendsNoDeadline() {
-    chain.openBatch(createProposal("1", 10_000));
+    Digest batch = chain.openBatch(createProposal("1", 10_000));
     chain.approveProposals(chain.createProposal(ProposalType.WEIGHT_CHANGE, "node-0000", "11"));
     assertEquals(1, chain.commitEmptyBlock().state().epoch().number());
     chain.advanceTime(10_001);
-    chain.commitEmptyBlock();
-    chain.advanceTime(1);
-    chain.commitEmptyBlock();
-    assertEquals(0, chain.getState().getOpenProposalCount());
-    assertTrue(chain.getState().findValue(RULE, "key").isEmpty());
+    assertEquals(List.of(Outcome.EXPIRED), listOutcomes(chain.approveBatch(batch)));
   }
 }

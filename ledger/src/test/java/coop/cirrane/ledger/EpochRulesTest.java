@@ -2,10 +2,12 @@ package coop.cirrane.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.CodecAssertions;
@@ -27,6 +29,9 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -34,6 +39,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,24 +125,21 @@ class EpochRulesTest {
         chain.signSheet(oldBatches.getFirst(), "y".repeat(proposals.length), 3, 4);
     applyChange(WEIGHT, "node-0000", "19");
 
-    assertEquals(List.of(), List.copyOf(chain.getState().getBatches()));
+    assertFalse(chain.getState().hasQueuedWork());
+    assertEquals(
+        oldBatches, chain.getState().getBatches().stream().map(Batch::openingHash).toList());
+    assertFalse(chain.getState().findBatch(oldBatches.getFirst()).orElseThrow().hasSheet(0));
     assertEquals(4_500, chain.getState().getOpenProposalCount());
-    assertFalse(chain.startBlock(chain.getState()).addBallots(oldBatches.getFirst(), oldRecord));
-    assertTrue(
-        chain
-            .getState()
-            .checkWithdrawal(network.createWithdrawal(proposals[7]))
-            .orElseThrow()
-            .code()
-            .isRetryable());
-    while (chain.getState().hasQueuedWork()) {
-      chain.restart();
-      chain.commitEmptyBlock();
-    }
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    builder.addBallots(oldBatches.getFirst(), oldRecord);
+    assertFalse(chain.ledger().verifySignatures(chain.getState().epoch(), builder.build().block()));
+    assertEquals(
+        Optional.empty(), chain.getState().checkWithdrawal(network.createWithdrawal(proposals[7])));
     chain.restart();
     for (Batch batch : List.copyOf(chain.getState().getBatches())) {
       String choices = "y".repeat(batch.size());
       assertEquals(List.of(), chain.vote(batch.openingHash(), choices, 3, 4).entries());
+      chain.restart();
       for (DecidedProposal decided : chain.vote(batch.openingHash(), choices, 0, 1).decisions()) {
         assertTrue(openIds.remove(decided.proposal().id()));
         assertEquals(
@@ -145,6 +148,54 @@ class EpochRulesTest {
     }
     assertEquals(Set.of(), openIds);
     assertEquals(0, chain.getState().getOpenProposalCount());
+  }
+
+  @Test
+  void boundaryCopiesNoOpenProposalAndDelaysNoNewOne() {
+    String value = "1".repeat(Limits.MAX_VALUE_BYTES);
+    for (int count = 0; count < 5; count++) {
+      chain.openBatch(
+          Stream.generate(() -> chain.createProposal(RULE, "key", value))
+              .limit(120)
+              .toArray(SignedProposal[]::new));
+    }
+    approve(WEIGHT, "node-0000", "11");
+    ExecutedBlock boundary = chain.commitEmptyBlock();
+    SignedProposal fresh = chain.createProposal(RULE, "new", "1");
+    ExecutedBlock first = chain.commitBlock(builder -> assertTrue(builder.addProposal(fresh)));
+    assertEquals(List.of(fresh), first.openedBatch().orElseThrow().proposals());
+    for (ExecutedBlock block : List.of(boundary, first, chain.commitEmptyBlock())) {
+      long byteCount =
+          block.stateChanges().stream()
+              .mapToLong(change -> change instanceof StateChange.Put put ? put.value().length : 0)
+              .sum();
+      assertTrue(byteCount < Limits.MAX_VALUE_BYTES, "written bytes: " + byteCount);
+    }
+    assertEquals(601, chain.getState().getOpenProposalCount());
+  }
+
+  @Test
+  void carriedBatchDropsItsOldBallotsAndADecidedOneAcceptsNone() {
+    Digest decided = chain.openBatch(chain.createProposal(RULE, "decided", "1"));
+    chain.vote(decided, "y", 0, 1, 2, 3);
+    SignedProposal withdrawn = chain.createProposal(RULE, "a", "1");
+    Digest carried = chain.openBatch(withdrawn, chain.createProposal(RULE, "b", "1"));
+    long height = chain.getState().height();
+    chain.vote(carried, "yy", 0);
+    chain.vote(carried, "yy", 1);
+    applyChange(WEIGHT, "node-0000", "11");
+    applyChange(WEIGHT, "node-0000", "12");
+
+    assertEquals(Optional.empty(), chain.getState().findBatch(decided));
+    ExecutedBlock block =
+        chain.commitBlock(builder -> builder.addWithdrawal(network.createWithdrawal(withdrawn)));
+    assertEquals(0, block.decisions().getFirst().decision().yesWeight());
+    assertNull(
+        StateTable.openActive(chain.store()).getState(StateKeys.forBallotRecords(height, 1)));
+    chain.restart();
+    assertEquals(
+        42, chain.vote(carried, "-y", 0, 2, 3, 4).decisions().getFirst().decision().yesWeight());
+    assertEquals(List.of(), chain.vote(carried, "-n", 1).entries());
   }
 
   @ParameterizedTest

@@ -65,7 +65,7 @@ class ReferenceComparisonTest {
           reference.applyBlock(block, executed.epoch()),
           Lists.transform(executed.decisions(), ReferenceComparisonTest::dropReason));
       assertEquals(reference.getOpenProposalCount(), executed.state().getOpenProposalCount());
-      if (height % 10 == 0 && !executed.state().hasQueuedWork()) {
+      if (height % 10 == 0) {
         for (Digest id : reference.getOpenedIds()) {
           assertEquals(reference.findOpenPosition(id), executed.state().findOpenPosition(id));
           assertEquals(reference.findOpenPosition(id), tip.findOpenPosition(id));

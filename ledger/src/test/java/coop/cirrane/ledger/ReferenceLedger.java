@@ -17,9 +17,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,7 +31,6 @@ import java.util.Set;
  */
 final class ReferenceLedger {
   private final Map<Digest, Poll> openPolls = new LinkedHashMap<>();
-  private final Deque<SignedProposal> carryOverQueue = new ArrayDeque<>();
   private final Set<Digest> openedIds = new HashSet<>();
   private final Map<List<String>, Long> versions = new HashMap<>();
 
@@ -54,18 +51,13 @@ final class ReferenceLedger {
           .ifPresent(outcome -> decisions.add(decide(poll, outcome, epoch.snapshot())));
     }
     for (int position = 0; position < block.header().batchSize(); position++) {
-      boolean isCarried = position < body.carryOverCount();
-      SignedProposal signed =
-          isCarried
-              ? carryOverQueue.remove()
-              : body.proposals().get(position - body.carryOverCount());
-      checkState(isCarried || openedIds.add(signed.id()), "%s was opened twice", signed);
+      SignedProposal signed = body.proposals().get(position);
+      checkState(openedIds.add(signed.id()), "%s was opened twice", signed);
       openPolls.put(
           signed.id(), new Poll(signed.proposal(), signed, block, position, new HashMap<>()));
     }
     if (block.header().closesEpoch()) {
-      openPolls.values().forEach(poll -> carryOverQueue.add(poll.signed));
-      openPolls.clear();
+      openPolls.values().forEach(poll -> poll.ballots.clear());
     }
     return decisions;
   }
@@ -83,7 +75,7 @@ final class ReferenceLedger {
   }
 
   int getOpenProposalCount() {
-    return openPolls.size() + carryOverQueue.size();
+    return openPolls.size();
   }
 
   private static void countBallots(Poll poll, BlockBody body) {

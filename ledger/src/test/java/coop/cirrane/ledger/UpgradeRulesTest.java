@@ -24,12 +24,6 @@ class UpgradeRulesTest {
   private final TestChain chain =
       TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10, 10));
 
-  private void commitQueuedWork() {
-    while (chain.getState().hasQueuedWork()) {
-      chain.commitEmptyBlock();
-    }
-  }
-
   @Test
   void newReleaseBuildsOnlyAnEmptyBoundary() throws InvalidBlockException {
     SignedProposal open = chain.createProposal(RULE, "key", "1");
@@ -77,7 +71,7 @@ class UpgradeRulesTest {
     chain.approveProposals(
         decided, chain.createProposal(ProposalType.WEIGHT_CHANGE, "node-0001", "19"));
     chain.installRelease(RulesVersion.SECOND);
-    commitQueuedWork();
+    chain.commitEmptyBlock();
     chain.restart();
 
     assertEquals(1, chain.getState().epoch().number());
@@ -109,9 +103,26 @@ class UpgradeRulesTest {
     assertEquals(List.of(), boundary.decisions());
     chain.commit(executed);
     chain.commit(boundary);
-    commitQueuedWork();
-    chain.advanceTime(1);
     assertEquals(List.of(Outcome.EXPIRED), listOutcomes(chain.commitEmptyBlock()));
+  }
+
+  @Test
+  void carriesBatchesThatVersion1CopiedOrHadYetToCopy() {
+    SignedProposal copied = chain.createProposal(RULE, "copied", "1");
+    chain.openBatch(copied);
+    for (String weight : List.of("11", "12")) {
+      chain.approveProposals(chain.createProposal(ProposalType.WEIGHT_CHANGE, "node-0000", weight));
+      chain.commitEmptyBlock();
+      if (weight.equals("11")) {
+        assertEquals(1, chain.commitEmptyBlock().block().getBody().carryOverCount());
+      }
+    }
+    assertTrue(chain.getState().hasQueuedWork());
+    chain.installRelease(RulesVersion.SECOND);
+    chain.commitEmptyBlock();
+    chain.restart();
+    Digest batch = chain.getState().findOpenPosition(copied.id()).orElseThrow().openingHash();
+    assertEquals(copied, chain.approveBatch(batch).decisions().getFirst().proposal());
   }
 
   @Test

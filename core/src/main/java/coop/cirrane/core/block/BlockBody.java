@@ -17,8 +17,8 @@ import java.util.List;
 /**
  * The inputs of one block.
  *
- * @param carryOverCount the number of proposals, voided by an epoch boundary, that this block opens
- *     again; they precede {@code proposals} in its batch
+ * @param carryOverCount in rules version 1, the number of proposals of earlier epochs that this
+ *     block opens again; they precede {@code proposals} in its batch
  */
 public record BlockBody(
     int carryOverCount,

@@ -300,7 +300,7 @@ final class BallotInputs {
 
   /** Has the block evaluate the batch, even if it holds no input for it. */
   BatchUpdate registerUpdate(BatchSummary batch) {
-    BatchUpdate update = getOrCreateUpdate(batch);
+    BatchUpdate update = getOrCreateUpdate(parent.carryOver(batch));
     updatesByHeight.put(batch.height(), update);
     return update;
   }

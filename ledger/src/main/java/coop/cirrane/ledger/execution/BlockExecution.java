@@ -155,6 +155,10 @@ final class BlockExecution {
 
   private void updateBatch(BatchUpdate update) {
     BatchSummary batch = update.batch;
+    BatchSummary stored = batches.getBatch(batch.height());
+    if (stored.tallyEpoch() != batch.tallyEpoch()) {
+      deleteBallotRows(stored);
+    }
     previousBatches.add(batch);
     if (update.hasBallots()) {
       batch = update.writeRows(overlay);
@@ -189,6 +193,10 @@ final class BlockExecution {
     closedBatches.add(batch.hash());
     overlay.deleteRow(StateKeys.forBatch(batch.height()));
     overlay.deleteRow(StateKeys.forCarriedProposals(batch.height()));
+    deleteBallotRows(batch);
+  }
+
+  private void deleteBallotRows(BatchSummary batch) {
     for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
       overlay.deleteRow(StateKeys.forBallotRecords(batch.height(), rowIndex));
     }

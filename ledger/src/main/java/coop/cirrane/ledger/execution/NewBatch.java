@@ -23,7 +23,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** The batch that one block opens: the proposals that it carries over, then the new ones. */
+/**
+ * The batch that one block opens: in rules version 1 the proposals that it copies, then the new
+ * ones.
+ */
 final class NewBatch {
   /** The void batches whose open proposals this batch takes over, oldest first. */
   final List<BatchSummary> replacedBatches = new ArrayList<>();
@@ -50,7 +53,7 @@ final class NewBatch {
     this.timestampMs = timestampMs;
     this.isBoundary = isBoundary;
     this.admissions = admissions;
-    if (!isBoundary) {
+    if (!isBoundary && parent.hasBatchToCopy()) {
       carryOverProposals();
     }
     carryOverCount = proposals.size();

@@ -91,7 +91,7 @@ final class OutcomeEvaluator {
     BitSet decidedPositions = (BitSet) batch.open().positions().clone();
     decidedPositions.andNot(remaining);
     IntFunction<SignedProposal> proposals = parent.getProposals(batch, decidedPositions);
-    Batch view = new BatchView(decided, overlay, parent.context.batchCache);
+    Batch view = new BatchView(decided, parent.epoch(), overlay, parent.context.batchCache);
     IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
     for (int position = 0; position < outcomes.length; position++) {
       if (outcomes[position] != null) {

@@ -108,11 +108,10 @@ public final class BatchCache {
     };
   }
 
-  /** The caller must not modify the result. */
-  Tally getTally(BatchSummary batch, Overlay overlay) {
+  /** Requires the epoch of the batch's tally. The caller must not modify the result. */
+  Tally getTally(BatchSummary batch, Epoch epoch, Overlay overlay) {
     Tally tally = tallies.getIfPresent(batch.tallyKey());
     if (tally == null) {
-      Epoch epoch = overlay.getEpoch(batch.tallyEpoch());
       tally = new Tally(epoch.snapshot(), batch.header().batchSize());
       for (int rowIndex = 0; rowIndex < batch.recordRowCount(); rowIndex++) {
         TallyRows.applyRow(

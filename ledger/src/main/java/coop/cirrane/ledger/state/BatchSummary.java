@@ -119,6 +119,21 @@ public record BatchSummary(
     return new BatchSummary(header, hash, open, tallyEpoch, rowCount, decidedAtMs, new Object());
   }
 
+  /** Returns the batch as {@code epoch} sees it: without the ballots of an earlier epoch. */
+  BatchSummary carryInto(Epoch epoch) {
+    record EmptyTallyKey(Digest openingHash, Digest snapshotHash) {}
+    return tallyEpoch == epoch.number()
+        ? this
+        : new BatchSummary(
+            header,
+            hash,
+            open,
+            epoch.number(),
+            0,
+            decidedAtMs,
+            new EmptyTallyKey(hash, epoch.snapshot().hash()));
+  }
+
   /** Completes a decoded row. */
   BatchSummary withTerms(BatchTerms terms) {
     return withOpen(OpenProposals.create(terms, open.positions()), decidedAtMs);

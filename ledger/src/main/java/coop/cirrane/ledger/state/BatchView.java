@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** A batch as one state sees it. */
 public final class BatchView implements Batch {
   private final BatchSummary summary;
+  private final Epoch tallyEpoch;
   private final Overlay overlay;
   private final BatchCache cache;
   private @Nullable List<SignedProposal> proposals;
   private @Nullable Tally tally;
   private @Nullable BatchTerms terms;
 
-  public BatchView(BatchSummary summary, Overlay overlay, BatchCache cache) {
+  public BatchView(BatchSummary summary, Epoch tallyEpoch, Overlay overlay, BatchCache cache) {
     this.summary = summary;
+    this.tallyEpoch = tallyEpoch;
     this.overlay = overlay;
     this.cache = cache;
   }
@@ -63,7 +65,7 @@ public final class BatchView implements Batch {
 
   private Tally getTally() {
     if (tally == null) {
-      tally = cache.getTally(summary, overlay);
+      tally = cache.getTally(summary, tallyEpoch, overlay);
     }
     return tally;
   }

@@ -301,14 +301,13 @@ public final class ChainState implements LedgerState {
   }
 
   public Optional<BatchSummary> findActiveBatch(Digest openingHash) {
-    return batches.findBatch(openingHash).filter(batch -> !isVoid(batch));
+    return batches.findBatch(openingHash).filter(batch -> !isVoid(batch)).map(this::carryOver);
   }
 
   @Override
   public Collection<Batch> getBatches() {
-    PSortedMap<Long, BatchSummary> all = batches.byHeight();
     return Collections2.transform(
-        (hasVoidBatch() ? all.tailMap(root.boundaryHeight(), false) : all).values(),
+        Collections2.filter(batches.byHeight().values(), batch -> !isVoid(batch)),
         this::createView);
   }
 
@@ -329,7 +328,7 @@ public final class ChainState implements LedgerState {
 
   @Override
   public boolean hasQueuedWork() {
-    return needsUpgrade() || isBoundaryDue() || hasVoidBatch();
+    return needsUpgrade() || isBoundaryDue() || hasBatchToCopy();
   }
 
   @Override
@@ -358,13 +357,25 @@ public final class ChainState implements LedgerState {
     return epochRequests;
   }
 
-  /** Returns whether the batch belongs to an earlier epoch, so that no ballot counts for it. */
+  /**
+   * Returns whether the batch accepts no ballots in this epoch. From rules version 2 on, a batch
+   * with open proposals is carried over as it is, so only one that an earlier epoch decided is
+   * void.
+   */
   public boolean isVoid(BatchSummary batch) {
-    return batch.height() <= root.boundaryHeight();
+    return batch.tallyEpoch() < epoch.number() && (epoch.isVersion1() || !batch.hasOpenProposals());
   }
 
-  private boolean hasVoidBatch() {
-    return !batches.byHeight().isEmpty() && batches.byHeight().firstKey() <= root.boundaryHeight();
+  /** Returns whether the next block replaces void batches, as only rules version 1 does. */
+  public boolean hasBatchToCopy() {
+    return epoch.isVersion1()
+        && !batches.byHeight().isEmpty()
+        && batches.byHeight().firstKey() <= root.boundaryHeight();
+  }
+
+  /** Returns the form of a stored batch that a child block updates. */
+  public BatchSummary carryOver(BatchSummary batch) {
+    return batch.carryInto(epoch);
   }
 
   /** Returns no terms for a batch without open proposals. */
@@ -390,10 +401,10 @@ public final class ChainState implements LedgerState {
   }
 
   public Tally getTally(BatchSummary batch) {
-    return context.batchCache.getTally(batch, overlay);
+    return context.batchCache.getTally(batch, epoch, overlay);
   }
 
   public Batch createView(BatchSummary batch) {
-    return new BatchView(batch, overlay, context.batchCache);
+    return new BatchView(carryOver(batch), epoch, overlay, context.batchCache);
   }
 }

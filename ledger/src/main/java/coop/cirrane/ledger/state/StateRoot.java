@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * The preimage of a header's {@code stateHash}.
  *
- * @param boundaryHeight the height of the last boundary block; batches up to it are void
+ * @param boundaryHeight the height of the last boundary block
  * @param pendingChanges the passed changes that the next boundary applies
  * @param idFloorMs the deadline below which the IDs of opened proposals are deleted
  */

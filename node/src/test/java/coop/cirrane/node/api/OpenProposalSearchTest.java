@@ -103,6 +103,18 @@ class OpenProposalSearchTest {
                 query));
   }
 
+  @ParameterizedTest(name = "isBackward={0}")
+  @ValueSource(booleans = {false, true})
+  void epochChangesBetweenPagesSkipAndRepeatNothing(boolean isBackward) {
+    Runnable changeEpoch =
+        () -> {
+          chain.approveProposals(
+              chain.createProposal(ProposalType.WEIGHT_CHANGE, "node-0000", "11"));
+          chain.commitEmptyBlock();
+        };
+    assertEquals(open, readAllPages("limit=99", isBackward, changeEpoch));
+  }
+
   @Test
   void boundsTheBatchesOfAPageWithoutMatches() {
     OpenProposalList page = readPage("key=absent");

@@ -211,15 +211,13 @@ public final class SampleLedger {
 
   private void addEpochs() {
     TestNetwork network = chain.network();
-    chain.vote(
-        chain.openBatch(addProposal("carried-over", ProposalType.DISPATCH_RULE, "reserve", "7")),
-        "y",
-        0,
-        1);
+    Digest carried =
+        chain.openBatch(addProposal("carried-over", ProposalType.DISPATCH_RULE, "reserve", "7"));
+    chain.vote(carried, "y", 0, 1);
     chain.approveProposals(
         addProposal("weight-change", ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(3), "9"));
     closeEpoch(false);
-    chain.approveBatch(chain.commitEmptyBlock().block().hash());
+    chain.approveBatch(carried);
     addEvidence("conflicting-ballots", signSheet("y-n", 5), signSheet("-yy", 4, 5));
 
     NodeInfo node = network.createNode("node-0000a", TestNetwork.getMemberId(1), 11, "region-1");
