@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * in every second from before a proposal's submission until its expiry must have a ballot on it.
  */
 final class ExpiryCheck {
-  /** A shorter deadline can pass before a sheet is due to be resent. */
+  /** The margin that docs/ledger.md promises to a ballot while no leader is faulty. */
   private static final int MIN_LIFETIME_SECONDS = 5;
 
   private ExpiryCheck() {}

@@ -1,5 +1,6 @@
 package coop.cirrane.faults.checker;
 
+import coop.cirrane.core.entry.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -120,7 +121,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
     }
     long totalWeight = epoch.get().snapshot().totalWeight();
     long scaledThreshold =
-        totalWeight * ledger.genesis.findType(proposal.type()).orElseThrow().thresholdPercent();
+        totalWeight * epoch.get().getStrictestType(proposal).thresholdPercent();
     boolean isJustified =
         switch (decision.outcome()) {
           case PASSED, SUPERSEDED -> 100 * decision.yesWeight() >= scaledThreshold;
@@ -130,8 +131,12 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
           case EXPIRED -> item.entry().timestampMs() > proposal.deadlineMs();
           case WITHDRAWN -> false; // The recorder withdraws nothing.
         };
+    boolean isLate =
+        !epoch.get().isVersion1()
+            && decision.outcome() != Outcome.EXPIRED
+            && item.entry().timestampMs() > proposal.deadlineMs();
     violations.check(
-        isJustified,
+        isJustified && !isLate,
         Promise.THRESHOLDS_MET,
         "the outcome is not justified at total weight %s: %s",
         totalWeight,

@@ -239,6 +239,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void catchesAPassAfterTheDeadline() {
+    Proposal proposal = fixture.createProposal(TYPE, "late", "1");
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(proposal, Outcome.PASSED, "yyy-", 80);
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @Test
   void catchesBallotsCountedUnderOldWeights() {
     fixture.decideProposal(fixture.createProposal(TYPE, "other", "1"), Outcome.PASSED, "yyy-", 75);
     assertBroken(Promise.THRESHOLDS_MET);

@@ -85,7 +85,7 @@ final class HistoryFixture {
         type,
         key,
         value,
-        1_000,
+        timeNs / 1_000_000 + 1_000,
         Proposal.ANY_VERSION,
         items.size());
   }

@@ -315,7 +315,8 @@ class StorageMaintenanceTest {
   void prunesBehindARunningBackfill() throws Exception {
     HistoryBackfill backfill = startBackfillingNode();
     long endHeight = sample.getHeight();
-    for (long height = 30; height < endHeight - 20; height += 10) {
+    // Until then, the sample's carried batch keeps a block of the first segment.
+    for (long height = 40; height < endHeight - 20; height += 10) {
       long prunedHeight = storage.getStore().getManifest().pruned().height();
       sample.backfillTo(backfill, height);
       pruneAll();
