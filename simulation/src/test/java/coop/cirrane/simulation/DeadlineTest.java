@@ -38,7 +38,8 @@ class DeadlineTest extends ClusterTest {
     assertTrue(
         cluster.getInvariants().getBlocks().stream()
             .allMatch(
-                block -> block.getBody().ballots().isEmpty() && block.getBody().ballotSets().isEmpty()));
+                block ->
+                    block.getBody().ballots().isEmpty() && block.getBody().ballotSets().isEmpty()));
   }
 
   @Test

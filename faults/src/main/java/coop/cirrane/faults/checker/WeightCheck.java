@@ -1,6 +1,5 @@
 package coop.cirrane.faults.checker;
 
-import coop.cirrane.core.entry.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -120,8 +119,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
       return;
     }
     long totalWeight = epoch.get().snapshot().totalWeight();
-    long scaledThreshold =
-        totalWeight * epoch.get().getStrictestType(proposal).thresholdPercent();
+    long scaledThreshold = totalWeight * epoch.get().getStrictestType(proposal).thresholdPercent();
     boolean isJustified =
         switch (decision.outcome()) {
           case PASSED, SUPERSEDED -> 100 * decision.yesWeight() >= scaledThreshold;
