@@ -238,7 +238,10 @@ final class BlockExecution {
     Optional<BatchSummary> opened =
         openedProposals.map(open -> BatchSummary.createOpened(block, open));
     if (opened.isPresent()) {
-      batches = batches.putBatch(opened.get(), () -> openedTerms);
+      batches =
+          batches
+              .putBatch(opened.get(), () -> openedTerms)
+              .addRecentTerms(height, openedTerms, parent.context.finalizedHeight);
       parent.context.batchCache.putTerms(opened.get(), openedTerms);
       parent.context.batchCache.putProposals(opened.get(), List.copyOf(newBatch.proposals));
     }

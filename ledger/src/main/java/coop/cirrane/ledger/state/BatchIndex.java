@@ -20,20 +20,24 @@ import org.pcollections.TreePSet;
  *
  * @param deadlines the first deadline of each batch that has open proposals
  * @param decisionTimes the time of the last outcome of each fully decided batch
+ * @param recentTerms by height, the terms of the open batches that {@link OpenIndex} searches in
+ *     memory; a cache could evict them, and each search would then read their blocks
  */
 public record BatchIndex(
     PSortedMap<Long, BatchSummary> byHeight,
     PMap<Digest, Long> heightsByHash,
     PSortedSet<Timer> deadlines,
     PSortedSet<Timer> decisionTimes,
-    OpenUsage usage) {
+    OpenUsage usage,
+    PSortedMap<Long, BatchTerms> recentTerms) {
   public static final BatchIndex EMPTY =
       new BatchIndex(
           TreePMap.empty(),
           HashTreePMap.empty(),
           TreePSet.empty(),
           TreePSet.empty(),
-          OpenUsage.EMPTY);
+          OpenUsage.EMPTY,
+          TreePMap.empty());
 
   /** A time that belongs to the batch at {@code height}. */
   public record Timer(long timeMs, long height) implements Comparable<Timer> {
@@ -70,7 +74,8 @@ public record BatchIndex(
         index.deadlines,
         index.decisionTimes,
         updateUsage(
-            previous == null ? OpenProposals.NONE : previous.open(), batch.open(), getTerms));
+            previous == null ? OpenProposals.NONE : previous.open(), batch.open(), getTerms),
+        batch.hasOpenProposals() ? recentTerms : recentTerms.minus(batch.height()));
   }
 
   public BatchIndex removeBatch(BatchSummary batch, Supplier<BatchTerms> getTerms) {
@@ -80,7 +85,21 @@ public record BatchIndex(
         heightsByHash.minus(batch.hash()),
         index.deadlines,
         index.decisionTimes,
-        updateUsage(batch.open(), OpenProposals.NONE, getTerms));
+        updateUsage(batch.open(), OpenProposals.NONE, getTerms),
+        recentTerms.minus(batch.height()));
+  }
+
+  /** Keeps the terms of an open batch in memory, and drops those that the store's index covers. */
+  public BatchIndex addRecentTerms(long height, BatchTerms terms, long finalizedHeight) {
+    return new BatchIndex(
+        byHeight,
+        heightsByHash,
+        deadlines,
+        decisionTimes,
+        usage,
+        recentTerms
+            .plus(height, terms)
+            .tailMap(finalizedHeight - OpenIndex.INDEX_DELAY_BLOCKS, false));
   }
 
   private OpenUsage updateUsage(
@@ -102,6 +121,7 @@ public record BatchIndex(
         heightsByHash,
         isOpen ? timers : deadlines,
         isOpen ? decisionTimes : timers,
-        usage);
+        usage,
+        recentTerms);
   }
 }

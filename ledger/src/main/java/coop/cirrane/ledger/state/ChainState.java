@@ -110,6 +110,7 @@ public final class ChainState implements LedgerState {
           batch.hasOpenProposals() ? context.batchCache.getTerms(batch, overlay) : BatchTerms.EMPTY;
       if (batch.hasOpenProposals()) {
         OpenIndex.indexIfMissing(context, batch, terms, header.height());
+        batches = batches.addRecentTerms(batch.height(), terms, header.height());
       }
       batches = batches.putBatch(batch.withTerms(terms), () -> terms);
     }
@@ -380,9 +381,11 @@ public final class ChainState implements LedgerState {
 
   /** Returns no terms for a batch without open proposals. */
   public BatchTerms getTerms(BatchSummary batch) {
-    return batch.hasOpenProposals()
-        ? context.batchCache.getTerms(batch, overlay)
-        : BatchTerms.EMPTY;
+    if (!batch.hasOpenProposals()) {
+      return BatchTerms.EMPTY;
+    }
+    BatchTerms recent = batches.recentTerms().get(batch.height());
+    return recent != null ? recent : context.batchCache.getTerms(batch, overlay);
   }
 
   /** Returns a function that gives the proposals at {@code positions}. */

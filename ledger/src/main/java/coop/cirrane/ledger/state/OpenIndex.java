@@ -37,18 +37,13 @@ public final class OpenIndex {
                 batch, position, reader.readString(Limits.MAX_IDENTIFIER_LENGTH)));
       }
     }
-    long indexedHeight = state.context.finalizedHeight - INDEX_DELAY_BLOCKS;
-    for (Map.Entry<Long, BatchSummary> item = state.batches.byHeight().higherEntry(indexedHeight);
-        item != null;
-        item = state.batches.byHeight().higherEntry(item.getKey())) {
-      BatchSummary batch = item.getValue();
-      if (batch.hasOpenProposals()) {
-        BatchTerms terms = state.getTerms(batch);
-        int position = terms.indexOf(proposalId);
-        if (position >= 0 && batch.open().positions().get(position)) {
-          return Optional.of(
-              new ChainState.Location(batch, position, terms.getCategory(position).memberId()));
-        }
+    for (Map.Entry<Long, BatchTerms> recent : state.batches.recentTerms().entrySet()) {
+      int position = recent.getValue().indexOf(proposalId);
+      BatchSummary batch = position < 0 ? null : state.batches.getBatch(recent.getKey());
+      if (batch != null && batch.open().positions().get(position)) {
+        return Optional.of(
+            new ChainState.Location(
+                batch, position, recent.getValue().getCategory(position).memberId()));
       }
     }
     return Optional.empty();
