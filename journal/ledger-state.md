@@ -1,5 +1,8 @@
 # The ledger state
 
+This entry describes rules version 1. [open-proposals.md](open-proposals.md), [deadlines.md](deadlines.md) and
+[quotas.md](quotas.md) replace its search by ID, its carry-over, its expiry and its caps.
+
 ## Problem
 
 Every node executes every block on one core, on top of unfinalized ancestors that may be abandoned. Up to a million

@@ -24,7 +24,7 @@ import java.util.Optional;
 
 /** Applies the quotas to the inputs of one child of a state. */
 public final class Admissions {
-  /** Covers a proposal with the largest key, value and signature path. */
+  /** Covers a proposal of one change with the largest key, value and signature path. */
   private static final int LARGE_PROPOSAL_COST = Limits.MAX_VALUE_BYTES + 2_048;
 
   private final Epoch epoch;
