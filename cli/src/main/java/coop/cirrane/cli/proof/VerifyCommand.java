@@ -161,8 +161,7 @@ public final class VerifyCommand implements Callable<Integer> {
     ReceiptVerifier verifier = createVerifier(genesis, receipt.transitions());
     Receipt shortened =
         Receipts.replaceTransitions(
-            receipt,
-            selectTransitions(verifier, receipt.transitions(), receipt.openingHeader().epoch()));
+            receipt, selectTransitions(verifier, receipt.transitions(), receipt.entry().epoch()));
     VerifiedReceipt verified = verifier.verify(shortened);
     result.setAll(ReceiptFormat.describeDecision(genesis, verified));
     if (printsVotes) {

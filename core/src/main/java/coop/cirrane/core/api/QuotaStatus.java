@@ -16,7 +16,8 @@ public record QuotaStatus(
    * One member's use.
    *
    * @param open one item for each type with open proposals
-   * @param refusals one message for each quota that would refuse a proposal with one value of the largest size
+   * @param refusals one message for each quota that would refuse a proposal with one value of the
+   *     largest size
    */
   public record Member(
       String memberId, long remainingBytes, List<Open> open, List<String> refusals) {}

@@ -109,7 +109,7 @@ public final class Invariants {
         .findHeader(sheet.openingHash())
         .filter(
             header ->
-                header.epoch() == epoch.number() && header.batchSize() >= sheet.choices().size())
+                header.epoch() <= epoch.number() && header.batchSize() >= sheet.choices().size())
         .isPresent();
   }
 

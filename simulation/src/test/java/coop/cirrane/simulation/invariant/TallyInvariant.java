@@ -13,6 +13,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -21,6 +22,7 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -92,6 +94,9 @@ final class TallyInvariant {
   }
 
   private void openBatch(Epoch epoch, Batch batch) {
+    if (epoch.isVersion1()) {
+      batches.values().removeIf(old -> !Collections.disjoint(old.proposals(), batch.proposals()));
+    }
     for (SignedProposal proposal : batch.proposals()) {
       check(
           openedIdsInEpoch.add(proposal.id()) && !decisions.containsKey(proposal.id()),
@@ -103,14 +108,12 @@ final class TallyInvariant {
           proposal);
       openedIds.add(proposal.id());
     }
-    Choice[][] choices = new Choice[batch.proposals().size()][epoch.snapshot().nodeCount()];
-    Arrays.stream(choices).forEach(column -> Arrays.fill(column, Choice.BLANK));
-    batches.put(batch.openingHash(), new OpenBatch(batch.proposals(), choices));
+    batches.put(batch.openingHash(), createBatch(batch.proposals(), epoch.snapshot()));
   }
 
   private void addBallots(Epoch epoch, BatchBallots ballots) {
     OpenBatch batch = batches.get(ballots.openingHash());
-    check(batch != null, "ballots for a batch that this epoch did not open", ballots.openingHash());
+    check(batch != null, "ballots for a batch that is not open", ballots.openingHash());
     for (BallotRecord record : ballots.records()) {
       check(
           record.verify(scheme, epoch, ballots.openingHash()),
@@ -156,7 +159,7 @@ final class TallyInvariant {
 
   private void checkDecision(Epoch epoch, Block block, Entry.Decision decision) {
     OpenBatch batch = batches.get(decision.openingHash());
-    check(batch != null, "decided in a batch that this epoch did not open", decision);
+    check(batch != null, "decided in a batch that is not open", decision);
     SignedProposal signed = batch.proposals().get(decision.position());
     Choice[] column = batch.choices()[decision.position()];
     check(
@@ -216,8 +219,22 @@ final class TallyInvariant {
                 "a passed change had no effect",
                 nodeId));
     pendingWeights.clear();
-    batches.clear();
-    openedIdsInEpoch.clear();
+    if (next.rulesVersion() == RulesVersion.FIRST) {
+      openedIdsInEpoch.clear();
+    }
+    // An upgrade also carries the batches that version 1 had yet to copy.
+    batches.values().removeIf(batch -> batch.proposals().stream().allMatch(this::isDecided));
+    batches.replaceAll((_, batch) -> createBatch(batch.proposals(), next));
+  }
+
+  private boolean isDecided(SignedProposal proposal) {
+    return decisions.containsKey(proposal.id());
+  }
+
+  private static OpenBatch createBatch(List<SignedProposal> proposals, Snapshot snapshot) {
+    Choice[][] choices = new Choice[proposals.size()][snapshot.nodeCount()];
+    Arrays.stream(choices).forEach(column -> Arrays.fill(column, Choice.BLANK));
+    return new OpenBatch(proposals, choices);
   }
 
   private static boolean isApproved(Epoch epoch, Proposal proposal, Choice[] column) {
