@@ -17,7 +17,9 @@ public final class ForgingRelay implements Behavior {
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
     Adversary adversary = new Adversary(process);
+    // Faulty relays that answered each other's forgeries would multiply them without bound.
     if (message instanceof Message.Ballots ballots
+        && !adversary.isFaulty(peerId)
         && adversary.getEpoch().snapshot().indexOf(peerId) >= 0) {
       ballots.sets().stream()
           .limit(1)
