@@ -1,5 +1,7 @@
 package coop.cirrane.simulation.cluster;
 
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -49,12 +51,21 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
               * ballots.records().size()
               * ballots.records().getFirst().choices().size());
     }
+    for (BallotSet set : block.getBody().ballotSets()) {
+      for (BallotLeaf leaf : set.leaves()) {
+        processor.charge(costs.leafNs() + costs.ballotRecordNs() * leaf.choices().countBallots());
+      }
+    }
     return executed;
   }
 
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
-    return ledger.verifySignatures(epoch, block);
+    boolean isValid = ledger.verifySignatures(epoch, block);
+    if (isValid) {
+      block.getBody().ballotSets().forEach(set -> processor.charge(costs.leafHashNs() * set.leaves().size()));
+    }
+    return isValid;
   }
 
   @Override

@@ -15,6 +15,9 @@ public interface VotePattern {
   /** Each node votes no with probability 0.1. */
   VotePattern INDEPENDENT = VotePattern::drawChoice;
 
+  /** Defers every ballot for good, for a caller that delivers the choices itself. */
+  VotePattern EXTERNAL = (_, _) -> Choice.BLANK;
+
   Choice decide(int nodeIndex, SignedProposal proposal);
 
   private static Choice drawChoice(int voterIndex, SignedProposal proposal) {

@@ -1,5 +1,8 @@
 package coop.cirrane.simulation.command;
 
+import coop.cirrane.simulation.cluster.SimulatedClient;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -51,6 +54,7 @@ final class LatencyCommand implements Callable<Integer> {
   private static final long FAILOVER_MS = 500;
   private static final long START_DELAY_MS = 3_000;
   private static final int FLOOD_NODE_COUNT = 4;
+ private static final long LIFETIME_MS = 60_000;
 
   @Parameters(
       paramLabel = "WEIGHTS_CSV",
@@ -102,14 +106,20 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--behavior", split = ",", description = "What every faulty node does.")
   private List<BehaviorKind> behaviors = new ArrayList<>(List.of(BehaviorKind.SILENT));
 
+  @Option(names = "--backlog", description = "With delayed votes, proposals that nobody answers.")
+  private int backlogCount;
+
+  @Option(names = "--change-epoch", description = "Passes a weight change 2 s before the end.")
+  private boolean changesEpoch;
+
   @Option(names = "--trace")
   private boolean isTraced;
 
   private enum Votes {
     UNANIMOUS,
-    BLOCS,
-    INDEPENDENT
-  }
+    BLOCS, INDEPENDENT,
+ /** Latency counts from the deciding answer, for the answers after the first 5 s of load. */
+ DELAYED }
 
   private enum Fault {
     NONE,
@@ -125,11 +135,17 @@ final class LatencyCommand implements Callable<Integer> {
     FLOOD
   }
 
-  private record Request(SimulatedNode node, String type, long submitTimeUs) {}
+  private record Request(SimulatedNode node, String type, long submitTimeUs, long deadlineMs) {}
 
   private final Map<Digest, Request> pendingRequests = new HashMap<>();
   private final Map<SimulatedNode, List<Digest>> decidedIdsWithoutHead = new HashMap<>();
   private final Map<String, List<Double>> latenciesMsByType = new TreeMap<>();
+
+  private int[] memberIndexes;
+  private @Nullable DelayedVotes delayedVotes;
+  private long loadStartUs;
+  private long lastCommitUs;
+  private long maxCommitGapUs;
 
   @Override
   public Integer call() throws IOException {
@@ -137,11 +153,16 @@ final class LatencyCommand implements Callable<Integer> {
     // The invariants would need memory for every ballot of every node.
     cluster.getInvariants().disable();
     cluster.runUntilReady(TIMEOUT);
+    if (votes == Votes.DELAYED) {
+      delayedVotes = new DelayedVotes(cluster, memberIndexes);
+      openBacklog(cluster);
+    }
     injectFault(cluster);
     cluster.advanceTime(Duration.ofMillis(START_DELAY_MS));
     cluster.addCommitListener(
         (node, block, head) -> onCommitted(cluster, node, block, head.isPresent()));
-    List<SimulatedNode> nodes = cluster.getNodes();
+    long initialHeight = cluster.getActiveNodes().getFirst().getHeadHeight();
+ List<SimulatedNode> nodes = cluster.getNodes();
     long[] initialBusyNs = nodes.stream().mapToLong(SimulatedNode::getBusyTimeNs).toArray();
     long[] initialByteCounts = nodes.stream().mapToLong(SimulatedNode::getSentByteCount).toArray();
     StorageReport storageReport = new StorageReport(cluster);
@@ -164,7 +185,12 @@ final class LatencyCommand implements Callable<Integer> {
     System.out.printf(
         Locale.ROOT,
         "blocks_per_second %.1f%n",
-        cluster.getActiveNodes().getFirst().getHeadHeight() * 1e3 / durationMs);
+        (cluster.getActiveNodes().getFirst().getHeadHeight() - initialHeight) * 1e3 / durationMs);
+    System.out.printf("max_commit_gap_ms %d%n", maxCommitGapUs / 1_000);
+    if (delayedVotes != null) {
+      storageReport.stopCounting();
+      pendingRequests.keySet().removeIf(id -> delayedVotes.findDecidingTimeUs(id).isEmpty());
+    }
     for (int waitMs = 0; waitMs < TIMEOUT.toMillis() && !pendingRequests.isEmpty(); waitMs += 100) {
       cluster.advanceTime(Duration.ofMillis(100));
     }
@@ -186,6 +212,8 @@ final class LatencyCommand implements Callable<Integer> {
     List<String> regions = rows.stream().map(row -> row[3]).distinct().toList();
     checkArgument(
         regions.size() <= 3, "%s must name at most 3 regions, got %s", weightsPath, regions);
+    List<String> members = rows.stream().map(row -> row[1]).distinct().toList();
+    memberIndexes = rows.stream().mapToInt(row -> members.indexOf(row[1])).toArray();
     int[] regionIndexes = rows.stream().mapToInt(row -> regions.indexOf(row[3])).toArray();
     ClusterOptions options =
         new ClusterOptions(seed, rows.stream().map(row -> Integer.parseInt(row[2])).toList())
@@ -206,6 +234,7 @@ final class LatencyCommand implements Callable<Integer> {
                   case UNANIMOUS -> VotePattern.UNANIMOUS;
                   case BLOCS -> VotePattern.BLOCS;
                   case INDEPENDENT -> VotePattern.INDEPENDENT;
+ case DELAYED -> VotePattern.EXTERNAL;
                 });
     List<Integer> weights = rows.stream().map(row -> Integer.parseInt(row[2])).toList();
     double remainingWeight =
@@ -262,7 +291,7 @@ final class LatencyCommand implements Callable<Integer> {
 
   /** Creates a proposal of the flooding member, or of one of the others. */
   private static SignedProposal createProposal(
-      SimulatedCluster cluster, String type, boolean isFlood) {
+      SimulatedCluster cluster, String type, boolean isFlood, long lifetimeMs) {
     SplittableRandom random = cluster.getRandom();
     int memberIndex = isFlood ? 0 : random.nextInt(1, SimulatedCluster.MEMBER_COUNT);
     int sizeDraw = random.nextInt(100);
@@ -276,10 +305,30 @@ final class LatencyCommand implements Callable<Integer> {
             type,
             "key-" + random.nextInt(100_000),
             '"' + "v".repeat(valueLength) + '"',
-            cluster.getWallTimeMs() + 60_000,
+            cluster.getWallTimeMs() + lifetimeMs,
             Proposal.ANY_VERSION,
             random.nextLong()),
         key);
+  }
+
+  private void openBacklog(SimulatedCluster cluster) {
+    for (int index = 0; index < backlogCount; index++) {
+      SignedProposal proposal = createProposal(cluster, ProposalType.DISPATCH_RULE, false, 60 * LIFETIME_MS);
+      cluster.getNode(index % cluster.getNodes().size()).execute(replica -> replica.submitProposal(proposal));
+      if (index % 50 == 49) {
+        cluster.advanceTime(Duration.ofMillis(10));
+      }
+    }
+  }
+
+  private void submitWeightChange(SimulatedCluster cluster) {
+    SimulatedNode node = cluster.getNodes().getLast();
+    int weight = cluster.getGenesis().snapshot().getWeight(node.getIndex());
+    SignedProposal proposal =
+        new SimulatedClient(cluster).submitWeightChange(node, weight + 1, Duration.ofMillis(LIFETIME_MS));
+    if (delayedVotes != null) {
+      delayedVotes.addProposal(proposal, DelayedVotes.Kind.PROMPT);
+    }
   }
 
   private void offerLoad(SimulatedCluster cluster) {
@@ -287,6 +336,10 @@ final class LatencyCommand implements Callable<Integer> {
     SplittableRandom random = cluster.getRandom();
     EventQueue events = cluster.getEvents();
 
+    loadStartUs = events.getTimeUs();
+    if (changesEpoch) {
+      events.schedule(durationMs - 2_000, () -> submitWeightChange(cluster));
+    }
     long endTimeUs = events.getTimeUs() + durationMs * 1_000L;
     while (events.getTimeUs() < endTimeUs) {
       events.advanceTo(events.getTimeUs() + (long) (random.nextExponential() * 1e6 / rate));
@@ -302,12 +355,17 @@ final class LatencyCommand implements Callable<Integer> {
       if (fault == Fault.FLOOD) {
         for (SimulatedNode floodNode :
             nodes.subList(nodes.size() - 1 - FLOOD_NODE_COUNT, nodes.size() - 1)) {
-          SignedProposal flood = createProposal(cluster, type, true);
+          SignedProposal flood = createProposal(cluster, type, true, LIFETIME_MS);
           floodNode.execute(replica -> replica.submitProposal(flood));
         }
       }
-      SignedProposal proposal = createProposal(cluster, type, false);
-      pendingRequests.put(proposal.id(), new Request(entryNode, type, events.getTimeUs()));
+      DelayedVotes.Kind kind = delayedVotes == null ? DelayedVotes.Kind.PROMPT : DelayedVotes.drawKind(random);
+      SignedProposal proposal =
+          createProposal(cluster, type, false, kind == DelayedVotes.Kind.EXPIRING ? DelayedVotes.SHORT_LIFETIME_MS : LIFETIME_MS);
+      if (delayedVotes != null) {
+        delayedVotes.addProposal(proposal, kind);
+      }
+      pendingRequests.put(proposal.id(), new Request(entryNode, type, events.getTimeUs(), proposal.proposal().deadlineMs()));
       entryNode.execute(replica -> replica.submitProposal(proposal));
       events.schedule(
           FAILOVER_MS,
@@ -331,22 +389,46 @@ final class LatencyCommand implements Callable<Integer> {
         decidedIds.add(decision.proposalId());
       }
     }
+    if (hasHead && node.equals(cluster.getNodes().getLast())) {
+      long nowUs = cluster.getEvents().getTimeUs();
+      maxCommitGapUs = lastCommitUs == 0 ? 0 : Math.max(maxCommitGapUs, nowUs - lastCommitUs);
+      lastCommitUs = nowUs;
+    }
     if (hasHead) {
       for (Digest proposalId : decidedIds) {
         Request request = pendingRequests.get(proposalId);
         if (request != null && (request.node().equals(node) || !request.node().isRunning())) {
           pendingRequests.remove(proposalId);
-          addLatency(request, (cluster.getEvents().getTimeUs() - request.submitTimeUs()) / 1e3);
+          onOutcome(cluster, proposalId, request);
         }
       }
       decidedIds.clear();
     }
   }
 
-  private void addLatency(Request request, double latencyMs) {
-    for (String type : List.of("all", request.type())) {
-      latenciesMsByType.computeIfAbsent(type, _ -> new ArrayList<>()).add(latencyMs);
+  private void onOutcome(SimulatedCluster cluster, Digest proposalId, Request request) {
+    long nowUs = cluster.getEvents().getTimeUs();
+    double rawLatencyMs = (nowUs - request.submitTimeUs()) / 1e3;
+    if (delayedVotes == null) {
+      addLatency(request, rawLatencyMs);
+      return;
     }
+    OptionalLong decidingUs = delayedVotes.findDecidingTimeUs(proposalId);
+    if (cluster.getWallTimeMs() > request.deadlineMs()) {
+      addSample(decidingUs.isEmpty() ? "expiry" : "expired_despite_answers", cluster.getWallTimeMs() - request.deadlineMs());
+    } else if (decidingUs.orElseThrow() - loadStartUs >= DelayedVotes.MAX_EXTRA_DELAY_MS * 1_000) {
+      addLatency(request, (nowUs - decidingUs.orElseThrow()) / 1e3);
+      addSample("raw", rawLatencyMs);
+    }
+  }
+
+  private void addSample(String name, double latencyMs) {
+    latenciesMsByType.computeIfAbsent(name, _ -> new ArrayList<>()).add(latencyMs);
+  }
+
+  private void addLatency(Request request, double latencyMs) {
+    addSample("all", latencyMs);
+ addSample(request.type(), latencyMs);
   }
 
   private static void printDistribution(String name, List<Double> values) {

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.command;
 
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -9,7 +10,11 @@ import java.util.Optional;
 
 /** Counts the bytes of the block records that node 0 would store, beyond the signed proposals. */
 final class StorageReport {
-  private long blockCount;
+  private boolean isCounting = true;
+ private long setCount;
+ private long leafCount;
+ private long aggregateCount;
+ private long blockCount;
   private long decisionCount;
   private long byteCountWithHeads;
   private long byteCountWithoutHeads;
@@ -17,7 +22,7 @@ final class StorageReport {
   StorageReport(SimulatedCluster cluster) {
     cluster.addCommitListener(
         (node, block, head) -> {
-          if (node.getIndex() == 0) {
+          if (node.getIndex() == 0 && isCounting) {
             countBlock(block, head);
           }
         });
@@ -29,13 +34,27 @@ final class StorageReport {
             .mapToInt(proposal -> proposal.encode().length)
             .sum();
     blockCount++;
+    BlockBody body = block.block().getBody();
+    setCount += body.ballotSets().size();
+    leafCount += body.ballotSets().stream().mapToInt(set -> set.leaves().size()).sum();
+    aggregateCount += body.ballots().stream().mapToInt(ballots -> ballots.records().size()).sum();
     decisionCount += block.decisions().size();
     byteCountWithHeads += ArchivedBlock.create(block, head).encode().length - proposalByteCount;
     byteCountWithoutHeads +=
         ArchivedBlock.create(block, Optional.empty()).encode().length - proposalByteCount;
   }
 
+  void stopCounting() {
+    isCounting = false;
+  }
+
   void printTotals() {
+    System.out.printf(
+        Locale.ROOT,
+        "per_block sets %.1f leaves %.1f aggregates %.1f%n",
+        (double) setCount / blockCount,
+        (double) leafCount / blockCount,
+        (double) aggregateCount / blockCount);
     System.out.printf(
         Locale.ROOT,
         "blocks_per_decision %.3f%nrecord_bytes_per_decision with_heads %.0f without_heads %.0f%n",
