@@ -36,15 +36,18 @@ final class BallotTuning {
   private static final long SMALL_BATCH_HOLD_MS_PER_NODE = 2;
   private static final long MAX_HOLD_MS = 1_500;
 
+  /** A longer hold would delay the escalation of ballots that a leader omits. */
+ private static final long MAX_OPEN_HOLD_MS = 400;
+
   private BallotTuning() {}
 
   /**
    * Small batches mean a low rate, at which each further record costs a decision's disk budget 125
    * bytes and a block. A large cluster therefore waits longer for its slow members.
    */
-  static long getHoldMs(int nodeCount, int batchSize) {
+  static long getHoldMs(int nodeCount, int batchSize, boolean hasOpenBallot) {
     return batchSize > MAX_SMALL_BATCH_SIZE
         ? HOLD_MS
-        : Math.min(MAX_HOLD_MS, HOLD_MS + SMALL_BATCH_HOLD_MS_PER_NODE * nodeCount);
+        : Math.min(hasOpenBallot ? MAX_OPEN_HOLD_MS : MAX_HOLD_MS, HOLD_MS + SMALL_BATCH_HOLD_MS_PER_NODE * nodeCount);
   }
 }

@@ -71,6 +71,7 @@ final class PooledBatch {
     long totalWeight = context.epoch.snapshot().totalWeight();
     boolean isComplete = true;
     boolean isDeciding = false;
+ boolean hasOpenBallot = false;
     for (int position = 0; position < batch.size() && !isDeciding; position++) {
       if (yesWeights[position] + dissentWeights[position] > 0) {
         long yesWeight = yesWeights[position] + batch.getRecordedWeight(position, Choice.YES);
@@ -79,7 +80,8 @@ final class PooledBatch {
                 + batch.getRecordedWeight(position, Choice.NO)
                 + batch.getRecordedWeight(position, Choice.ABSTAIN);
         isComplete &= yesWeight + dissentWeight >= totalWeight;
-        long requiredWeight =
+        hasOpenBallot |= !batch.isDecided(position);
+ long requiredWeight =
             batch.isDecided(position) ? -1 : batch.getRequiredWeight(position, context.epoch);
         isDeciding =
             requiredWeight >= 0
@@ -89,7 +91,7 @@ final class PooledBatch {
     if (isDeciding || isComplete) {
       return isDeciding ? ReplicaContext.NEVER_MS - batch.openingHeader().height() : createdMs;
     }
-    long holdMs = BallotTuning.getHoldMs(context.getNodeCount(), batch.size());
+    long holdMs = BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), hasOpenBallot);
     long untilDeadlineMs = batch.getFirstDeadlineMs() - context.replica.host().getWallTimeMs();
     return Math.min(
         createdMs + holdMs,
