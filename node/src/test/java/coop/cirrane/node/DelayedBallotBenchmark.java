@@ -1,5 +1,8 @@
 package coop.cirrane.node;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.BallotSet;
@@ -36,8 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+
 /**
  * Measures the thread CPU time that a follower on real storage spends per block while 600 nodes
  * answer 3,000 proposals a second late, and the time to build and verify the receipts. Signatures
@@ -81,7 +83,11 @@ class DelayedBallotBenchmark {
           followBlock(follower, built.block().encode(), leader.store().findLatestHead());
           serveReceipts(follower.getArchive(), verifier, built);
         }
-        System.out.println("round " + round + ", per block: " + Maps.transformValues(totals, total -> total / BLOCKS_PER_ROUND));
+        System.out.println(
+            "round "
+                + round
+                + ", per block: "
+                + Maps.transformValues(totals, total -> total / BLOCKS_PER_ROUND));
       }
     }
   }
@@ -92,14 +98,18 @@ class DelayedBallotBenchmark {
     ExecutedBlock built =
         chain.commitBlock(
             builder -> {
-              for (int node = (int) (height % BLOCKS_PER_SET); node < NODE_COUNT; node += BLOCKS_PER_SET) {
+              for (int node = (int) (height % BLOCKS_PER_SET);
+                  node < NODE_COUNT;
+                  node += BLOCKS_PER_SET) {
                 Map<Digest, String> leaves = takeAnswers(node, height);
                 assertTrue(leaves.isEmpty() || builder.addBallotSet(chain.signSet(node, leaves)));
               }
               for (int count = 0; count < BATCH_SIZE; count++) {
                 String value = '"' + "v".repeat(random.nextInt(64, 400)) + '"';
                 assertTrue(
-                    builder.addProposal(chain.createProposal(ProposalType.DISPATCH_RULE, "key-" + random.nextInt(100_000), value)));
+                    builder.addProposal(
+                        chain.createProposal(
+                            ProposalType.DISPATCH_RULE, "key-" + random.nextInt(100_000), value)));
               }
             });
     pending.add(new PendingAnswers(built.block().hash(), height, drawDelays()));
@@ -113,7 +123,8 @@ class DelayedBallotBenchmark {
     for (int position = 0; position < BATCH_SIZE; position++) {
       boolean isLate = random.nextInt(10) < 3;
       for (byte[] nodeDelays : delays) {
-        nodeDelays[position] = (byte) (isLate ? random.nextInt(1_000, 5_000) / BLOCK_INTERVAL_MS : 2);
+        nodeDelays[position] =
+            (byte) (isLate ? random.nextInt(1_000, 5_000) / BLOCK_INTERVAL_MS : 2);
       }
     }
     return delays;
@@ -125,7 +136,8 @@ class DelayedBallotBenchmark {
       char[] choices = new char[BATCH_SIZE];
       for (int position = 0; position < BATCH_SIZE; position++) {
         long age = height - answers.height - answers.delaysByNode[nodeIndex][position];
-        choices[position] = age < 0 || age >= BLOCKS_PER_SET ? '-' : random.nextInt(20) == 0 ? 'n' : 'y';
+        choices[position] =
+            age < 0 || age >= BLOCKS_PER_SET ? '-' : random.nextInt(20) == 0 ? 'n' : 'y';
       }
       String text = new String(choices);
       if (text.contains("y") || text.contains("n")) {
@@ -135,25 +147,45 @@ class DelayedBallotBenchmark {
     return leaves;
   }
 
-  private void followBlock(LedgerStorage storage, byte[] bytes, Optional<Head> head) throws Exception {
+  private void followBlock(LedgerStorage storage, byte[] bytes, Optional<Head> head)
+      throws Exception {
     Ledger ledger = storage.getLedger();
     Block block = ByteReader.decode(bytes, Block::read);
     BlockBody body = measure("decode_us", block::getBody);
     Epoch epoch = ledger.getFinalizedState().epoch();
-    measure("hash_us", () -> body.ballotSets().stream().map(set -> BallotSet.toSignedBytes(epoch.id(), set.leaves())).toList());
-    ExecutedBlock executed = measure("execute_us", () -> ledger.execute(ledger.getFinalizedState(), block));
+    measure(
+        "hash_us",
+        () ->
+            body.ballotSets().stream()
+                .map(set -> BallotSet.toSignedBytes(epoch.id(), set.leaves()))
+                .toList());
+    ExecutedBlock executed =
+        measure("execute_us", () -> ledger.execute(ledger.getFinalizedState(), block));
     measure("commit_us", Executors.callable(() -> ledger.commit(executed, head), true));
-    totals.merge("leaves", body.ballotSets().stream().mapToLong(set -> set.leaves().size()).sum(), Long::sum);
-    totals.merge("set_bytes", (long) BlockBody.ofBallotSets(body.ballotSets(), List.of()).encode().length, Long::sum);
+    totals.merge(
+        "leaves",
+        body.ballotSets().stream().mapToLong(set -> set.leaves().size()).sum(),
+        Long::sum);
+    totals.merge(
+        "set_bytes",
+        (long) BlockBody.ofBallotSets(body.ballotSets(), List.of()).encode().length,
+        Long::sum);
   }
 
-  private void serveReceipts(LedgerArchive archive, ReceiptVerifier verifier, ExecutedBlock block) throws Exception {
+  private void serveReceipts(LedgerArchive archive, ReceiptVerifier verifier, ExecutedBlock block)
+      throws Exception {
     List<Long> indexes =
-        block.entries().stream().map(Entry::index).filter(_ -> random.nextInt(DECISIONS_PER_RECEIPT) == 0).toList();
+        block.entries().stream()
+            .map(Entry::index)
+            .filter(_ -> random.nextInt(DECISIONS_PER_RECEIPT) == 0)
+            .toList();
     if (!indexes.isEmpty()) {
       Head head = archive.findLatestHead().orElseThrow();
       byte[] bytes = measure("bundle_us", () -> archive.createBundle(indexes, head, 0).encode());
-      assertEquals(indexes.size(), measure("verify_us", () -> verifier.verify(ByteReader.decode(bytes, ReceiptBundle::read))).size());
+      assertEquals(
+          indexes.size(),
+          measure("verify_us", () -> verifier.verify(ByteReader.decode(bytes, ReceiptBundle::read)))
+              .size());
       totals.merge("receipts", (long) indexes.size(), Long::sum);
       totals.merge("bundle_bytes", (long) bytes.length, Long::sum);
     }

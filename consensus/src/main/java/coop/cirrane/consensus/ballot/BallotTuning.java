@@ -37,7 +37,7 @@ final class BallotTuning {
   private static final long MAX_HOLD_MS = 1_500;
 
   /** A longer hold would delay the escalation of ballots that a leader omits. */
- private static final long MAX_OPEN_HOLD_MS = 400;
+  private static final long MAX_OPEN_HOLD_MS = 400;
 
   private BallotTuning() {}
 
@@ -48,6 +48,8 @@ final class BallotTuning {
   static long getHoldMs(int nodeCount, int batchSize, boolean hasOpenBallot) {
     return batchSize > MAX_SMALL_BATCH_SIZE
         ? HOLD_MS
-        : Math.min(hasOpenBallot ? MAX_OPEN_HOLD_MS : MAX_HOLD_MS, HOLD_MS + SMALL_BATCH_HOLD_MS_PER_NODE * nodeCount);
+        : Math.min(
+            hasOpenBallot ? MAX_OPEN_HOLD_MS : MAX_HOLD_MS,
+            HOLD_MS + SMALL_BATCH_HOLD_MS_PER_NODE * nodeCount);
   }
 }

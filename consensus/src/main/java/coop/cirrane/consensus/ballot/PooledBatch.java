@@ -71,7 +71,7 @@ final class PooledBatch {
     long totalWeight = context.epoch.snapshot().totalWeight();
     boolean isComplete = true;
     boolean isDeciding = false;
- boolean hasOpenBallot = false;
+    boolean hasOpenBallot = false;
     for (int position = 0; position < batch.size() && !isDeciding; position++) {
       if (yesWeights[position] + dissentWeights[position] > 0) {
         long yesWeight = yesWeights[position] + batch.getRecordedWeight(position, Choice.YES);
@@ -81,7 +81,7 @@ final class PooledBatch {
                 + batch.getRecordedWeight(position, Choice.ABSTAIN);
         isComplete &= yesWeight + dissentWeight >= totalWeight;
         hasOpenBallot |= !batch.isDecided(position);
- long requiredWeight =
+        long requiredWeight =
             batch.isDecided(position) ? -1 : batch.getRequiredWeight(position, context.epoch);
         isDeciding =
             requiredWeight >= 0

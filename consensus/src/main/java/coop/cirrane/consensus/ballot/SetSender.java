@@ -177,7 +177,8 @@ final class SetSender {
     Batch batch = tip.findBatch(leaf.openingHash()).orElse(null);
     return batch != null
         && overdueMs
-            >= BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), true) - BallotTuning.HOLD_MS
+            >= BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), true)
+                - BallotTuning.HOLD_MS
         && batch.hasOpenBallot(
             leaf.choices()
                 .toVector(batch.size())

@@ -140,47 +140,68 @@ public final class SparseChoices implements Encodable {
   }
 
   public void forEachBallot(BallotConsumer consumer) {
+    for (int ballot : listBallots()) {
+      consumer.accept(ballot >> 2, CHOICES[ballot & 3]);
+    }
+  }
+
+  /** Returns 4 * position + the choice's ordinal for each ballot, in order. */
+  public int[] listBallots() {
+    int[] ballots = new int[ballotCount];
     ByteReader reader = new ByteReader(encoding);
-    int gapCount = reader.readCount(Limits.MAX_BATCH_SIZE);
-    if (gapCount == 0) {
+    if (reader.readCount(Limits.MAX_BATCH_SIZE) == 0) {
       int firstPosition = reader.readCount(Limits.MAX_BATCH_SIZE);
-      int span = reader.readCount(Limits.MAX_BATCH_SIZE);
-      for (int index = 0; index < span; index++) {
-        Choice choice = getPacked(reader.getOffset(), index);
-        if (choice != Choice.BLANK) {
-          consumer.accept(firstPosition + index, choice);
-        }
+      reader.readCount(Limits.MAX_BATCH_SIZE);
+      // A blank is overwritten by the next position, and the range ends with a ballot.
+      for (int index = 0, count = 0, offset = reader.getOffset(); count < ballots.length; index++) {
+        int choice = (encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3;
+        ballots[count] = 4 * (firstPosition + index) + choice;
+        count += (choice | choice >> 1) & 1;
       }
+      return ballots;
     }
-    for (int index = 0, position = -1; index < gapCount; index++) {
-      int item = reader.readCount(4 * Limits.MAX_BATCH_SIZE);
-      position += item / 4 + 1;
-      consumer.accept(position, CHOICES[item % 4]);
+    for (int index = 0, offset = reader.getOffset(), next = 0; index < ballots.length; index++) {
+      int item = encoding[offset++];
+      if (item < 0) { // A valid item has at most two bytes.
+        item = (item & 0x7f) | encoding[offset++] << 7;
+      }
+      ballots[index] = 4 * next + item;
+      next += (item >> 2) + 1;
     }
+    return ballots;
   }
 
   private Choice getPacked(int offset, int index) {
     return CHOICES[(encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3];
   }
 
+  /** Returns a mask that has at least the bit of each position, modulo 64. */
+  public long foldPositions() {
+    if (encoding[0] == 0) {
+      return -1;
+    }
+    long mask = 0;
+    for (int ballot : listBallots()) {
+      mask |= 1L << (ballot >> 2);
+    }
+    return mask;
+  }
+
   public BitSet listPositions() {
     BitSet positions = new BitSet(endPosition);
-    forEachBallot((position, _) -> positions.set(position));
+    for (int ballot : listBallots()) {
+      positions.set(ballot >> 2);
+    }
     return positions;
   }
 
   /** Returns the number of these ballots at positions that are blank in {@code earlier}. */
   public int countNewBallots(ChoiceVector earlier) {
-    int[] count = {0};
-    forEachBallot((position, _) -> count[0] += earlier.get(position) == Choice.BLANK ? 1 : 0);
-    return count[0];
-  }
-
-  /** Returns {@code earlier} with its blank positions filled from these ballots. */
-  public ChoiceVector fillBlanksOf(ChoiceVector earlier) {
-    ChoiceVector.Builder builder = new ChoiceVector.Builder(earlier);
-    forEachBallot(builder::set);
-    return builder.build();
+    int count = 0;
+    for (int ballot : listBallots()) {
+      count += earlier.get(ballot >> 2) == Choice.BLANK ? 1 : 0;
+    }
+    return count;
   }
 
   /** Requires that {@code size} is at least {@link #getEndPosition}. */

@@ -1,9 +1,7 @@
 package coop.cirrane.ledger.archive;
 
-import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.SparseChoices;
@@ -69,16 +67,20 @@ public final class BallotCollector {
         batch.records().forEach(this::addRecord);
       }
     }
-    for (int setIndex = 0; setIndex < block.sets.size(); setIndex++) {
-      BallotSet set = block.sets.get(setIndex);
+    int tableIndex = block.findTableIndex(openingHash);
+    long positionMask = BlockBallots.foldPositions(positions);
+    for (BlockBallots.PackedSet set : block.sets) {
+      int signerIndex = set.attestation.signerIndex();
       int leafIndex =
-          missingPositions[set.signerIndex()].isEmpty() ? -1 : set.findLeafIndex(openingHash);
-      BallotLeaf leaf = leafIndex < 0 ? null : set.leaves().get(leafIndex);
-      if (leaf != null
-          && leaf.fitsBatchSize(batchSize)
-          && fillPositions(set.signerIndex(), leaf.choices().listPositions())) {
-        LeafProof proof = block.proveLeaf(setIndex, leafIndex);
-        addProof(proof, leaf.choices().getByteCount() + Digest.LENGTH * proof.setPath().size());
+          tableIndex < 0 || missingPositions[signerIndex].isEmpty()
+              ? -1
+              : set.findLeafIndex(tableIndex, positionMask);
+      SparseChoices choices = leafIndex < 0 ? null : set.getChoices(leafIndex);
+      if (choices != null
+          && choices.getEndPosition() <= batchSize
+          && fillPositions(signerIndex, choices.listPositions())) {
+        LeafProof proof = set.proveLeaf(leafIndex, choices);
+        addProof(proof, choices.getByteCount() + Digest.LENGTH * proof.setPath().size());
       }
     }
     heights.addAll(Collections.nCopies(proofs.size() - heights.size(), height));

@@ -55,7 +55,9 @@ final class BatchUpdate {
       if (record.choices().fillsBlankOf(recorded)) {
         added.signers().set(nodeIndex);
         if (!recorded.equals(previous)) {
-          markPositions(SparseChoices.of(record.choices().subtract(recorded)));
+          added
+              .positions()
+              .or(SparseChoices.of(record.choices().subtract(recorded)).listPositions());
         }
         previous = recorded;
       }
@@ -72,8 +74,7 @@ final class BatchUpdate {
   void addBallots(int nodeIndex, SparseChoices newChoices) {
     copyTally();
     added.signers().set(nodeIndex);
-    markPositions(newChoices);
-    tally.addBallots(nodeIndex, newChoices);
+    tally.addBallots(nodeIndex, newChoices, added.positions());
     TallyRows.writeBallots(row, nodeIndex, newChoices);
   }
 
@@ -81,10 +82,6 @@ final class BatchUpdate {
     if (!hasBallots()) {
       tally = new Tally(tally);
     }
-  }
-
-  private void markPositions(SparseChoices choices) {
-    choices.forEachBallot((position, _) -> added.positions().set(position));
   }
 
   /** Writes this block's ballots to the state, and returns the batch with its new row count. */

@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The recorded choices of one batch by node, and their weights by position. */
 public final class Tally {
+  private static final Choice[] CHOICES = Choice.values();
+
   private final Snapshot snapshot;
   private final ChoiceVector blank;
   private final ChoiceVector[] choicesByNode;
@@ -69,17 +72,19 @@ public final class Tally {
     addSheet(listSigners(record), record.choices());
   }
 
-  /** Counts the ballots of one node at the positions that it has left blank. */
-  public void addBallots(int nodeIndex, SparseChoices choices) {
+  /** Counts the ballots of one node at the positions that it has left blank, and marks those. */
+  public void addBallots(int nodeIndex, SparseChoices choices, BitSet newPositions) {
     ChoiceVector recorded = choicesByNode[nodeIndex];
+    ChoiceVector.Builder merged = new ChoiceVector.Builder(recorded);
     int weight = snapshot.getWeight(nodeIndex);
-    choices.forEachBallot(
-        (position, choice) -> {
-          if (recorded.get(position) == Choice.BLANK) {
-            weights[4 * position + choice.ordinal()] += weight;
-          }
-        });
-    choicesByNode[nodeIndex] = choices.fillBlanksOf(recorded);
+    for (int ballot : choices.listBallots()) {
+      if (recorded.get(ballot >> 2) == Choice.BLANK) {
+        weights[ballot] += weight;
+        merged.set(ballot >> 2, CHOICES[ballot & 3]);
+        newPositions.set(ballot >> 2);
+      }
+    }
+    choicesByNode[nodeIndex] = merged.build();
     vectorCount++;
   }
 

@@ -7,6 +7,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
+import java.util.BitSet;
 
 /**
  * The state rows from which a tally is rebuilt. A version 1 row lists signed records. A later row
@@ -49,10 +50,11 @@ public final class TallyRows {
           .readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BallotRecord::read)
           .forEach(tally::addRecord);
     }
+    BitSet positions = new BitSet();
     while (reader.hasRemaining()) {
       int nodeIndex = reader.readCount(Limits.MAX_NODE_COUNT) - 1;
       if (nodeIndex >= 0) {
-        tally.addBallots(nodeIndex, SparseChoices.read(reader));
+        tally.addBallots(nodeIndex, SparseChoices.read(reader), positions);
       } else {
         int[] signers = NodeSet.read(reader).stream().toArray();
         tally.addSheet(signers, SparseChoices.read(reader).toVector(tally.getBatchSize()));

@@ -1,30 +1,18 @@
 package coop.cirrane.node.storage;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.BlockBallots;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 
 /** Reads the signed ballots at given positions of a batch, from the blocks that added one. */
 final class BallotReader {
-  /** Covers the five seconds over which a proposal's ballots arrive at the peak. */
-  private static final int MAX_CACHED_BYTES = 32 << 20;
 
   private final DiskLedgerStore store;
-  private final Cache<Long, BlockBallots> ballotsByHeight =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_CACHED_BYTES)
-          .expireAfterWrite(Duration.ofSeconds(10))
-          .<Long, BlockBallots>weigher((_, ballots) -> ballots.estimateByteCount())
-          .build();
 
   BallotReader(DiskLedgerStore store) {
     this.store = store;
@@ -71,11 +59,8 @@ final class BallotReader {
   }
 
   private BlockBallots getBallots(long height) {
-    BlockBallots ballots = ballotsByHeight.getIfPresent(height);
-    if (ballots == null) {
-      ballots = new BlockBallots(new EntryReader(store).getBlock(height).block().getBody());
-      ballotsByHeight.put(height, ballots);
-    }
-    return ballots;
+    return store
+        .getBallots()
+        .getBallots(height, () -> new EntryReader(store).getBlock(height).block());
   }
 }

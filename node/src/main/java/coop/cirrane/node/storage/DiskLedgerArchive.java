@@ -17,6 +17,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -27,6 +28,7 @@ import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,26 +40,40 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
 final class DiskLedgerArchive implements LedgerArchive {
-  private static final int MAX_CACHED_BATCH_COUNT = 8;
-  private static final int MAX_CACHED_AGE_BLOCKS = 64;
+  /** Holds the batches whose proposals are being decided, over five seconds at the peak. */
+  private static final int MAX_CACHED_BATCH_BYTES = 16 << 20;
+
+  private static final int OBJECT_BYTES_PER_PROPOSAL = 440;
+  private static final long MAX_CACHED_AGE_MS = 6_500;
   private static final long MAX_BUNDLE_BALLOT_BYTES = 4 << 20;
 
   private final DiskLedgerStore store;
   private final Ledger ledger;
   private final BallotReader ballotReader;
 
-  /** Lets the bundles that follow one commit share the batch's tree. */
+  /** Lets the bundles of one batch share its proposals and its tree. */
   private final Cache<Digest, BatchProofs> recentBatches =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_BATCH_COUNT).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BATCH_BYTES)
+          .expireAfterAccess(Duration.ofSeconds(2))
+          .<Digest, BatchProofs>weigher(
+              (_, batch) ->
+                  batch.proposals().stream()
+                      .mapToInt(signed -> OBJECT_BYTES_PER_PROPOSAL + signed.proposal().byteCount())
+                      .sum())
+          .build();
 
   /** A carried batch has decisions in several epochs, each with its own ballots. */
   private record GroupKey(Digest openingHash, long epoch) {}
 
-  private record BatchProofs(ArchivedBlock opening, MerkleTree tree) {}
+  private record BatchProofs(
+      BlockHeader opening, List<SignedProposal> proposals, MerkleTree tree) {}
 
   DiskLedgerArchive(DiskLedgerStore store, Ledger ledger) {
     this.store = store;
@@ -292,19 +308,19 @@ final class DiskLedgerArchive implements LedgerArchive {
         lastHeightsByPosition.put(position, reader.getBlockOfEntry(entry.index()).height());
         items.add(
             new ReceiptBundle.Item(
-                batch.opening().getProposal(position),
+                batch.proposals().get(position),
                 batch.tree().proveInclusion(position),
                 entry,
                 reader.proveInclusion(entry.index(), header.ledgerSize())));
       }
       BallotCollector ballots =
           ballotReader.collectBallots(
-              batch.opening().header(),
+              batch.opening(),
               getSnapshot(group.getKey().epoch()),
               lastHeightsByPosition,
               freeByteCount);
       freeByteCount -= ballots.getByteCount();
-      groups.add(new ReceiptBundle.Group(batch.opening().header(), ballots.getProofs(), items));
+      groups.add(new ReceiptBundle.Group(batch.opening(), ballots.getProofs(), items));
     }
     return new ReceiptBundle(readTransitions(firstEpoch, header.epoch()), head, groups);
   }
@@ -313,9 +329,16 @@ final class DiskLedgerArchive implements LedgerArchive {
     BatchProofs batch = recentBatches.getIfPresent(openingHash);
     if (batch == null) {
       ArchivedBlock opening = reader.getOpeningBlock(openingHash);
-      batch = new BatchProofs(opening, opening.buildBatchTree());
+      batch =
+          new BatchProofs(
+              opening.header(),
+              IntStream.range(0, opening.header().batchSize())
+                  .mapToObj(opening::getProposal)
+                  .toList(),
+              opening.buildBatchTree());
       // Each young collection copies the cached blocks, and an old batch is rarely read twice.
-      if (store.getManifest().tip().height() - opening.height() < MAX_CACHED_AGE_BLOCKS) {
+      if (opening.header().timestampMs()
+          >= ledger.getFinalizedState().timestampMs() - MAX_CACHED_AGE_MS) {
         recentBatches.put(openingHash, batch);
       }
     }

@@ -43,6 +43,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final StateReader state;
   private final StateReader index;
   private final BlockCache blocks;
+  private final BallotCache ballots = new BallotCache();
   private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
   private final BlockIndexer tipIndexer = new BlockIndexer();
   private final BlockIndexer backfillIndexer = new BlockIndexer();
@@ -104,6 +105,7 @@ public final class DiskLedgerStore implements LedgerStore {
       appendRecord(tipAppender, archived);
     }
     blocks.addRecent(archived);
+    ballots.addAppendedBlock(archived.block());
     merkleNodes.putAll(executed.merkleNodes());
     write(
         executed.stateChanges(),
@@ -365,6 +367,10 @@ public final class DiskLedgerStore implements LedgerStore {
 
   BlockCache getBlocks() {
     return blocks;
+  }
+
+  BallotCache getBallots() {
+    return ballots;
   }
 
   MerkleNodeCache getMerkleNodes() {

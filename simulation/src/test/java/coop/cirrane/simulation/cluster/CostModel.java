@@ -21,13 +21,16 @@ public record CostModel(
     long ed25519SignNs,
     long ed25519VerifyNs,
     long proposalNs,
-    long ballotRecordNs, long leafHashNs, long leafNs,
+    long ballotRecordNs,
+    long leafHashNs,
+    long leafNs,
     long syncLatencyUs) {
   /** Computation takes no time. */
-  public static final CostModel FREE = new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
+  public static final CostModel FREE =
+      new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
 
   public static final CostModel ONE_CORE =
       new CostModel(
-          35_000, 20_000, 5, 210_000, 1_400_000, 600_000, 2_000, 1_400, 11_000, 43_000, 30_000, 10, 400, 900,
-          2_000);
+          35_000, 20_000, 5, 210_000, 1_400_000, 600_000, 2_000, 1_400, 11_000, 43_000, 30_000, 10,
+          310, 1_100, 2_000);
 }

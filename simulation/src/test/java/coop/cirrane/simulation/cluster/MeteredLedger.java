@@ -63,7 +63,10 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   public boolean verifySignatures(Epoch epoch, Block block) {
     boolean isValid = ledger.verifySignatures(epoch, block);
     if (isValid) {
-      block.getBody().ballotSets().forEach(set -> processor.charge(costs.leafHashNs() * set.leaves().size()));
+      block
+          .getBody()
+          .ballotSets()
+          .forEach(set -> processor.charge(costs.leafHashNs() * set.leaves().size()));
     }
     return isValid;
   }

@@ -36,8 +36,10 @@ final class SimulatedPolicy implements BallotPolicy {
 
   @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    if (pattern.equals(VotePattern.EXTERNAL)) { return castChoices; }
- ChoiceVector.Builder choices = new ChoiceVector.Builder(castChoices);
+    if (pattern.equals(VotePattern.EXTERNAL)) {
+      return castChoices;
+    }
+    ChoiceVector.Builder choices = new ChoiceVector.Builder(castChoices);
     for (int position = 0; position < batch.size(); position++) {
       if (castChoices.get(position) == Choice.BLANK) {
         SignedProposal proposal = batch.proposals().get(position);

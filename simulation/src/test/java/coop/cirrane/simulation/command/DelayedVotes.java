@@ -20,10 +20,12 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+
 /**
  * The webhooks of the {@code delayed} pattern. A node asks when it commits a batch, and gets the
- * answer after a lognormal time. A member votes no with probability 0.05, and members with 5% of the
- * weight never answer. For 30% of the proposals each member answers 1 to 5 s later, by its own draw.
+ * answer after a lognormal time. A member votes no with probability 0.05, and members with 5% of
+ * the weight never answer. For 30% of the proposals each member answers 1 to 5 s later, by its own
+ * draw.
  */
 final class DelayedVotes {
   static final long SHORT_LIFETIME_MS = 10_000;
@@ -80,7 +82,10 @@ final class DelayedVotes {
     long remainingWeight = snapshot.totalWeight() / 20;
     for (int member = Ints.max(memberIndexes); member >= 0; member--) {
       int memberIndex = member;
-      int[] nodes = IntStream.range(0, memberIndexes.length).filter(node -> memberIndexes[node] == memberIndex).toArray();
+      int[] nodes =
+          IntStream.range(0, memberIndexes.length)
+              .filter(node -> memberIndexes[node] == memberIndex)
+              .toArray();
       long weight = Arrays.stream(nodes).mapToLong(snapshot::getWeight).sum();
       if (weight <= remainingWeight) {
         remainingWeight -= weight;
@@ -88,16 +93,22 @@ final class DelayedVotes {
       }
     }
     cluster.getNodes().forEach(_ -> answersByNode.add(new HashMap<>()));
-    cluster.addCommitListener((node, block, _) -> block.openedBatch().ifPresent(batch -> askWebhook(node, batch)));
+    cluster.addCommitListener(
+        (node, block, _) -> block.openedBatch().ifPresent(batch -> askWebhook(node, batch)));
   }
 
   static Kind drawKind(SplittableRandom random) {
     int draw = random.nextInt(100);
-    return draw < 30 ? Kind.LATE : draw < 35 ? Kind.HINGED : draw < 38 ? Kind.EXPIRING : Kind.PROMPT;
+    return draw < 30
+        ? Kind.LATE
+        : draw < 35 ? Kind.HINGED : draw < 38 ? Kind.EXPIRING : Kind.PROMPT;
   }
 
   void addProposal(SignedProposal signed, Kind kind) {
-    polls.put(signed.id(), new Poll(kind, Epoch.createFirst(cluster.getGenesis()).getRequiredWeight(signed.proposal())));
+    polls.put(
+        signed.id(),
+        new Poll(
+            kind, Epoch.createFirst(cluster.getGenesis()).getRequiredWeight(signed.proposal())));
   }
 
   /** Returns the time of the answer with which the answers so far decided the proposal. */
@@ -119,8 +130,10 @@ final class DelayedVotes {
       if (poll == null || !isAnswering(poll, nodeIndex)) {
         continue;
       }
-      SplittableRandom random = new SplittableRandom(signed.id().word0() + memberIndexes[nodeIndex]);
-      boolean isNo = random.nextInt(20) == 0 && poll.kind != Kind.HINGED && poll.kind != Kind.EXPIRING;
+      SplittableRandom random =
+          new SplittableRandom(signed.id().word0() + memberIndexes[nodeIndex]);
+      boolean isNo =
+          random.nextInt(20) == 0 && poll.kind != Kind.HINGED && poll.kind != Kind.EXPIRING;
       long extraMs =
           switch (poll.kind) {
             case LATE -> random.nextLong(1_000, MAX_EXTRA_DELAY_MS);
@@ -130,13 +143,19 @@ final class DelayedVotes {
       scheduleAnswer(
           node,
           (long) requestDelayMs + extraMs,
-          new DeferredChoice(signed.id(), batch.openingHash(), position, signed.proposal().deadlineMs(), isNo ? Choice.NO : Choice.YES));
+          new DeferredChoice(
+              signed.id(),
+              batch.openingHash(),
+              position,
+              signed.proposal().deadlineMs(),
+              isNo ? Choice.NO : Choice.YES));
     }
   }
 
   private boolean isAnswering(Poll poll, int nodeIndex) {
     return switch (poll.kind) {
-      case HINGED -> getHinge(poll).supporters.get(nodeIndex) || getHinge(poll).lightNodeIndex == nodeIndex;
+      case HINGED ->
+          getHinge(poll).supporters.get(nodeIndex) || getHinge(poll).lightNodeIndex == nodeIndex;
       case EXPIRING -> memberIndexes[nodeIndex] % 3 == 0;
       default -> true;
     };
@@ -174,7 +193,9 @@ final class DelayedVotes {
         .computeIfAbsent(
             timeMs,
             _ -> {
-              cluster.getEvents().schedule(timeMs - nowMs, () -> deliverAnswers(node, answers.remove(timeMs)));
+              cluster
+                  .getEvents()
+                  .schedule(timeMs - nowMs, () -> deliverAnswers(node, answers.remove(timeMs)));
               return new ArrayList<>();
             })
         .add(choice);
@@ -187,7 +208,8 @@ final class DelayedVotes {
       poll.yesWeight += choice.choice() == Choice.YES ? weight : 0;
       poll.noWeight += choice.choice() == Choice.NO ? weight : 0;
       if (poll.decidedUs < 0
-          && (poll.yesWeight >= poll.requiredWeight || snapshot.totalWeight() - poll.noWeight < poll.requiredWeight)) {
+          && (poll.yesWeight >= poll.requiredWeight
+              || snapshot.totalWeight() - poll.noWeight < poll.requiredWeight)) {
         poll.decidedUs = cluster.getEvents().getTimeUs();
       }
     }

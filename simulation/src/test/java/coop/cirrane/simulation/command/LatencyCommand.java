@@ -1,8 +1,5 @@
 package coop.cirrane.simulation.command;
 
-import coop.cirrane.simulation.cluster.SimulatedClient;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -22,6 +19,7 @@ import coop.cirrane.simulation.byzantine.CombinedBehavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.EventQueue;
+import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.Slowdowns;
@@ -36,10 +34,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -54,7 +54,7 @@ final class LatencyCommand implements Callable<Integer> {
   private static final long FAILOVER_MS = 500;
   private static final long START_DELAY_MS = 3_000;
   private static final int FLOOD_NODE_COUNT = 4;
- private static final long LIFETIME_MS = 60_000;
+  private static final long LIFETIME_MS = 60_000;
 
   @Parameters(
       paramLabel = "WEIGHTS_CSV",
@@ -117,9 +117,11 @@ final class LatencyCommand implements Callable<Integer> {
 
   private enum Votes {
     UNANIMOUS,
-    BLOCS, INDEPENDENT,
- /** Latency counts from the deciding answer, for the answers after the first 5 s of load. */
- DELAYED }
+    BLOCS,
+    INDEPENDENT,
+    /** Latency counts from the deciding answer, for the answers after the first 5 s of load. */
+    DELAYED
+  }
 
   private enum Fault {
     NONE,
@@ -162,7 +164,7 @@ final class LatencyCommand implements Callable<Integer> {
     cluster.addCommitListener(
         (node, block, head) -> onCommitted(cluster, node, block, head.isPresent()));
     long initialHeight = cluster.getActiveNodes().getFirst().getHeadHeight();
- List<SimulatedNode> nodes = cluster.getNodes();
+    List<SimulatedNode> nodes = cluster.getNodes();
     long[] initialBusyNs = nodes.stream().mapToLong(SimulatedNode::getBusyTimeNs).toArray();
     long[] initialByteCounts = nodes.stream().mapToLong(SimulatedNode::getSentByteCount).toArray();
     StorageReport storageReport = new StorageReport(cluster);
@@ -234,7 +236,7 @@ final class LatencyCommand implements Callable<Integer> {
                   case UNANIMOUS -> VotePattern.UNANIMOUS;
                   case BLOCS -> VotePattern.BLOCS;
                   case INDEPENDENT -> VotePattern.INDEPENDENT;
- case DELAYED -> VotePattern.EXTERNAL;
+                  case DELAYED -> VotePattern.EXTERNAL;
                 });
     List<Integer> weights = rows.stream().map(row -> Integer.parseInt(row[2])).toList();
     double remainingWeight =
@@ -313,8 +315,11 @@ final class LatencyCommand implements Callable<Integer> {
 
   private void openBacklog(SimulatedCluster cluster) {
     for (int index = 0; index < backlogCount; index++) {
-      SignedProposal proposal = createProposal(cluster, ProposalType.DISPATCH_RULE, false, 60 * LIFETIME_MS);
-      cluster.getNode(index % cluster.getNodes().size()).execute(replica -> replica.submitProposal(proposal));
+      SignedProposal proposal =
+          createProposal(cluster, ProposalType.DISPATCH_RULE, false, 60 * LIFETIME_MS);
+      cluster
+          .getNode(index % cluster.getNodes().size())
+          .execute(replica -> replica.submitProposal(proposal));
       if (index % 50 == 49) {
         cluster.advanceTime(Duration.ofMillis(10));
       }
@@ -325,7 +330,8 @@ final class LatencyCommand implements Callable<Integer> {
     SimulatedNode node = cluster.getNodes().getLast();
     int weight = cluster.getGenesis().snapshot().getWeight(node.getIndex());
     SignedProposal proposal =
-        new SimulatedClient(cluster).submitWeightChange(node, weight + 1, Duration.ofMillis(LIFETIME_MS));
+        new SimulatedClient(cluster)
+            .submitWeightChange(node, weight + 1, Duration.ofMillis(LIFETIME_MS));
     if (delayedVotes != null) {
       delayedVotes.addProposal(proposal, DelayedVotes.Kind.PROMPT);
     }
@@ -359,13 +365,20 @@ final class LatencyCommand implements Callable<Integer> {
           floodNode.execute(replica -> replica.submitProposal(flood));
         }
       }
-      DelayedVotes.Kind kind = delayedVotes == null ? DelayedVotes.Kind.PROMPT : DelayedVotes.drawKind(random);
+      DelayedVotes.Kind kind =
+          delayedVotes == null ? DelayedVotes.Kind.PROMPT : DelayedVotes.drawKind(random);
       SignedProposal proposal =
-          createProposal(cluster, type, false, kind == DelayedVotes.Kind.EXPIRING ? DelayedVotes.SHORT_LIFETIME_MS : LIFETIME_MS);
+          createProposal(
+              cluster,
+              type,
+              false,
+              kind == DelayedVotes.Kind.EXPIRING ? DelayedVotes.SHORT_LIFETIME_MS : LIFETIME_MS);
       if (delayedVotes != null) {
         delayedVotes.addProposal(proposal, kind);
       }
-      pendingRequests.put(proposal.id(), new Request(entryNode, type, events.getTimeUs(), proposal.proposal().deadlineMs()));
+      pendingRequests.put(
+          proposal.id(),
+          new Request(entryNode, type, events.getTimeUs(), proposal.proposal().deadlineMs()));
       entryNode.execute(replica -> replica.submitProposal(proposal));
       events.schedule(
           FAILOVER_MS,
@@ -415,7 +428,9 @@ final class LatencyCommand implements Callable<Integer> {
     }
     OptionalLong decidingUs = delayedVotes.findDecidingTimeUs(proposalId);
     if (cluster.getWallTimeMs() > request.deadlineMs()) {
-      addSample(decidingUs.isEmpty() ? "expiry" : "expired_despite_answers", cluster.getWallTimeMs() - request.deadlineMs());
+      addSample(
+          decidingUs.isEmpty() ? "expiry" : "expired_despite_answers",
+          (double) (cluster.getWallTimeMs() - request.deadlineMs()));
     } else if (decidingUs.orElseThrow() - loadStartUs >= DelayedVotes.MAX_EXTRA_DELAY_MS * 1_000) {
       addLatency(request, (nowUs - decidingUs.orElseThrow()) / 1e3);
       addSample("raw", rawLatencyMs);
@@ -428,7 +443,7 @@ final class LatencyCommand implements Callable<Integer> {
 
   private void addLatency(Request request, double latencyMs) {
     addSample("all", latencyMs);
- addSample(request.type(), latencyMs);
+    addSample(request.type(), latencyMs);
   }
 
   private static void printDistribution(String name, List<Double> values) {

@@ -11,10 +11,10 @@ import java.util.Optional;
 /** Counts the bytes of the block records that node 0 would store, beyond the signed proposals. */
 final class StorageReport {
   private boolean isCounting = true;
- private long setCount;
- private long leafCount;
- private long aggregateCount;
- private long blockCount;
+  private long setCount;
+  private long leafCount;
+  private long aggregateCount;
+  private long blockCount;
   private long decisionCount;
   private long byteCountWithHeads;
   private long byteCountWithoutHeads;
