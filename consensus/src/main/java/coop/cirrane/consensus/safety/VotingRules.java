@@ -56,7 +56,7 @@ public final class VotingRules {
   /**
    * Inside a window, this node's own vote for the parent is as good as the parent's notarization:
    * if the child is notarized, then the parent has too many honest votes for a rival to be
-   * notarized. Execution has checked that such a block extends the previous view.
+   * notarized. The header of such a block always names the previous view as its parent.
    */
   public static boolean hasSafeParent(
       BlockHeader header, BlockTree tree, CertificateStore certificates, OwnVotes votes) {
@@ -95,8 +95,8 @@ public final class VotingRules {
 
   /**
    * Returns the first window of {@code epochNumber} in which no earlier process of this node can
-   * have proposed. A leader may propose one window early, so a rejoin also excludes the first
-   * window in which the node votes.
+   * have proposed. The rules allow a leader to propose one window early, so a rejoin also excludes
+   * the first window in which the node votes.
    *
    * @param firstView the first signable view: above 0 only after a rejoin in this epoch
    */

@@ -151,6 +151,8 @@ class CertificateStoreTest {
         store.getJustification(fixture.forgeBlock(64, 31, HASH, 0).header()));
     assertEquals(
         List.of(highest), store.getJustification(fixture.forgeBlock(65, 64, HASH, 0).header()));
+    assertEquals(
+        List.of(highest), store.getJustification(fixture.forgeBlock(33, 32, HASH, 0).header()));
     assertEquals(List.of(parent, skipped, highest), store.getCertificatesFrom(31));
   }
 

@@ -27,17 +27,30 @@ import java.util.function.Consumer;
 
 /** One node's safety state over a real ledger, with factories for blocks and certificates. */
 public final class SafetyFixture {
-  public final TestNetwork network = TestNetwork.createModelled(10, 10, 10, 10);
-  public final TestChain chain = new TestChain(network);
-  public final Epoch epoch = chain.getState().epoch();
-  public final Schedule schedule = new Schedule(epoch);
-  public final CertificateStore certificates = new CertificateStore(Views.BASE_VIEW);
+  public final TestNetwork network;
+  public final TestChain chain;
+  public final Epoch epoch;
+  public final Schedule schedule;
+  public final CertificateStore certificates;
   public final List<String> invalidBlockCauses = new ArrayList<>();
-  public final BlockTree tree =
-      new BlockTree(chain.ledger(), certificates, (_, cause) -> invalidBlockCauses.add(cause));
+  public final BlockTree tree;
 
   /** Makes each block differ from all earlier ones. */
-  private long timeMs = chain.getTimeMs();
+  private long timeMs;
+
+  public SafetyFixture() {
+    this(new TestChain(TestNetwork.createModelled(10, 10, 10, 10)));
+  }
+
+  public SafetyFixture(TestChain chain) {
+    this.chain = chain;
+    network = chain.network();
+    epoch = chain.getState().epoch();
+    schedule = new Schedule(epoch);
+    certificates = new CertificateStore(chain.getState().view());
+    tree = new BlockTree(chain.ledger(), certificates, (_, cause) -> invalidBlockCauses.add(cause));
+    timeMs = chain.getTimeMs();
+  }
 
   /** Returns a valid empty child of the committed block. */
   public ExecutedBlock buildBlock(long view) {

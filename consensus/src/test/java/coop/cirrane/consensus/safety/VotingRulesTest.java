@@ -3,6 +3,7 @@ package coop.cirrane.consensus.safety;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,7 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -26,7 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class VotingRulesTest {
-  private final SafetyFixture fixture = new SafetyFixture();
+  private SafetyFixture fixture = new SafetyFixture();
   private final OwnVotes votes = new OwnVotes();
 
   VotingRulesTest() {
@@ -103,6 +105,32 @@ class VotingRulesTest {
     Block invalid = fixture.forgeBlock(0, Views.BASE_VIEW, fixture.chain.getState().blockHash(), 1);
 
     assertFalse(mayNotarize(addCheckedBlock(invalid)));
+  }
+
+  @Test
+  void extendsAVersion1EpochOnlyWithTheBoundaryThatUpgradesIt() {
+    fixture = new SafetyFixture(TestChain.createVersion1(fixture.network));
+    Block oldBlock = fixture.buildBlock(0).block();
+    installVersion2();
+
+    PendingBlock ordinary = addCheckedBlock(oldBlock);
+    assertNotNull(ordinary.getExecuted());
+    assertFalse(mayNotarize(ordinary));
+    assertTrue(mayNotarize(addCheckedBlock(fixture.buildBlock(0).block())));
+  }
+
+  @Test
+  void notarizesTheTailOfAVersion1BoundaryThatOldSoftwareNotarized() {
+    fixture = new SafetyFixture(TestChain.createVersion1(fixture.network));
+    Block boundary = fixture.buildBoundaryBlock().block();
+    installVersion2();
+    fixture.addBlock(boundary);
+    fixture.addNotarization(boundary);
+    long view = boundary.view() + 1;
+
+    assertTrue(
+        mayNotarize(
+            addCheckedBlock(TailBlocks.create(boundary.header(), view, fixture.getLeader(view)))));
   }
 
   @Test
@@ -265,6 +293,11 @@ class VotingRulesTest {
             0, new Statement(VoteKind.NOTARIZE, 200, blockHash), Optional.empty()));
 
     assertEquals(2, VotingRules.computeFirstProposableWindow(history, 0, 0));
+  }
+
+  private void installVersion2() {
+    fixture.chain.installRelease(RulesVersion.SECOND);
+    fixture = new SafetyFixture(fixture.chain);
   }
 
   private boolean isSignedByLeader(SignedBlock signed) {

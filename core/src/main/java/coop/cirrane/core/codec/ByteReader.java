@@ -53,7 +53,7 @@ public final class ByteReader {
   }
 
   public int readByte() {
-    return Byte.toUnsignedInt(buffer[advance(1)]);
+    return Byte.toUnsignedInt(buffer[consumeBytes(1)]);
   }
 
   /** Returns the next byte without consuming it. */
@@ -81,11 +81,11 @@ public final class ByteReader {
   }
 
   public int readInt() {
-    return BigEndian.getInt(buffer, advance(Integer.BYTES));
+    return BigEndian.getInt(buffer, consumeBytes(Integer.BYTES));
   }
 
   public long readLong() {
-    return BigEndian.getLong(buffer, advance(Long.BYTES));
+    return BigEndian.getLong(buffer, consumeBytes(Long.BYTES));
   }
 
   public int readCount(int maxCount) {
@@ -107,11 +107,11 @@ public final class ByteReader {
   }
 
   public byte[] readFixed(int length) {
-    return copySince(advance(length));
+    return copySince(consumeBytes(length));
   }
 
   public void skipFixed(int length) {
-    advance(length);
+    consumeBytes(length);
   }
 
   public byte[] readBytes(int maxLength) {
@@ -127,7 +127,7 @@ public final class ByteReader {
   @CanIgnoreReturnValue
   public int skipString(int maxByteCount) {
     int length = readCount(maxByteCount);
-    if (!Utf8.isWellFormed(buffer, advance(length), length)) {
+    if (!Utf8.isWellFormed(buffer, consumeBytes(length), length)) {
       throw new DecodingException("string before offset " + offset + " is not valid UTF-8");
     }
     return length;
@@ -164,7 +164,7 @@ public final class ByteReader {
 
   /** Consumes {@code byteCount} bytes, and returns their offset. */
   @CanIgnoreReturnValue
-  private int advance(int byteCount) {
+  private int consumeBytes(int byteCount) {
     int remainingCount = buffer.length - offset;
     if (byteCount < 0 || remainingCount < byteCount) {
       throw new DecodingException(
