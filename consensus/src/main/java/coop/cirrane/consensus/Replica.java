@@ -20,6 +20,7 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
@@ -130,6 +131,15 @@ public final class Replica {
   /** Lets a node without a journal take part in a ledger's first block, until a wall time. */
   public void allowFirstStart(long untilMs) {
     getLoop().runStep(() -> getLoop().getShared().recovery.allowFirstStart(untilMs));
+  }
+
+  /**
+   * Reports a closed connection. The peer then counts as having declined the current window, so
+   * that a leader whose process has ended costs no timeout.
+   */
+  public void onPeerDisconnected(String peerId) {
+    ReplicaStatus status = getStatus();
+    onMessage(peerId, new Message.Decline(status.epoch(), Views.getWindow(status.view())));
   }
 
   public ReplicaStatus getStatus() {

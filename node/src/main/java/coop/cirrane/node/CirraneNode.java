@@ -157,6 +157,7 @@ public final class CirraneNode implements AutoCloseable {
         .description("0 while the separate signer is unreachable, else 1")
         .register(meterRegistry);
     transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    transport.setDisconnectListener(this::onPeerDisconnected);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
     metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
@@ -239,6 +240,12 @@ public final class CirraneNode implements AutoCloseable {
     replica.start(journalRecords, storedBlocks);
     metrics.startSampling(replicaThread, replica, getLedger());
     new QuotaMetrics(meterRegistry, config.nodeId()).startSampling(replicaThread, getLedger());
+  }
+
+  private void onPeerDisconnected(String peerId) {
+    if (isReplicaStarted) {
+      replica.onPeerDisconnected(peerId);
+    }
   }
 
   private void onConsensusFrame(String peerId, byte[] payload) {

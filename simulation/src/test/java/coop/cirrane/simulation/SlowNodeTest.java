@@ -27,6 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** An honest node that is slow leaves its windows to others, unless every node is slow. */
 class SlowNodeTest extends ClusterTest {
   enum Slowness {
+    SLOW_SIGNER,
+    PAUSED_SIGNER,
     DISK,
     LINK,
     CPU,
@@ -34,6 +36,8 @@ class SlowNodeTest extends ClusterTest {
 
     void apply(SimulatedCluster cluster, SimulatedNode node) {
       switch (this) {
+        case SLOW_SIGNER -> node.setSignerDelayMs(300);
+        case PAUSED_SIGNER -> node.setSignerDelayMs(600_000);
         case DISK -> node.setMaxStallMs(1_000);
         case LINK -> cluster.getNetwork().setSendDelayMs(node, 500);
         case CPU -> Slowdowns.setCpuPercent(node, 5);
@@ -94,6 +98,28 @@ class SlowNodeTest extends ClusterTest {
                         <= Tuning.MAX_SKIPPED_WINDOW_COUNT * Views.WINDOW_LENGTH)
             .count());
     assertTrue(slowNode.getStatus().declineReason().isPresent());
+  }
+
+  @Test
+  void aLeaderWhoseSignerStopsEndsItsWindowWithoutASignature() {
+    start(createOptions(1, 4));
+    SimulatedNode node = getFollowers().getFirst();
+    cluster.getLeader().setSignerDelayMs(600_000);
+    long maxLatencyMs = measureMaxLatencyMs(node, Duration.ofSeconds(3));
+    assertTrue(maxLatencyMs < 700, "a decision took " + maxLatencyMs + " ms");
+  }
+
+  @Test
+  void aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout() {
+    start(createOptions(1, 7));
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getFirst();
+    leader.crash();
+    cluster
+        .getNodes()
+        .forEach(peer -> peer.execute(replica -> replica.onPeerDisconnected(leader.getId())));
+    long maxLatencyMs = measureMaxLatencyMs(node, Duration.ofSeconds(1));
+    assertTrue(maxLatencyMs < 400, "a decision took " + maxLatencyMs + " ms");
   }
 
   @Test

@@ -6,12 +6,10 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Views;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Sends a leader's blocks: directly, or to a gateway in each zone, which passes them to the view's
@@ -104,10 +102,8 @@ public final class Disseminator {
                     && !Ints.contains(gateways, index));
     if (candidate >= 0) {
       gateways[slot] = candidate;
-      NodeSet noNodes = NodeSet.of(context.getNodeCount(), IntStream.empty());
-      context.send(
-          candidate,
-          new Message.RelayAssignment(context.getEpochNumber(), firstView, noNodes, noNodes));
+
+      context.send(candidate, new Message.RelayAssignment(context.getEpochNumber(), firstView));
     }
   }
 

@@ -11,7 +11,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
@@ -83,8 +82,7 @@ public sealed interface Message extends Encodable {
               reader.readList(
                   ChainSegment.MAX_BLOCK_COUNT + ChainSegment.MAX_HEADER_COUNT, BlockHeader::read),
               Head.read(reader));
-      case 18 ->
-          new RelayAssignment(epoch, reader.readLong(), NodeSet.read(reader), NodeSet.read(reader));
+      case 18 -> new RelayAssignment(epoch, reader.readLong());
       case 19 -> new Escalation(epoch, reader.readBoolean(), BlockBody.read(reader));
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
@@ -115,22 +113,17 @@ public sealed interface Message extends Encodable {
   }
 
   /**
-   * A leader asks the receiver to forward its blocks from {@code firstView} to the end of that
-   * window. This replaces any earlier assignment for the window.
-   *
-   * @param relays other relays, which get each block first
-   * @param targets the receiver's group
+   * A leader asks the receiver to be a gateway, from {@code firstView} to the end of that window.
    */
-  record RelayAssignment(long epoch, long firstView, NodeSet relays, NodeSet targets)
-      implements Message {
+  record RelayAssignment(long epoch, long firstView) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(18).writeLong(epoch).writeLong(firstView).write(relays).write(targets);
+      writer.writeByte(18).writeLong(epoch).writeLong(firstView);
     }
   }
 
   /**
-   * A relay has forwarded the block of {@code view}, or accepts an assignment from the next view
+   * A gateway has forwarded the block of {@code view}, or accepts an assignment from the next view
    * on.
    */
   record RelayAck(long epoch, long view) implements Message {
@@ -200,7 +193,7 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The leader of {@code window} proposes no further block in it. This needs no signer. */
+  /** The sender proposes no further block up to the end of {@code window}. This needs no signer. */
   record Decline(long epoch, long window) implements Message {
     @Override
     public void write(ByteWriter writer) {
@@ -228,7 +221,8 @@ public sealed interface Message extends Encodable {
    * The sender's progress: a leader's heartbeat, a stalled node's resend, or a hint to a node that
    * is behind.
    *
-   * @param proposal the leader's newest block, while it is not notarized
+   * @param proposal a block that the sender holds and that is not notarized: the leader's newest,
+   *     or one that another node announces to its listeners
    */
   record Status(
       long epoch,

@@ -136,7 +136,7 @@ class MessageCodecTest {
     List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
     return List.of(
         new BlockProposal(epoch, values.nextSignedBlock(), certificates),
-        new Message.RelayAssignment(epoch, number, values.nextNodeSet(), values.nextNodeSet()),
+        new Message.RelayAssignment(epoch, number),
         new RelayAck(epoch, number),
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),

@@ -73,6 +73,7 @@ public final class PeerTransport implements AutoCloseable {
   private final InboundScheduler inboundScheduler;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
+  private volatile Consumer<String> disconnectListener = _ -> {};
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
   /** Accepted connections without a hello, oldest first. */
@@ -233,6 +234,13 @@ public final class PeerTransport implements AutoCloseable {
     peer.updateReadInterest();
   }
 
+  /**
+   * {@code listener} gets, on the replica thread, the ID of each peer that loses its connection.
+   */
+  public void setDisconnectListener(Consumer<String> listener) {
+    disconnectListener = listener;
+  }
+
   private void onClosed(Connection connection) {
     // Keeps bytes that TLS still holds from reviving the connection.
     connection.close();
@@ -242,6 +250,7 @@ public final class PeerTransport implements AutoCloseable {
     if (peer != null && peer.detach(connection)) {
       LOG.debug("lost the connection to peer {}", peer.id);
       peers.addConnected(peer, -1);
+      disconnectListener.accept(peer.id);
       if (connection.getAge().compareTo(STABLE_CONNECTION_AGE) > 0) {
         peer.failedDialCount = 0;
       }

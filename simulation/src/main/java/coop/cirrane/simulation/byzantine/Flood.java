@@ -18,14 +18,12 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Endless series of distinct messages, each of which a peer could hold or answer. */
 public enum Flood {
@@ -46,7 +44,6 @@ public enum Flood {
     NodeProcess process = adversary.process();
     Epoch epoch = adversary.getEpoch();
     long epochNumber = epoch.number();
-    int nodeCount = epoch.snapshot().nodeCount();
     return switch (this) {
       case VOTES -> adversary.signVote(adversary.drawStatement());
       case SHEETS -> signUnknownSheet(adversary);
@@ -80,14 +77,9 @@ public enum Flood {
                     adversary.createHeader(view, view - 1, adversary.drawDigest(), bodyHash)),
             List.of());
       }
-      case RELAY_ASSIGNMENTS -> {
-        NodeSet allNodes = NodeSet.of(nodeCount, IntStream.range(0, nodeCount));
-        yield new Message.RelayAssignment(
-            epochNumber,
-            adversary.findOwnView(adversary.drawStatement().view()),
-            allNodes,
-            allNodes);
-      }
+      case RELAY_ASSIGNMENTS ->
+          new Message.RelayAssignment(
+              epochNumber, adversary.findOwnView(adversary.drawStatement().view()));
       case ANNOUNCEMENTS ->
           new Status(
               epochNumber,

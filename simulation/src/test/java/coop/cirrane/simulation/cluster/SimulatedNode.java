@@ -27,6 +27,7 @@ public final class SimulatedNode {
   private int latestRulesVersion;
   private long clockOffsetMs;
   private int maxStallMs;
+  private int signerDelayMs;
   private long sentByteCount;
 
   SimulatedNode(
@@ -185,6 +186,15 @@ public final class SimulatedNode {
   public void setMaxStallMs(int maxStallMs) {
     log("stalls for up to " + maxStallMs + " ms");
     this.maxStallMs = maxStallMs;
+  }
+
+  /** Delays each answer of the signer. */
+  public void setSignerDelayMs(int signerDelayMs) {
+    this.signerDelayMs = signerDelayMs;
+  }
+
+  int getSignerDelayMs() {
+    return signerDelayMs;
   }
 
   /** Calls the replica on its own thread, as the API does. Does nothing if the node is down. */

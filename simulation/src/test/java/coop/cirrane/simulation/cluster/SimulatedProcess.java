@@ -303,7 +303,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
               processor.charge(result.bls().isPresent() ? costs.blsSignNs() : 0);
               processor.charge(result.ed25519().isPresent() ? costs.ed25519SignNs() : 0);
             }
-            long delayUs = drawSyncLatencyUs() / 2;
+            long delayUs = drawSyncLatencyUs() / 2 + node.getSignerDelayMs() * 1_000L;
             for (int index = 0; index < group.size(); index++) {
               PendingSignature pending = group.get(index);
               SigningResult result = results.get(index);

@@ -1,0 +1,53 @@
+package coop.cirrane.simulation.byzantine;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.util.BitSet;
+
+/**
+ * Leads at full speed and serves its monitors, but omits the ballots of the lightest nodes, which
+ * hold too little weight to end its window. It omits those of faulty nodes too.
+ */
+public final class SelectiveLeader implements Behavior {
+  private static final int OMITTED_WEIGHT_PERCENT = 30;
+
+  private final BitSet omittedNodes = new BitSet();
+  private long epochNumber = -1;
+
+  @Override
+  public void receive(NodeProcess process, String peerId, Message message) {
+    if (message instanceof Message.Ballots ballots && !ballots.isForRelay()) {
+      selectOmittedNodes(new Adversary(process));
+      process.deliver(
+          peerId,
+          new Message.Ballots(
+              ballots.epoch(),
+              false,
+              ballots.sets().stream()
+                  .filter(shared -> !omittedNodes.get(shared.set().signerIndex()))
+                  .toList()));
+    } else {
+      process.deliver(peerId, message);
+    }
+  }
+
+  private void selectOmittedNodes(Adversary adversary) {
+    Epoch epoch = adversary.getEpoch();
+    if (epoch.number() == epochNumber) {
+      return;
+    }
+    epochNumber = epoch.number();
+    omittedNodes.clear();
+    Snapshot snapshot = epoch.snapshot();
+    long remainingWeight = snapshot.totalWeight() * OMITTED_WEIGHT_PERCENT / 100;
+    for (int index : new Schedule(epoch).streamNodesByWeight().boxed().toList().reversed()) {
+      boolean isFaulty = adversary.isFaulty(snapshot.getNode(index).nodeId());
+      remainingWeight -= isFaulty ? 0 : snapshot.getWeight(index);
+      omittedNodes.set(index, isFaulty || remainingWeight >= 0);
+    }
+  }
+}
