@@ -1,5 +1,7 @@
 package coop.cirrane.simulation.command;
 
+import coop.cirrane.simulation.cluster.VotePattern;
+import coop.cirrane.simulation.scenario.ReturnScenario;
 import com.google.common.collect.Lists;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
@@ -35,6 +37,21 @@ public final class SimulatorCommand {
       @Option(names = "--seeds", defaultValue = "1000") long seedCount,
       @Option(names = "--threads", defaultValue = "2") int threadCount) {
     return Sweep.runSeeds(firstSeed, seedCount, threadCount) ? 0 : 1;
+  }
+
+  @Command(name = "return", description = "Times the return of the three heaviest nodes under load.")
+  void timeReturn(
+      @Option(names = "--absence", defaultValue = "PAUSE") ReturnScenario.Absence absence,
+      @Option(names = "--absence-ms", defaultValue = "30000") long absenceMs,
+      @Option(names = "--observation-ms", defaultValue = "15000") long observationMs,
+      @Option(names = "--rate", defaultValue = "3000") int rate,
+      @Option(names = "--independent", description = "Each node votes no with probability 0.1.")
+          boolean areVotesIndependent,
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(names = "--trace") boolean isTraced) {
+    VotePattern votes = areVotesIndependent ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS;
+    System.out.println(
+        new ReturnScenario(seed, rate, votes, isTraced).run(absence, absenceMs, observationMs));
   }
 
   @Command(name = "trace", description = "Prints every event of one seed.")
