@@ -29,6 +29,7 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.recovery.EpochRequester;
+import coop.cirrane.consensus.recovery.QueryLimiter;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -86,6 +87,7 @@ final class EpochInstance {
   private final BallotPool ballotPool;
   private final BallotRelay ballotRelay;
   private final EpochRequester epochRequester;
+  private final QueryLimiter queryLimiter;
   private final LeaderRoute leaderRoute;
   private final Proposer proposer;
   private final BlockReceiver receiver;
@@ -146,6 +148,7 @@ final class EpochInstance {
     submissions =
         new SubmissionRouter(
             context, certificates, tree, pacemaker, mempool, outbox, leaderRoute, inputMonitor);
+    queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions);
     escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
@@ -499,18 +502,22 @@ final class EpochInstance {
         : Optional.empty();
   }
 
-  Message answerRecovery(int senderIndex, Message.RecoveryQuery query) {
+  Optional<Message> answerRecovery(int senderIndex, Message.RecoveryQuery query) {
     if (senderIndex >= 0 && query.epoch() == context.getEpochNumber()) {
       recovery.onQuery(senderIndex, query);
     }
-    return new Message.RecoveryReply(
-        context.getEpochNumber(),
-        query.nonce(),
-        isVoting(),
-        recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
-        certificates.getHighestCertificates(),
-        claimExchange.findVotes(senderIndex),
-        claimExchange.findSets(senderIndex));
+    if (senderIndex >= 0 && !queryLimiter.tryAcquire(senderIndex)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Message.RecoveryReply(
+            context.getEpochNumber(),
+            query.nonce(),
+            isVoting(),
+            recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
+            certificates.getHighestCertificates(),
+            claimExchange.findVotes(senderIndex),
+            claimExchange.findSets(senderIndex)));
   }
 
   /** A forced node votes before this holds. */

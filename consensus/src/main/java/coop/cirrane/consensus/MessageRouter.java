@@ -60,7 +60,9 @@ final class MessageRouter {
       case Message.BarrierQuery query ->
           instance.answerBarrier(query).ifPresent(reply -> sendReply(context, peerId, reply));
       case Message.RecoveryQuery query ->
-          sendReply(context, peerId, instance.answerRecovery(senderIndex, query));
+          instance
+              .answerRecovery(senderIndex, query)
+              .ifPresent(reply -> sendReply(context, peerId, reply));
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {
           routeCurrentMessage(instance, senderIndex, message);

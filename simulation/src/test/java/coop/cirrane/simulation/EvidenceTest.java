@@ -223,7 +223,7 @@ class EvidenceTest extends ClusterTest {
 
   @ParameterizedTest(name = "{0}")
   @EnumSource(names = {"DOUBLE_NOTARIZE", "CONFLICTING_BALLOTS"})
-  void halvesThatDifferentNodesHoldAtTheEndOfAnEpochStillMeet(OffenseKind kind) {
+  void claimsThatDifferentNodesHoldAtTheEndOfAnEpochStillMeet(OffenseKind kind) {
     start(
         createOptions(1, 7)
             .setBehavior(

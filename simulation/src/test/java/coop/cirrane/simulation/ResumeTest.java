@@ -195,6 +195,24 @@ class ResumeTest extends ClusterTest {
   }
 
   @Test
+  void aFloodOfQueriesGetsFewAnswers() {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    List<Message> replies = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof RecoveryReply) || replies.add(message));
+    for (int nonce = 0; nonce < 100; nonce++) {
+      cluster
+          .getNode(0)
+          .getProcess()
+          .transmit(List.of(cluster.getNode(1).getId()), new Message.RecoveryQuery(0, nonce, true));
+      cluster.advanceTime(Duration.ofMillis(9));
+    }
+    advanceSeconds(1);
+    assertEquals(4, replies.size());
+  }
+
+  @Test
   void nodesThatAllRestartDoNotWaitForTheStallTimeout() {
     start(createOptions(1, 7));
     assertProposalPasses();

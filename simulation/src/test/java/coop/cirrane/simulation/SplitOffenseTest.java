@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Node 0 sends the halves of an offense to different nodes, and a fault keeps them apart. */
+/** Node 0 sends the two claims of an offense to different nodes, and a fault keeps them apart. */
 class SplitOffenseTest extends ClusterTest {
   /** For each sheet that node 0 has sent, a conflicting one that it has not sent. */
   private final List<Message> conflictingSheets = new ArrayList<>();
@@ -61,8 +61,8 @@ class SplitOffenseTest extends ClusterTest {
 
   @ParameterizedTest(name = "{0}, {1} s")
   @CsvSource({"CONFLICTING_BALLOTS, 6", "CONFLICTING_BALLOTS, 90", "DOUBLE_NOTARIZE, 90"})
-  void halvesMeetAfterAPartitionWithoutAQuorum(OffenseKind kind, int partitionSeconds) {
-    sendHalves(signHalves(kind));
+  void claimsMeetAfterAPartitionWithoutAQuorum(OffenseKind kind, int partitionSeconds) {
+    sendClaims(signClaims(kind));
     cluster.getNetwork().setFilter((_, _, _) -> false);
     advanceSeconds(partitionSeconds);
     cluster.getNetwork().heal();
@@ -71,10 +71,10 @@ class SplitOffenseTest extends ClusterTest {
 
   @ParameterizedTest(name = "{0}, {1} s")
   @CsvSource({"CONFLICTING_BALLOTS, 2", "CONFLICTING_BALLOTS, 90", "DOUBLE_NOTARIZE, 90"})
-  void halvesOfAClosedEpochMeetAfterAPartition(OffenseKind kind, int partitionSeconds) {
-    List<Message> halves = signHalves(kind);
+  void claimsOfAClosedEpochMeetAfterAPartition(OffenseKind kind, int partitionSeconds) {
+    List<Message> claims = signClaims(kind);
     closeEpoch();
-    sendHalves(halves);
+    sendClaims(claims);
     cluster.getNetwork().setFilter((_, _, _) -> false);
     advanceSeconds(partitionSeconds);
     cluster.getNetwork().heal();
@@ -83,7 +83,7 @@ class SplitOffenseTest extends ClusterTest {
 
   @Test
   void sheetsMeetAfterTheirHoldersWerePaused() {
-    List<SimulatedNode> holders = sendHalves(signHalves(OffenseKind.CONFLICTING_BALLOTS));
+    List<SimulatedNode> holders = sendClaims(signClaims(OffenseKind.CONFLICTING_BALLOTS));
     advanceSeconds(1);
     holders.forEach(SimulatedNode::pause);
     advanceSeconds(60);
@@ -96,7 +96,7 @@ class SplitOffenseTest extends ClusterTest {
     assertProposalPasses();
     advanceSeconds(1);
     closeEpoch();
-    sendHalves(List.of(conflictingSheets.getFirst()));
+    sendClaims(List.of(conflictingSheets.getFirst()));
     assertOffenseIsProved(OffenseKind.CONFLICTING_BALLOTS);
   }
 
@@ -106,20 +106,20 @@ class SplitOffenseTest extends ClusterTest {
     advanceSeconds(15);
     assertProposalPasses();
     advanceSeconds(1);
-    Message half = conflictingSheets.getFirst();
+    Message claim = conflictingSheets.getFirst();
     assertTrue(
         adversary
             .process()
             .getLedger()
             .getFinalizedState()
-            .findBatch(adversary.listOwnSheets(half).getFirst().openingHash())
+            .findBatch(adversary.listOwnSheets(claim).getFirst().openingHash())
             .isEmpty());
-    sendHalves(List.of(half));
+    sendClaims(List.of(claim));
     assertOffenseIsProved(OffenseKind.CONFLICTING_BALLOTS);
   }
 
   @Test
-  void aSheetThatOnlyAnAbandonedBlockRecordedMeetsItsOtherHalf() {
+  void aSheetThatOnlyAnAbandonedBlockRecordedMeetsItsRival() {
     SimulatedNode leader = cluster.getLeader();
     boolean[] isLeaderIsolated = {false};
     cluster
@@ -153,9 +153,9 @@ class SplitOffenseTest extends ClusterTest {
         adversary.getEpoch().id(), new Sheet(openingHash, ChoiceVector.create(1, _ -> choice)));
   }
 
-  private List<Message> signHalves(OffenseKind kind) {
+  private List<Message> signClaims(OffenseKind kind) {
     Digest hash = adversary.drawDigest();
-    // No block is proposed in this view, so each half conflicts with the other only.
+    // No block is proposed in this view, so each claim conflicts with the other only.
     long view = cluster.getLeader().getStatus().view() + Views.WINDOW_LENGTH - 1;
     return kind == OffenseKind.CONFLICTING_BALLOTS
         ? List.of(signSheet(hash, Choice.YES), signSheet(hash, Choice.NO))
@@ -164,12 +164,12 @@ class SplitOffenseTest extends ClusterTest {
             adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())));
   }
 
-  /** Sends each half to another follower, and returns those nodes. */
+  /** Sends each claim to another follower, and returns those nodes. */
   @CanIgnoreReturnValue
-  private List<SimulatedNode> sendHalves(List<Message> halves) {
-    List<SimulatedNode> holders = getFollowers().subList(0, halves.size());
-    for (int index = 0; index < halves.size(); index++) {
-      adversary.process().transmit(List.of(holders.get(index).getId()), halves.get(index));
+  private List<SimulatedNode> sendClaims(List<Message> claims) {
+    List<SimulatedNode> holders = getFollowers().subList(0, claims.size());
+    for (int index = 0; index < claims.size(); index++) {
+      adversary.process().transmit(List.of(holders.get(index).getId()), claims.get(index));
     }
     return holders;
   }

@@ -19,7 +19,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Nodes 1 to 4 of 7 have voted yes on a 14-day proposal, which needs one more. Node 6 is faulty. */
+/**
+ * Nodes 1 to 4 of 7 have voted yes on a 14-day proposal, which needs one more. Node 6 is faulty.
+ */
 class WipedVoterTest extends ClusterTest {
   private final Choice[] choices = new Choice[7];
   private SignedProposal proposal;
@@ -27,7 +29,8 @@ class WipedVoterTest extends ClusterTest {
   @BeforeEach
   void openProposal() {
     Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
-    start(createOptions(1, 7).setBehavior(6, SCRIPTED).setVotePattern((index, _) -> choices[index]));
+    start(
+        createOptions(1, 7).setBehavior(6, SCRIPTED).setVotePattern((index, _) -> choices[index]));
     proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofDays(14));
     advanceSeconds(3);
     // From here on, only the ballots that the nodes have cast can make it pass.

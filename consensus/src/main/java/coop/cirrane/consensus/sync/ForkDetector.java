@@ -37,6 +37,9 @@ public final class ForkDetector {
 
   private static final int MAX_QUEUED_HEADER_COUNT = 2 * ChainSegment.MAX_HEADER_COUNT;
 
+  /** A proof of this size is queued although another peer has filled the limit. Most are. */
+  private static final int RESERVED_HEADER_COUNT = 4;
+
   /** Limits comparisons to a tenth of one worker's time. */
   private static final int IDLE_TIME_FACTOR = 9;
 
@@ -145,7 +148,8 @@ public final class ForkDetector {
 
   private void enqueue(Comparison comparison) {
     if (queuedPeerIds.count(comparison.peerId()) < MAX_COMPARISONS_PER_PEER
-        && queuedHeaderCount + comparison.headerCount() <= MAX_QUEUED_HEADER_COUNT) {
+        && (comparison.headerCount() <= RESERVED_HEADER_COUNT
+            || queuedHeaderCount + comparison.headerCount() <= MAX_QUEUED_HEADER_COUNT)) {
       queuedPeerIds.add(comparison.peerId());
       queuedHeaderCount += comparison.headerCount();
       comparisons.add(comparison);

@@ -17,7 +17,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.Optional;
 
-/** A vote, a sheet or a leaf with its signers: one half of a piece of evidence. */
+/** A vote, a sheet or a leaf with its signers. Two that conflict are evidence. */
 public sealed interface SignedClaim extends Encodable {
   Attestation attestation();
 

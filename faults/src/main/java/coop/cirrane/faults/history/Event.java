@@ -34,7 +34,7 @@ public sealed interface Event {
   /** A request with its answer. {@code nodeId} is empty if the client chose the nodes. */
   record Reply(long startNs, long endNs, String nodeId, Answer answer) implements Event {}
 
-  /** Both halves of an offense were sent. */
+  /** Both claims of an offense were sent. */
   record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {}
 
   /** From this time on, the node runs a Byzantine process. */

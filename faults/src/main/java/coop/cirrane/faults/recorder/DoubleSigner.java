@@ -124,7 +124,7 @@ public final class DoubleSigner implements AutoCloseable {
    * Commits an offense on the next block that opens a batch, unless it has one of that kind in the
    * block's epoch. It replaces an offense that still waits for a block.
    *
-   * @param isSplit whether the halves go to disjoint sets of nodes, or both to one node
+   * @param isSplit whether the claims go to disjoint sets of nodes, or both to one node
    * @param isRepeated whether to offend again every 5 s of the epoch until there is proof. Injected
    *     faults can drop the messages or erase the memory of their receivers.
    * @return the time from the first sending until a client has read the entry
@@ -174,7 +174,7 @@ public final class DoubleSigner implements AutoCloseable {
     if (next != null && !attempts.containsKey(new Charge(epoch.number(), next.kind))) {
       next.firstSentNs = nowNs;
       attempts.put(new Charge(epoch.number(), next.kind), next);
-      sendHalves(next, block, nowNs);
+      sendClaims(next, block, nowNs);
     }
     attempts.forEach(
         (charge, attempt) -> {
@@ -182,27 +182,27 @@ public final class DoubleSigner implements AutoCloseable {
               && charge.epoch == epoch.number()
               && !attempt.proofTime.isDone()
               && nowNs - attempt.lastSentNs > REPEAT_INTERVAL_NS) {
-            sendHalves(attempt, block, nowNs);
+            sendClaims(attempt, block, nowNs);
           }
         });
   }
 
-  private void sendHalves(Attempt attempt, Block block, long nowNs) {
+  private void sendClaims(Attempt attempt, Block block, long nowNs) {
     List<String> peerIds = new ArrayList<>(listPeerIds());
     Collections.shuffle(peerIds, random);
     // A repeated offense goes to many nodes, because some of them may be down.
     int count = attempt.isRepeated ? peerIds.size() / 2 : 1;
-    List<Message> halves = signHalves(attempt.kind, block);
+    List<Message> claims = signClaims(attempt.kind, block);
     attempt.lastSentNs = nowNs;
     history.append(new Event.DoubleSign(nowNs, nodeId, epoch.number(), attempt.kind));
-    transport.send(peerIds.subList(0, count), NodeHost.CONSENSUS_CHANNEL, halves.getFirst());
+    transport.send(peerIds.subList(0, count), NodeHost.CONSENSUS_CHANNEL, claims.getFirst());
     transport.send(
         attempt.isSplit ? peerIds.subList(count, 2 * count) : peerIds.subList(0, count),
         NodeHost.CONSENSUS_CHANNEL,
-        halves.getLast());
+        claims.getLast());
   }
 
-  private List<Message> signHalves(OffenseKind kind, Block block) {
+  private List<Message> signClaims(OffenseKind kind, Block block) {
     long view = block.view();
     List<Digest> hashes = List.of(block.hash(), Digest.hash(block.hash().toBytes()));
     return switch (kind) {

@@ -1,12 +1,12 @@
 package coop.cirrane.simulation.command;
 
-import coop.cirrane.simulation.cluster.VotePattern;
-import coop.cirrane.simulation.scenario.ReturnScenario;
 import com.google.common.collect.Lists;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.scenario.LargeScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
+import coop.cirrane.simulation.scenario.ReturnScenario;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine;
@@ -39,7 +39,9 @@ public final class SimulatorCommand {
     return Sweep.runSeeds(firstSeed, seedCount, threadCount) ? 0 : 1;
   }
 
-  @Command(name = "return", description = "Times the return of the three heaviest nodes under load.")
+  @Command(
+      name = "return",
+      description = "Times the return of the three heaviest nodes under load.")
   void timeReturn(
       @Option(names = "--absence", defaultValue = "PAUSE") ReturnScenario.Absence absence,
       @Option(names = "--absence-ms", defaultValue = "30000") long absenceMs,

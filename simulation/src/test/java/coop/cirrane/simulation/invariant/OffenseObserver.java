@@ -22,11 +22,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Finds the offenses of which honest nodes have received both halves from the offender. A half
+ * Finds the offenses of which honest nodes have received both claims from the offender. A claim
  * counts if it is valid and concerns its receiver's current window, or a batch that a block opened.
  */
 final class OffenseObserver {
-  /** The retention that docs/promises.md states, less a margin for the first half's delivery. */
+  /** The retention that docs/promises.md states, less a margin for the first claim's delivery. */
   private static final long RETENTION_MS = 25_000;
 
   record Offense(String nodeId, long epoch, OffenseKind kind) {

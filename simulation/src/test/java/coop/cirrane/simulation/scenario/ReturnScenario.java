@@ -1,14 +1,14 @@
 package coop.cirrane.simulation.scenario;
 
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.consensus.host.ReplicaConfig;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coop.cirrane.core.json.Json;
 import com.google.common.math.Quantiles;
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -51,12 +51,18 @@ public final class ReturnScenario {
    * @param catchUpMs until every returning node is within two blocks of the chain
    * @param backlogMs until every earlier proposal that is ever decided in the run has its outcome
    * @param undecidedCount the earlier proposals without an outcome at the end
-   * @param reachableP99Ms the latency of the proposals that need no returning node, after the return
+   * @param reachableP99Ms the latency of the proposals that need no returning node, after the
+   *     return
    * @param newP99Ms the latency of all proposals after the return
    * @param busyMs the processor time of the heaviest node until it has caught up
    */
   public record Result(
-      double catchUpMs, double backlogMs, int undecidedCount, double reachableP99Ms, double newP99Ms, double busyMs) {}
+      double catchUpMs,
+      double backlogMs,
+      int undecidedCount,
+      double reachableP99Ms,
+      double newP99Ms,
+      double busyMs) {}
 
   private record Request(long submitMs, boolean isReachable) {}
 
@@ -99,7 +105,8 @@ public final class ReturnScenario {
 
   private static ReplicaConfig createConfig() {
     ObjectNode fields = Json.MAPPER.valueToTree(ReplicaConfig.DEFAULT);
-    return Json.MAPPER.convertValue(fields.put("block_interval_ms", BLOCK_INTERVAL_MS), ReplicaConfig.class);
+    return Json.MAPPER.convertValue(
+        fields.put("block_interval_ms", BLOCK_INTERVAL_MS), ReplicaConfig.class);
   }
 
   public Result run(Absence absence, long absenceMs, long observationMs) {
