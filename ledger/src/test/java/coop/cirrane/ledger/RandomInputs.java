@@ -4,10 +4,12 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 
 /** Offers a block builder seeded inputs of every outcome, including some that it must refuse. */
@@ -58,6 +60,9 @@ public final class RandomInputs {
   private SignedProposal createProposal() {
     long deadlineMs = timeMs + random.nextInt(random.nextBoolean() ? 3_000 : 200_000);
     String memberId = TestNetwork.getMemberId(random.nextInt(TestNetwork.MEMBER_COUNT));
+    if (random.nextInt(8) == 0) {
+      return createExtendedProposal(deadlineMs);
+    }
     if (random.nextInt(50) == 0) {
       return network.createProposal(
           memberId,
@@ -74,6 +79,27 @@ public final class RandomInputs {
         "[" + random.nextInt() + "]",
         deadlineMs,
         random.nextInt(4) == 0 ? random.nextInt(2) : Proposal.ANY_VERSION);
+  }
+
+  private SignedProposal createExtendedProposal(long deadlineMs) {
+    List<KeyChange> changes = new ArrayList<>();
+    for (int keyNumber : random.ints(1 + random.nextInt(4), 0, 20).distinct().toArray()) {
+      changes.add(
+          new KeyChange(
+              TYPES.get(random.nextInt(TYPES.size())),
+              "key" + keyNumber,
+              "" + random.nextInt(),
+              random.nextInt(6) == 0 ? random.nextInt(2) : Proposal.ANY_VERSION));
+    }
+    if (random.nextInt(10) > 0) {
+      return network.createProposal(changes, "", OptionalLong.of(deadlineMs), deadlineMs);
+    }
+    changes.add(
+        new KeyChange(
+            ProposalType.CHARTER_CHANGE,
+            TYPES.get(random.nextInt(TYPES.size())),
+            "{\"threshold_percent\":" + random.nextInt(67, 81) + "}"));
+    return network.createProposal(changes, "rationale", OptionalLong.empty(), deadlineMs);
   }
 
   private SignedProposal pickRecentProposal() {

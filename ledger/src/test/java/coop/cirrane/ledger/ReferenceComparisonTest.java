@@ -112,6 +112,7 @@ class ReferenceComparisonTest {
         decision.yesWeight(),
         decision.noWeight(),
         decision.abstainWeight(),
-        decision.keyVersion());
+        decision.keyVersion(),
+        decision.furtherKeyVersions());
   }
 }

@@ -15,6 +15,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
@@ -107,17 +108,23 @@ final class ReferenceLedger {
     }
     Snapshot snapshot = epoch.snapshot();
     long scaledThreshold =
-        epoch.findType(poll.proposal.type()).orElseThrow().thresholdPercent()
+        poll.proposal.changes().stream()
+                .mapToLong(change -> epoch.getType(change.type()).thresholdPercent())
+                .max()
+                .orElseThrow()
             * snapshot.totalWeight();
     long reachableWeight =
         snapshot.totalWeight()
             - sumWeight(poll, Choice.NO, snapshot)
             - sumWeight(poll, Choice.ABSTAIN, snapshot);
     if (100 * sumWeight(poll, Choice.YES, snapshot) >= scaledThreshold) {
-      long expectedVersion = poll.proposal.expectedVersion();
-      long version = versions.getOrDefault(getKey(poll), 0L);
-      return Optional.of(
-          expectedVersion < 0 || expectedVersion == version ? Outcome.PASSED : Outcome.SUPERSEDED);
+      boolean isCurrent =
+          poll.proposal.changes().stream()
+              .allMatch(
+                  change ->
+                      change.expectedVersion() < 0
+                          || change.expectedVersion() == versions.getOrDefault(getKey(change), 0L));
+      return Optional.of(isCurrent ? Outcome.PASSED : Outcome.SUPERSEDED);
     }
     if (100 * reachableWeight < scaledThreshold) {
       return Optional.of(Outcome.REJECTED);
@@ -131,6 +138,12 @@ final class ReferenceLedger {
 
   private Entry.Decision decide(Poll poll, Outcome outcome, Snapshot snapshot) {
     openPolls.remove(poll.signed.id());
+    List<Long> keyVersions =
+        outcome == Outcome.PASSED
+            ? poll.proposal.changes().stream()
+                .map(change -> versions.merge(getKey(change), 1L, Long::sum))
+                .toList()
+            : List.of(0L);
     return new Entry.Decision(
         poll.signed.id(),
         outcome,
@@ -143,11 +156,12 @@ final class ReferenceLedger {
         sumWeight(poll, Choice.YES, snapshot),
         sumWeight(poll, Choice.NO, snapshot),
         sumWeight(poll, Choice.ABSTAIN, snapshot),
-        outcome == Outcome.PASSED ? versions.merge(getKey(poll), 1L, Long::sum) : 0);
+        keyVersions.getFirst(),
+        keyVersions.subList(1, keyVersions.size()));
   }
 
-  private static List<String> getKey(Poll poll) {
-    return List.of(poll.proposal.type(), poll.proposal.key());
+  private static List<String> getKey(KeyChange change) {
+    return List.of(change.type(), change.key());
   }
 
   private static long sumWeight(Poll poll, Choice choice, Snapshot snapshot) {

@@ -10,12 +10,14 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
+import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.audit.Auditor;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -282,6 +285,34 @@ class StorageMaintenanceTest {
                         .groups()
                         .getFirst()));
     assertEquals(Optional.empty(), maintenance.fetchReceipt(proposalId, head));
+  }
+
+  @Test
+  void prunedNodeNeverAnswersForATimeOrARangeThatItLacks() throws IOException {
+    startNode();
+    pruneAll();
+    LedgerArchive archive = storage.getArchive();
+    Proposal pruned = sample.proposalsByName().get("unanimous").proposal();
+    KeyValue latest = archive.findLatestValue(pruned.type(), pruned.key()).orElseThrow();
+    long heldIndex = archive.getFirstHeldIndex();
+
+    assertEquals(
+        Optional.of(latest),
+        archive.findValueInForce(pruned.type(), pruned.key(), latest, Long.MAX_VALUE, 0));
+    assertEquals(
+        OptionalLong.of(heldIndex),
+        archive
+            .listLastEntries(
+                new EntryFilter(null, null, null, "absent", null), 0, Long.MAX_VALUE, 1)
+            .nextIndex());
+    for (Executable query :
+        List.<Executable>of(
+            () -> archive.findValueInForce(pruned.type(), pruned.key(), latest, 1, 1),
+            () -> archive.findFirstIndexAt(1),
+            () -> archive.listLastEntries(EntryFilter.OFFENSES, 0, heldIndex, 1),
+            () -> archive.findDecisions(pruned.computeId().toHex(), 1))) {
+      assertThrows(HistoryUnavailableException.class, query);
+    }
   }
 
   /** Starts a wiped node from a checkpoint at the tip. */
