@@ -1,5 +1,8 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
@@ -55,6 +58,14 @@ final class NodeMonitor implements ReplicaListener {
                 : 1;
         ballotCount += (long) signerCount * record.choices().countBallots();
       }
+    }
+    for (BallotSet set : block.block().getBody().ballotSets()) {
+      for (BallotLeaf leaf : set.leaves()) {
+        ballotCount += leaf.choices().countBallots();
+      }
+    }
+    for (LateBallots late : block.block().getBody().lateBallots()) {
+      ballotCount += late.items().size();
     }
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);

@@ -1,5 +1,11 @@
 package coop.cirrane.node.policy;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.Optional;
+import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -10,16 +16,8 @@ import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,21 +27,23 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Performs the requests to one webhook. It follows no redirects. Thread-safe. */
+/** Encodes the requests to one webhook and decodes its responses. The policy thread calls it. */
 final class WebhookClient {
-  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  
   private static final String LATER = "later";
+
+  /** The field names are IDs that never recur, so a table of known names would only grow. */
+  private static final ObjectMapper RESPONSE_MAPPER =
+      JsonMapper.builder(Json.MAPPER.getFactory().rebuild().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
 
   private final WebhookEndpoint endpoint;
 
-  /** Created on first use, as it costs threads and a TLS setup. */
-  private @Nullable HttpClient httpClient;
-
-  private boolean isClosed;
+  /** Created on first use, as it costs two threads. */
+  private @Nullable HttpPoster poster;
 
   /** The answers of one response by item ID, and the items that a later response will answer. */
   record Votes(Map<Digest, Action> actions, Set<Digest> laterIds) {}
@@ -52,90 +52,42 @@ final class WebhookClient {
     this.endpoint = endpoint;
   }
 
-  /** Fails with an exception whose message names the cause. The caller must not change the body. */
   CompletableFuture<Votes> requestVotes(JsonNode body) {
-    CompletableFuture<Votes> votes = new CompletableFuture<>();
-    Thread.ofVirtual()
-        .name("webhook")
-        .start(
-            () -> {
+    Optional<String> token;
+    try {
+      token = readToken();
+    } catch (IOException | IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    if (poster == null) {
+      poster = new HttpPoster(endpoint.url(), endpoint.caFile());
+    }
+    return poster
+        .post(Json.toBytes(body), token, endpoint.timeoutMs())
+        .thenApply(
+            response -> {
               try {
-                votes.complete(performRequest(body));
-              } catch (IOException
-                  | GeneralSecurityException
-                  | InterruptedException
-                  | RuntimeException e) {
-                votes.completeExceptionally(new IOException(e.toString(), e));
+                return parseVotes(response.status(), response.body());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
               }
             });
-    return votes;
   }
 
-  private Votes performRequest(JsonNode body)
-      throws IOException, GeneralSecurityException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(endpoint.url())
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
-    if (endpoint.tokenFile().isPresent()) {
-      String token = Files.readString(endpoint.tokenFile().get()).strip();
-      // The HTTP client's own check would quote the token in its message.
-      checkArgument(
-          token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
-      request.header("Authorization", "Bearer " + token);
+  private Optional<String> readToken() throws IOException {
+    if (endpoint.tokenFile().isEmpty()) {
+      return Optional.empty();
     }
-    // HttpRequest.timeout would not cover the response body.
-    Future<HttpResponse<byte[]>> future =
-        getHttpClient()
-            .sendAsync(
-                request.build(),
-                BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
-    try {
-      HttpResponse<byte[]> response = future.get(endpoint.timeoutMs(), TimeUnit.MILLISECONDS);
-      return parseVotes(response.statusCode(), response.body());
-    } catch (TimeoutException e) {
-      throw new IOException("no complete response within " + endpoint.timeoutMs() + " ms", e);
-    } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    } finally {
-      future.cancel(true);
-    }
-  }
-
-  private synchronized HttpClient getHttpClient() throws IOException, GeneralSecurityException {
-    checkState(!isClosed, "the policy has been replaced");
-    if (httpClient == null) {
-      HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-      if (endpoint.caFile().isPresent()) {
-        builder.sslContext(createTlsContext(endpoint.caFile().get()));
-      }
-      httpClient = builder.build();
-    }
-    return httpClient;
-  }
-
-  private static SSLContext createTlsContext(Path caFile)
-      throws IOException, GeneralSecurityException {
-    KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-    anchors.load(null, null);
-    try (InputStream input = Files.newInputStream(caFile)) {
-      for (Certificate anchor :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        anchors.setCertificateEntry(Integer.toString(anchors.size()), anchor);
-      }
-    }
-    checkArgument(anchors.size() > 0, "webhook.ca_file %s holds no certificate", caFile);
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(anchors);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return context;
+    String token = Files.readString(endpoint.tokenFile().get()).strip();
+    // The HTTP library's own check would quote the token in its message.
+    checkArgument(token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
+    return Optional.of(token);
   }
 
   /** A response with any invalid part is refused as a whole. */
   static Votes parseVotes(int status, byte[] body) throws IOException {
     checkArgument(status == 200, "expected HTTP status 200, got %s", status);
-    JsonNode json = Json.MAPPER.readTree(body).path("votes");
+    JsonNode json = RESPONSE_MAPPER.readTree(body).path("votes");
     checkArgument(json.isObject(), "the response must have an object named votes");
     var votes = new Votes(new HashMap<>(), new HashSet<>());
     json.forEachEntry(
@@ -152,10 +104,9 @@ final class WebhookClient {
   }
 
   /** Aborts the running requests. */
-  synchronized void close() {
-    isClosed = true;
-    if (httpClient != null) {
-      httpClient.shutdownNow();
+  void close() {
+    if (poster != null) {
+      poster.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.common.base.Throwables;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
@@ -32,12 +33,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends deferred proposals to the webhook, and casts its answers, also after the outcome. New
  * proposals go out at once. Repeats and backlogs are paced, so that they delay no new one. The
- * policy thread calls it, and each request runs on a thread of its own.
+ * policy thread calls it.
  */
 final class WebhookDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookDispatcher.class);
   private static final long OMITTED_RETRY_DELAY_MS = 4_000;
-  private static final long RETRY_REQUEST_INTERVAL_MS = 100;
+  /** The least time between two requests for repeats, and the same while they do not fit in one. */
+  private static final long RETRY_REQUEST_INTERVAL_MS = 500;
+
+  private static final long BACKLOG_REQUEST_INTERVAL_MS = 100;
   private static final int MAX_BATCHES_PER_REQUEST = 64;
   private static final int MAX_CHARS_IN_FLIGHT = 8 << 20;
 
@@ -166,9 +170,10 @@ final class WebhookDispatcher {
       sendRequest(request);
     }
     if (!isClosed && canSend(nowMs) && nowMs >= nextRetryRequestMs && isRetryDue(nowMs)) {
-      nextRetryRequestMs = nowMs + RETRY_REQUEST_INTERVAL_MS;
-      thread.schedule(this::dispatch, RETRY_REQUEST_INTERVAL_MS);
       sendRequest(createRetryRequest(nowMs));
+      long intervalMs = isRetryDue(nowMs) ? BACKLOG_REQUEST_INTERVAL_MS : RETRY_REQUEST_INTERVAL_MS;
+      nextRetryRequestMs = nowMs + intervalMs;
+      thread.schedule(this::dispatch, intervalMs);
     }
     if (!isClosed && !isPolling && !laterQuestions.isEmpty() && !window.isDown()) {
       startPoll();
@@ -382,7 +387,7 @@ final class WebhookDispatcher {
   }
 
   private void recordFailure(WebhookRequest request, Throwable failure) {
-    error = String.valueOf(failure.getMessage());
+    error = Throwables.getRootCause(failure).toString();
     errorMs = thread.getElapsedMs();
     if (window.onFailure(request.startMs, thread.getElapsedMs())) {
       LOG.warn(

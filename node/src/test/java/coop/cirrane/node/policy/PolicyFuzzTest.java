@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -59,6 +60,12 @@ class PolicyFuzzTest {
             assertThrows(IOException.class, votes::read);
           }
         });
+  }
+
+  @Test
+  void refusesAWebhookResponseWithTwoVotesOnOneProposal() {
+    String body = "{\"votes\": {\"ID\": \"no\", \"ID\": \"yes\"}}".replace("ID", Digest.ZERO.toHex());
+    assertThrows(IOException.class, () -> WebhookClient.parseVotes(200, body.getBytes(UTF_8)));
   }
 
   @Test

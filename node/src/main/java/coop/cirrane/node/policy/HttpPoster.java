@@ -1,0 +1,248 @@
+package coop.cirrane.node.policy;
+
+import java.util.ArrayDeque;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.CompletableFuture;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import java.net.UnknownHostException;
+import io.netty.buffer.Unpooled;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpStatusClass;
+
+/**
+ * Posts JSON to one URL over reused HTTP/1.1 connections, on one thread. It follows no redirects.
+ * The JDK's client needs several times the CPU per request (journal/deferred-ballots.md).
+ */
+final class HttpPoster implements AutoCloseable {
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  /** A firewall may have dropped a connection that was idle for longer. */
+  private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(20);
+
+  private final URI url;
+  private final boolean isTls;
+  private final int port;
+  private final Optional<Path> caFile;
+  private final EventLoop loop =
+      new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory()).next();
+
+  /** A name lookup blocks, and must not delay the timeouts. */
+  private final ExecutorService resolver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("webhook-resolver").daemon().factory());
+
+  /** The most recently used is first. The event loop owns these two. */
+  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+
+  private @Nullable SslContext tls;
+
+  record Response(int status, byte[] body) {}
+
+  private record Exchange(byte[] body, Optional<String> token, CompletableFuture<Response> response) {}
+
+  HttpPoster(URI url, Optional<Path> caFile) {
+    this.url = URI.create(url.toASCIIString());
+    this.caFile = caFile;
+    isTls = url.getScheme().equals("https");
+    port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
+  }
+
+  /** The timeout covers the name lookup, the connection and the whole response. Thread-safe. */
+  CompletableFuture<Response> post(byte[] body, Optional<String> token, int timeoutMs) {
+    var exchange = new Exchange(body, token, new CompletableFuture<>());
+    loop.execute(
+        () -> {
+          var timeout =
+              loop.schedule(
+                  () -> exchange.response().completeExceptionally(new IOException("no complete response within " + timeoutMs + " ms")),
+                  timeoutMs,
+                  TimeUnit.MILLISECONDS);
+          var _ = exchange.response().whenComplete((_, _) -> timeout.cancel(false));
+          while (!idleConnections.isEmpty() && System.nanoTime() - idleConnections.getLast().idleSinceNs > MAX_IDLE_NS) {
+            idleConnections.removeLast().channel.close();
+          }
+          if (idleConnections.isEmpty()) {
+            resolveAndConnect(exchange);
+          } else {
+            idleConnections.removeFirst().send(exchange);
+          }
+        });
+    return exchange.response();
+  }
+
+  private void resolveAndConnect(Exchange exchange) {
+    resolver.execute(
+        () -> {
+          if (!exchange.response().isDone()) {
+            var address = new InetSocketAddress(url.getHost(), port);
+            if (!loop.isShuttingDown()) {
+ loop.execute(() -> connect(address, exchange));
+ }
+          }
+        });
+  }
+
+  private void connect(InetSocketAddress address, Exchange exchange) {
+    try {
+      if (address.isUnresolved()) {
+        throw new UnknownHostException(url.getHost());
+      }
+      if (isTls && tls == null) {
+        SslContextBuilder builder =
+            SslContextBuilder.forClient().sslProvider(SslProvider.OPENSSL).endpointIdentificationAlgorithm("HTTPS");
+        caFile.ifPresent(file -> builder.trustManager(file.toFile()));
+        tls = builder.build();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      exchange.response().completeExceptionally(e);
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      String host = url.getHost().replaceAll("[\\[\\]]", "");
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new Connection(channel));
+                  }
+                })
+            .connect(address);
+    closeOnFailure(exchange, connecting.channel());
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess()) {
+            connecting.channel().pipeline().get(Connection.class).send(exchange);
+          } else {
+            exchange.response().completeExceptionally(connecting.cause());
+          }
+        });
+  }
+
+  private static void closeOnFailure(Exchange exchange, Channel channel) {
+    var _ =
+        exchange
+            .response()
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    channel.close();
+                  }
+                });
+  }
+
+  /** Aborts the running requests, which may then never complete. */
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+    loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    final Channel channel;
+    long idleSinceNs;
+    private @Nullable Exchange running;
+    private boolean isReused;
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    void send(Exchange exchange) {
+      running = exchange;
+      closeOnFailure(exchange, channel);
+      String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+      var request =
+          new DefaultFullHttpRequest(
+              HttpVersion.HTTP_1_1,
+              HttpMethod.POST,
+              url.getRawQuery() == null ? path : path + "?" + url.getRawQuery(),
+              Unpooled.wrappedBuffer(exchange.body()));
+      request
+          .headers()
+          .set("Host", url.getRawAuthority())
+          .set("User-Agent", "cirrane")
+          .set("Content-Type", "application/json")
+          .setInt("Content-Length", exchange.body().length);
+      exchange.token().ifPresent(token -> request.headers().set("Authorization", "Bearer " + token));
+      channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      Exchange exchange = running;
+      if (exchange == null || response.decoderResult().isFailure()) {
+        endConnection(new IOException("the response is not valid HTTP"));
+      } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+        running = null;
+        if (HttpUtil.isKeepAlive(response) && channel.isActive()) {
+          isReused = true;
+          idleSinceNs = System.nanoTime();
+          idleConnections.addFirst(this);
+        } else {
+          channel.close();
+        }
+        exchange.response().complete(new Response(response.status().code(), ByteBufUtil.getBytes(response.content())));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      endConnection(new IOException("the connection closed before a complete response"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      endConnection(cause);
+    }
+
+    /** A server may close an idle connection just as a request leaves, so that gets a new one. */
+    private void endConnection(Throwable cause) {
+      Exchange exchange = running;
+      running = null;
+      idleConnections.remove(this);
+      channel.close();
+      if (exchange != null && isReused && !resolver.isShutdown()) {
+        resolveAndConnect(exchange);
+      } else if (exchange != null) {
+        exchange.response().completeExceptionally(cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package coop.cirrane.node.policy;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.Base64;
+import org.junit.jupiter.api.BeforeEach;
+import java.math.BigInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Date;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Instant;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import java.security.KeyPairGenerator;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import java.net.URI;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.bouncycastle.asn1.x500.X500Name;
+import java.security.cert.X509Certificate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.KeyPair;
+import javax.net.ssl.SSLException;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import io.netty.handler.ssl.JdkSslContext;
+
+/** Answers with raw bytes, as servers of all kinds do. */
+@Timeout(value = 2, unit = TimeUnit.MINUTES)
+class HttpPosterTest {
+  private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+
+  private ServerSocket server;
+  private HttpPoster poster;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    poster = new HttpPoster(URI.create("http://localhost:" + server.getLocalPort() + "?a=%20"), Optional.empty());
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    poster.close();
+    server.close();
+  }
+
+  private CompletableFuture<HttpPoster.Response> post() {
+    return poster.post(new byte[] {'$'}, Optional.empty(), 60_000);
+  }
+
+  private static void answerRequest(Socket socket, String response) throws IOException {
+    StringBuilder request = new StringBuilder();
+    for (int next = socket.getInputStream().read(); next != '$' && next >= 0; next = socket.getInputStream().read()) {
+      request.append((char) next);
+    }
+    assertTrue(request.toString().startsWith("POST /?a=%20 HTTP/1.1\r\n"), request.toString());
+    socket.getOutputStream().write(response.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        OK,
+        "HTTP/1.0 200 OK\r\n\r\nok",
+        "HTTP/1.1 103 Early Hints\r\n\r\n" + OK,
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\no\r\n1\r\nk\r\n0\r\n\r\n"
+      })
+  void readsEveryFraming(String response) throws IOException {
+    var result = post();
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, response);
+    }
+    assertEquals("ok", new String(result.join().body(), UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "nonsense\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nok",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 1048577\r\n\r\n"
+      })
+  void failsOnAnIncompleteOrOversizedResponse(String response) throws IOException {
+    var result = post();
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, response);
+    }
+    String cause = assertThrows(CompletionException.class, result::join).toString();
+    assertFalse(cause.contains("within"), cause);
+  }
+
+  @Test
+  void reusesAConnectionAndReplacesOneThatTheServerCloses() throws IOException {
+    var first = post();
+    CompletableFuture<HttpPoster.Response> second;
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, OK);
+      assertEquals(200, first.join().status());
+      second = post();
+      answerRequest(socket, "");
+    }
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, OK);
+      assertEquals(200, second.join().status());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"localhost, true, true", "localhost, false, false", "other.invalid, true, false"})
+  void acceptsOnlyATrustedCertificateOfTheHost(
+      String certifiedName, boolean isTrusted, boolean isAccepted, @TempDir Path directory) throws Exception {
+    KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    var name = new X500Name("CN=test");
+    Instant now = Instant.now();
+    X509Certificate certificate =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(
+                        name, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(now.plusSeconds(3_600)), name, pair.getPublic())
+                    .addExtension(
+                        Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(GeneralName.dNSName, certifiedName)))
+                    .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate())));
+    Path caFile =
+        Files.writeString(
+            directory.resolve("ca.pem"),
+            "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                .formatted(Base64.getMimeEncoder().encodeToString(certificate.getEncoded())));
+    var tls = (JdkSslContext) SslContextBuilder.forServer(pair.getPrivate(), certificate).sslProvider(SslProvider.JDK).build();
+    poster.close();
+    poster =
+        new HttpPoster(URI.create("https://localhost:" + server.getLocalPort() + "?a=%20"), Optional.of(caFile).filter(_ -> isTrusted));
+    var result = post();
+    try (Socket socket = tls.context().getSocketFactory().createSocket(server.accept(), null, true)) {
+      if (isAccepted) {
+        answerRequest(socket, OK);
+        assertEquals(200, result.join().status());
+      } else {
+        assertThrows(IOException.class, () -> answerRequest(socket, OK));
+        assertThrows(CompletionException.class, result::join);
+      }
+    }
+  }
+}
