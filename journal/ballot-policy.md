@@ -1,5 +1,8 @@
 # Ballot policy
 
+The handling of deferred ballots described here was replaced; see [deferred-ballots.md](deferred-ballots.md). The built-in
+policy of the comparisons is gone too; see [delayed-pattern.md](delayed-pattern.md).
+
 ## Problem
 
 A node votes on up to 3,000 proposals per second, and its sheet must leave with the notarize vote. The same node must

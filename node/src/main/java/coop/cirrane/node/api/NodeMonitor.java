@@ -1,15 +1,15 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;

@@ -17,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * The ballots that the rules have deferred, in the order of the chain. It is rebuilt after a
@@ -126,14 +125,6 @@ final class AwaitingIndex {
     } else if (!closedBatches.containsKey(batch)) {
       openBatches.remove(batch.height);
       closedBatches.put(batch, clockMs.getAsLong() + LATE_RETENTION_MS);
-    }
-  }
-
-  void removeOpenPositions() {
-    for (AwaitingBatch batch : List.copyOf(openBatches.values())) {
-      IntStream.range(0, batch.size())
-          .filter(batch::isOpenAndAwaiting)
-          .forEach(position -> setState(batch, position, State.NONE));
     }
   }
 

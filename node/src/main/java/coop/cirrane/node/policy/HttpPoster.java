@@ -1,32 +1,12 @@
 package coop.cirrane.node.policy;
 
-import java.util.ArrayDeque;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.concurrent.CompletableFuture;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Deque;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import java.net.UnknownHostException;
-import io.netty.buffer.Unpooled;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -36,12 +16,32 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Posts JSON to one URL over reused HTTP/1.1 connections, on one thread. It follows no redirects.
- * The JDK's client needs several times the CPU per request (journal/deferred-ballots.md).
+ * The JDK's client needs over three times the CPU per request (journal/deferred-ballots.md).
  */
 final class HttpPoster implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
@@ -54,11 +54,14 @@ final class HttpPoster implements AutoCloseable {
   private final int port;
   private final Optional<Path> caFile;
   private final EventLoop loop =
-      new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory()).next();
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
+          .next();
 
   /** A name lookup blocks, and must not delay the timeouts. */
   private final ExecutorService resolver =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("webhook-resolver").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("webhook-resolver").daemon().factory());
 
   /** The most recently used is first. The event loop owns these two. */
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
@@ -67,7 +70,8 @@ final class HttpPoster implements AutoCloseable {
 
   record Response(int status, byte[] body) {}
 
-  private record Exchange(byte[] body, Optional<String> token, CompletableFuture<Response> response) {}
+  private record Exchange(
+      byte[] body, Optional<String> token, CompletableFuture<Response> response) {}
 
   HttpPoster(URI url, Optional<Path> caFile) {
     this.url = URI.create(url.toASCIIString());
@@ -83,11 +87,16 @@ final class HttpPoster implements AutoCloseable {
         () -> {
           var timeout =
               loop.schedule(
-                  () -> exchange.response().completeExceptionally(new IOException("no complete response within " + timeoutMs + " ms")),
+                  () ->
+                      exchange
+                          .response()
+                          .completeExceptionally(
+                              new IOException("no complete response within " + timeoutMs + " ms")),
                   timeoutMs,
                   TimeUnit.MILLISECONDS);
           var _ = exchange.response().whenComplete((_, _) -> timeout.cancel(false));
-          while (!idleConnections.isEmpty() && System.nanoTime() - idleConnections.getLast().idleSinceNs > MAX_IDLE_NS) {
+          while (!idleConnections.isEmpty()
+              && System.nanoTime() - idleConnections.getLast().idleSinceNs > MAX_IDLE_NS) {
             idleConnections.removeLast().channel.close();
           }
           if (idleConnections.isEmpty()) {
@@ -105,8 +114,8 @@ final class HttpPoster implements AutoCloseable {
           if (!exchange.response().isDone()) {
             var address = new InetSocketAddress(url.getHost(), port);
             if (!loop.isShuttingDown()) {
- loop.execute(() -> connect(address, exchange));
- }
+              loop.execute(() -> connect(address, exchange));
+            }
           }
         });
   }
@@ -118,7 +127,9 @@ final class HttpPoster implements AutoCloseable {
       }
       if (isTls && tls == null) {
         SslContextBuilder builder =
-            SslContextBuilder.forClient().sslProvider(SslProvider.OPENSSL).endpointIdentificationAlgorithm("HTTPS");
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.OPENSSL)
+                .endpointIdentificationAlgorithm("HTTPS");
         caFile.ifPresent(file -> builder.trustManager(file.toFile()));
         tls = builder.build();
       }
@@ -140,7 +151,10 @@ final class HttpPoster implements AutoCloseable {
                     }
                     channel
                         .pipeline()
-                        .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new Connection(channel));
+                        .addLast(
+                            new HttpClientCodec(),
+                            new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                            new Connection(channel));
                   }
                 })
             .connect(address);
@@ -200,7 +214,9 @@ final class HttpPoster implements AutoCloseable {
           .set("User-Agent", "cirrane")
           .set("Content-Type", "application/json")
           .setInt("Content-Length", exchange.body().length);
-      exchange.token().ifPresent(token -> request.headers().set("Authorization", "Bearer " + token));
+      exchange
+          .token()
+          .ifPresent(token -> request.headers().set("Authorization", "Bearer " + token));
       channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
@@ -218,7 +234,10 @@ final class HttpPoster implements AutoCloseable {
         } else {
           channel.close();
         }
-        exchange.response().complete(new Response(response.status().code(), ByteBufUtil.getBytes(response.content())));
+        exchange
+            .response()
+            .complete(
+                new Response(response.status().code(), ByteBufUtil.getBytes(response.content())));
       }
     }
 

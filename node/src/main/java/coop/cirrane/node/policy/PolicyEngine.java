@@ -158,9 +158,6 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     LedgerState finalized = replica.finalizedState().get();
     ledger.updateTime(finalized);
     ledger.updateOffenders(finalized);
-    if (finalized.getBatches().isEmpty()) { // Any open proposals will be copied into new batches.
-      thread.execute(deferred.index::removeOpenPositions);
-    }
   }
 
   @Override

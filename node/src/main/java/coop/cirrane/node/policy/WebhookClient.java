@@ -1,42 +1,40 @@
 package coop.cirrane.node.policy;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.Optional;
-import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the requests to one webhook and decodes its responses. The policy thread calls it. */
 final class WebhookClient {
-  
+
   private static final String LATER = "later";
 
   /** The field names are IDs that never recur, so a table of known names would only grow. */
   private static final ObjectMapper RESPONSE_MAPPER =
-      JsonMapper.builder(Json.MAPPER.getFactory().rebuild().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
+      JsonMapper.builder(
+              Json.MAPPER
+                  .getFactory()
+                  .rebuild()
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
@@ -80,7 +78,8 @@ final class WebhookClient {
     }
     String token = Files.readString(endpoint.tokenFile().get()).strip();
     // The HTTP library's own check would quote the token in its message.
-    checkArgument(token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
+    checkArgument(
+        token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
     return Optional.of(token);
   }
 

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class WebhookDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookDispatcher.class);
   private static final long OMITTED_RETRY_DELAY_MS = 4_000;
+
   /** The least time between two requests for repeats, and the same while they do not fit in one. */
   private static final long RETRY_REQUEST_INTERVAL_MS = 500;
 

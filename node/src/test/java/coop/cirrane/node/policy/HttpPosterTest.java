@@ -1,47 +1,47 @@
 package coop.cirrane.node.policy;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Base64;
-import org.junit.jupiter.api.BeforeEach;
-import java.math.BigInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Date;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.time.Instant;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import java.security.KeyPairGenerator;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.bouncycastle.asn1.x500.X500Name;
-import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyPair;
-import javax.net.ssl.SSLException;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import io.netty.handler.ssl.JdkSslContext;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers with raw bytes, as servers of all kinds do. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES)
@@ -54,7 +54,9 @@ class HttpPosterTest {
   @BeforeEach
   void startServer() throws IOException {
     server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    poster = new HttpPoster(URI.create("http://localhost:" + server.getLocalPort() + "?a=%20"), Optional.empty());
+    poster =
+        new HttpPoster(
+            URI.create("http://localhost:" + server.getLocalPort() + "?a=%20"), Optional.empty());
   }
 
   @AfterEach
@@ -69,7 +71,9 @@ class HttpPosterTest {
 
   private static void answerRequest(Socket socket, String response) throws IOException {
     StringBuilder request = new StringBuilder();
-    for (int next = socket.getInputStream().read(); next != '$' && next >= 0; next = socket.getInputStream().read()) {
+    for (int next = socket.getInputStream().read();
+        next != '$' && next >= 0;
+        next = socket.getInputStream().read()) {
       request.append((char) next);
     }
     assertTrue(request.toString().startsWith("POST /?a=%20 HTTP/1.1\r\n"), request.toString());
@@ -129,7 +133,8 @@ class HttpPosterTest {
   @ParameterizedTest
   @CsvSource({"localhost, true, true", "localhost, false, false", "other.invalid, true, false"})
   void acceptsOnlyATrustedCertificateOfTheHost(
-      String certifiedName, boolean isTrusted, boolean isAccepted, @TempDir Path directory) throws Exception {
+      String certifiedName, boolean isTrusted, boolean isAccepted, @TempDir Path directory)
+      throws Exception {
     KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
     var name = new X500Name("CN=test");
     Instant now = Instant.now();
@@ -137,21 +142,36 @@ class HttpPosterTest {
         new JcaX509CertificateConverter()
             .getCertificate(
                 new JcaX509v3CertificateBuilder(
-                        name, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(now.plusSeconds(3_600)), name, pair.getPublic())
+                        name,
+                        BigInteger.ONE,
+                        Date.from(Instant.EPOCH),
+                        Date.from(now.plusSeconds(3_600)),
+                        name,
+                        pair.getPublic())
                     .addExtension(
-                        Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(GeneralName.dNSName, certifiedName)))
-                    .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate())));
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.dNSName, certifiedName)))
+                    .build(
+                        new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate())));
     Path caFile =
         Files.writeString(
             directory.resolve("ca.pem"),
             "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
                 .formatted(Base64.getMimeEncoder().encodeToString(certificate.getEncoded())));
-    var tls = (JdkSslContext) SslContextBuilder.forServer(pair.getPrivate(), certificate).sslProvider(SslProvider.JDK).build();
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forServer(pair.getPrivate(), certificate)
+                .sslProvider(SslProvider.JDK)
+                .build();
     poster.close();
     poster =
-        new HttpPoster(URI.create("https://localhost:" + server.getLocalPort() + "?a=%20"), Optional.of(caFile).filter(_ -> isTrusted));
+        new HttpPoster(
+            URI.create("https://localhost:" + server.getLocalPort() + "?a=%20"),
+            Optional.of(caFile).filter(_ -> isTrusted));
     var result = post();
-    try (Socket socket = tls.context().getSocketFactory().createSocket(server.accept(), null, true)) {
+    try (Socket socket =
+        tls.context().getSocketFactory().createSocket(server.accept(), null, true)) {
       if (isAccepted) {
         answerRequest(socket, OK);
         assertEquals(200, result.join().status());

@@ -64,7 +64,8 @@ class PolicyFuzzTest {
 
   @Test
   void refusesAWebhookResponseWithTwoVotesOnOneProposal() {
-    String body = "{\"votes\": {\"ID\": \"no\", \"ID\": \"yes\"}}".replace("ID", Digest.ZERO.toHex());
+    String body =
+        "{\"votes\": {\"ID\": \"no\", \"ID\": \"yes\"}}".replace("ID", Digest.ZERO.toHex());
     assertThrows(IOException.class, () -> WebhookClient.parseVotes(200, body.getBytes(UTF_8)));
   }
 

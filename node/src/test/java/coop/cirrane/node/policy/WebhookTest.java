@@ -177,9 +177,9 @@ class WebhookTest {
     assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
     while (fixture.ballots.size() < 5_001) {
       fixture.advanceTime(100);
- answerAll(takeRequest(), "yes");
- }
- }
+      answerAll(takeRequest(), "yes");
+    }
+  }
 
   @Test
   void asksAgainAboutAnOmittedProposalWithinFiveSeconds() throws Exception {

@@ -93,7 +93,8 @@ class ScenariosTest {
       }
     }
     assertTrue(report.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
- assertEquals(List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15),
+    assertEquals(
+        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15),
         report.findValues("scenario").stream().map(JsonNode::asInt).distinct().toList());
     List<String> events = report.findValuesAsText("event");
     assertEquals(12, events.stream().filter(event -> event.startsWith("paused")).count());
