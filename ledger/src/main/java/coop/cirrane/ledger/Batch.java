@@ -58,6 +58,9 @@ public interface Batch {
   /** May read the store, but not the values of open proposals. */
   long getDeadlineMs(int position);
 
+  /** Reads what {@link #getDeadlineMs} reads. */
+  Digest getProposalId(int position);
+
   /** Returns the earliest deadline of an open proposal, or {@link Long#MAX_VALUE}. */
   long getFirstDeadlineMs();
 

@@ -9,6 +9,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -77,6 +78,9 @@ public interface LedgerState {
    * Returns a lazy view of the batches that accept ballots, oldest first, carried ones included.
    */
   Collection<Batch> getBatches();
+
+  /** Returns the same batches lazily, in the opposite order. */
+  Iterator<Batch> iterateBatchesNewestFirst();
 
   /** Returns the sequence number that the node's next {@link LateBallots} must have. */
   int getLateBallotSequence(int nodeIndex);

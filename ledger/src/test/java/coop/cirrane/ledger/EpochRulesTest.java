@@ -127,7 +127,11 @@ class EpochRulesTest {
 
     assertFalse(chain.getState().hasQueuedWork());
     assertEquals(
-        oldBatches, chain.getState().getBatches().stream().map(Batch::openingHash).toList());
+        oldBatches,
+        chain.getState().getBatches().stream()
+            .filter(Batch::hasOpenProposals)
+            .map(Batch::openingHash)
+            .toList());
     assertFalse(chain.getState().findBatch(oldBatches.getFirst()).orElseThrow().hasSheet(0));
     assertEquals(4_500, chain.getState().getOpenProposalCount());
     BlockBuilder builder = chain.startBlock(chain.getState());
@@ -175,7 +179,7 @@ class EpochRulesTest {
   }
 
   @Test
-  void carriedBatchDropsItsOldBallotsAndADecidedOneAcceptsNone() {
+  void carriedBatchDropsItsOldBallotsAndADecidedOneAcceptsOnlyLateOnes() {
     Digest decided = chain.openBatch(chain.createProposal(RULE, "decided", "1"));
     chain.vote(decided, "y", 0, 1, 2, 3);
     SignedProposal withdrawn = chain.createProposal(RULE, "a", "1");
@@ -186,7 +190,7 @@ class EpochRulesTest {
     applyChange(WEIGHT, "node-0000", "11");
     applyChange(WEIGHT, "node-0000", "12");
 
-    assertEquals(Optional.empty(), chain.getState().findBatch(decided));
+    assertEquals(List.of(), chain.vote(decided, "n", 0, 1, 2, 3, 4).entries());
     ExecutedBlock block =
         chain.commitBlock(builder -> builder.addWithdrawal(network.createWithdrawal(withdrawn)));
     assertEquals(0, block.decisions().getFirst().decision().yesWeight());
@@ -196,6 +200,9 @@ class EpochRulesTest {
     assertEquals(
         42, chain.vote(carried, "-y", 0, 2, 3, 4).decisions().getFirst().decision().yesWeight());
     assertEquals(List.of(), chain.vote(carried, "-n", 1).entries());
+    chain.advanceTime(LedgerLimits.LATE_SHEET_INTERVAL_MS + 1);
+    chain.commitEmptyBlock();
+    assertEquals(Optional.empty(), chain.getState().findBatch(decided));
   }
 
   @ParameterizedTest

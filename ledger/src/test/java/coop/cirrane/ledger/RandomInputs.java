@@ -1,14 +1,18 @@
 package coop.cirrane.ledger;
 
+import com.google.common.collect.Iterables;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 
@@ -53,6 +57,17 @@ public final class RandomInputs {
         builder.addBallots(
             batch.openingHash(), network.signSheet(epoch, batch.openingHash(), choices, signers));
       }
+    }
+    for (int count = random.nextInt(4); count > 0; count--) {
+      Map<Digest, String> leaves = new HashMap<>(Map.of(Digest.ZERO, "y"));
+      for (Batch batch : Iterables.limit(parent.getBatches(), 100)) {
+        ChoiceVector choices =
+            ChoiceVector.create(batch.size() + random.nextInt(2), _ -> pickChoice());
+        if (choices.countBallots() > 0 && random.nextInt(3) == 0) {
+          leaves.put(batch.openingHash(), choices.toString());
+        }
+      }
+      builder.addBallotSet(network.signSet(epoch, random.nextInt(nodeCount), leaves));
     }
     return builder.build();
   }

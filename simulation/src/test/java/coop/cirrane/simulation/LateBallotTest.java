@@ -94,6 +94,35 @@ class LateBallotTest extends ClusterTest {
   }
 
   @Test
+  void aBallotThatMissesTheEpochOfTheOutcomeIsRecordedInTheNext() {
+    start(
+        createOptions(1, 7)
+            .setVotePattern((index, _) -> index == DISSENTER_INDEX ? Choice.NO : Choice.YES));
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                sender.getIndex() != DISSENTER_INDEX
+                    || message.epoch() > 0
+                    || !(message instanceof Message.Ballots));
+    SignedProposal change = client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    advanceSeconds(2);
+
+    Batch batch =
+        cluster
+            .getNode(0)
+            .getProcess()
+            .getLedger()
+            .getFinalizedState()
+            .findBatch(getDecision(change).openingHash())
+            .orElseThrow();
+    assertEquals(0, getDecision(change).noWeight());
+    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+  }
+
+  @Test
   void aChoiceThatMissesItsBatchBecomesALateRecord() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     cluster

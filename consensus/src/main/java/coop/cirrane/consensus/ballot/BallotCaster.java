@@ -57,7 +57,10 @@ public final class BallotCaster {
   /** The batches with a choice that the journal does not cover. */
   private final Set<OwnBatch> unsignableBatches = new LinkedHashSet<>();
 
-  private Iterator<Batch> backlog;
+  /** The state at the start of the epoch or the process. Only its outcomes are read. */
+  private final LedgerState startState;
+
+  private final Iterator<Batch> backlog;
   private long nextBacklogMs = ReplicaContext.NEVER_MS;
 
   public BallotCaster(
@@ -75,8 +78,8 @@ public final class BallotCaster {
     sender = new SetSender(context, certificates, tree, relay, ballots);
     signer = new SetSigner(context, tree, ballots, sender);
     lateSender = new LateBallotSender(context, ballots);
-    backlog =
-        isCasting() ? getFinalizedState().getBatches().iterator() : Collections.emptyIterator();
+    startState = getFinalizedState();
+    backlog = isCasting() ? startState.iterateBatchesNewestFirst() : Collections.emptyIterator();
   }
 
   private boolean isCasting() {
@@ -120,6 +123,7 @@ public final class BallotCaster {
           && own.offered.get(position) == Choice.BLANK) {
         offered.set(position, choice.choice());
         ballots.trackChoice(own, choice);
+        own.hasDeferredChoices = true;
       }
     }
     own.offered = offered.build();
@@ -172,9 +176,6 @@ public final class BallotCaster {
         load += batch.getLoad();
       }
     }
-    if (!backlog.hasNext()) {
-      backlog = Collections.emptyIterator(); // Releases the state that it iterated over.
-    }
   }
 
   /**
@@ -190,7 +191,11 @@ public final class BallotCaster {
 
   private void fixChoices(OwnBatch own, Batch batch, LedgerState state) {
     ChoiceVector recorded = batch.getRecordedChoices(context.selfIndex);
+    if (!own.isPolicyAsked) {
+      skipSettledBallots(own);
+    }
     own.signed = recorded.fillBlanks(own.signed);
+    own.recorded = own.recorded.fillBlanks(recorded);
     own.chosen = recorded.fillBlanks(own.chosen).fillBlanks(recovery.getSignedChoices(batch));
     if (own.isPolicyAsked) {
       own.chosen = own.chosen.fillBlanks(own.offered);
@@ -215,31 +220,44 @@ public final class BallotCaster {
         cast.countBallots() == batch.size()
             ? cast
             : context.replica.policy().decide(batch, cast, state);
-    long wallTimeMs = context.replica.host().getWallTimeMs();
-    own.chosen =
-        cast.fillBlanks(
-            ChoiceVector.create(
-                batch.size(),
-                position ->
-                    decided.get(position) != Choice.BLANK
-                            && cast.get(position) == Choice.BLANK
-                            && batch.getDeadlineMs(position) >= wallTimeMs
-                        ? decided.get(position)
-                        : Choice.BLANK));
-    if (own.header.epoch() < context.getEpochNumber()) {
-      // An earlier epoch has the ballots on the decided positions, except the tracked late ones.
-      ChoiceVector chosen = own.chosen;
-      own.signed =
-          own.signed.fillBlanks(
-              ChoiceVector.create(
-                  batch.size(),
-                  position ->
-                      batch.isDecided(position)
-                              && bound.get(position) == Choice.BLANK
-                              && !own.unrecordedChoices.containsKey(position)
-                          ? chosen.get(position)
-                          : Choice.BLANK));
+    own.chosen = cast.fillBlanks(selectTimelyChoices(own, batch, decided.subtract(cast)));
+  }
+
+  /** A proposal that an earlier epoch decided needs no ballot that the chain already holds. */
+  private void skipSettledBallots(OwnBatch own) {
+    ChoiceVector.Builder settled = new ChoiceVector.Builder(own.recorded.size());
+    Batch batch = startState.findBatch(own.openingHash).orElse(null);
+    for (int position = own.recorded.findNextBallot(0);
+        batch != null && position >= 0;
+        position = own.recorded.findNextBallot(position + 1)) {
+      if (batch.isDecided(position)) {
+        settled.set(position, own.recorded.get(position));
+      }
     }
+    own.recorded = settled.build();
+    own.signed = own.signed.fillBlanks(own.recorded);
+  }
+
+  /** Drops the choices past their deadline, and tracks dissent in case it misses the batch. */
+  private ChoiceVector selectTimelyChoices(OwnBatch own, Batch batch, ChoiceVector choices) {
+    long wallTimeMs = context.replica.host().getWallTimeMs();
+    ChoiceVector.Builder timely = new ChoiceVector.Builder(batch.size());
+    for (int position = choices.findNextBallot(0);
+        position >= 0;
+        position = choices.findNextBallot(position + 1)) {
+      Choice choice = choices.get(position);
+      long deadlineMs = batch.getDeadlineMs(position);
+      if (deadlineMs >= wallTimeMs) {
+        timely.set(position, choice);
+        if (choice != Choice.YES) {
+          ballots.trackChoice(
+              own,
+              new DeferredChoice(
+                  batch.getProposalId(position), own.openingHash, position, deadlineMs, choice));
+        }
+      }
+    }
+    return timely.build();
   }
 
   /** Follows every commit of this epoch, that of the boundary block included. */
@@ -250,6 +268,7 @@ public final class BallotCaster {
       if (executed.block().header().closesEpoch() || own.header.view() <= finalized.view()) {
         unfinalizedBatches.remove(own);
         if (finalized.findBatch(own.openingHash).isEmpty()) {
+          ballots.discardTrackedChoices(own); // The policy may have seen forged content.
           removeBatch(own.openingHash);
         }
       }

@@ -48,6 +48,13 @@ public final class BallotPool {
   private static final int MAX_AGGREGATED_BATCHES_PER_BLOCK = 16;
   private static final int MAX_SETS_PER_BLOCK = 1_024;
 
+  /**
+   * Over twice the need at the peak. After a boundary, all nodes sign their choices again at once.
+   */
+  private static final int MAX_SET_BYTES_PER_BLOCK = 384 << 10;
+
+  private static final int MAX_LATE_RECORDS_PER_BLOCK = 4;
+
   /** From this size on, an aggregate is smaller than its sets, although it is slower to check. */
   private static final int MIN_SMALL_GROUP_SIZE = 3;
 
@@ -318,13 +325,16 @@ public final class BallotPool {
             .limit(MAX_SETS_PER_BLOCK)
             .toList();
     int[] ballotCounts = new int[context.getNodeCount()];
-    boolean hasAdded = false;
+    int byteCount = 0;
     for (PooledSet pooled : dueSets) {
+      if (byteCount >= MAX_SET_BYTES_PER_BLOCK) {
+        break;
+      }
       if (!pooled.addsBallots(tip, false) || !pooled.verifySignature(context)) {
         removeSet(pooled);
       } else if (ballotCounts[pooled.signerIndex] < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK
           && builder.addBallotSet(pooled.getSet())) {
-        hasAdded = true;
+        byteCount += pooled.getSet().getByteCount();
         removeSet(pooled);
         for (BallotLeaf leaf : pooled.getSet().leaves()) {
           ballotCounts[pooled.signerIndex] += leaf.choices().countBallots();
@@ -334,14 +344,14 @@ public final class BallotPool {
         pooled.retryMs = nowMs + RETRY_MS;
       }
     }
-    return hasAdded;
+    return byteCount > 0;
   }
 
   /** A record that the block refuses is resent by its signer. */
   public boolean takeLateBallots(BlockBuilder builder, LedgerState tip) {
     boolean hasAdded = false;
     Iterator<LateBallots> records = lateBallotsBySigner.values().iterator();
-    for (int count = 0; records.hasNext() && count < LateBallots.MAX_COUNT_PER_BLOCK; count++) {
+    for (int count = 0; records.hasNext() && count < MAX_LATE_RECORDS_PER_BLOCK; count++) {
       LateBallots record = records.next();
       records.remove();
       if (record.sequence() != tip.getLateBallotSequence(record.signerIndex())) {

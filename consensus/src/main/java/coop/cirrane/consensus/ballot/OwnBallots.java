@@ -22,6 +22,11 @@ public final class OwnBallots {
   /** Bounds the delivered choices that are tracked for a late record, and those that await one. */
   private static final int MAX_LATE_CHOICE_COUNT = 65_536;
 
+  /**
+   * A node that returns would otherwise spend 33 bytes on agreeing with each decision it missed.
+   */
+  private static final int MAX_LATE_YES_COUNT = 2_048;
+
   private final Map<Digest, OwnBatch> batches = new HashMap<>();
   private final Map<Digest, DeferredChoice> lateChoices = new LinkedHashMap<>();
 
@@ -62,9 +67,15 @@ public final class OwnBallots {
 
   void onRecorded(OwnBatch own, ChoiceVector recorded) {
     own.chosen = recorded.fillBlanks(own.chosen);
+    own.recorded = own.recorded.fillBlanks(recorded);
     unrecordedChoiceCount -= own.unrecordedChoices.size();
     own.unrecordedChoices.keySet().removeIf(position -> recorded.get(position) != Choice.BLANK);
     unrecordedChoiceCount += own.unrecordedChoices.size();
+  }
+
+  void discardTrackedChoices(OwnBatch own) {
+    unrecordedChoiceCount -= own.unrecordedChoices.size();
+    own.unrecordedChoices.clear();
   }
 
   /** Forgets a batch that has left the state. Its unrecorded choices become late ballots. */
@@ -80,7 +91,8 @@ public final class OwnBallots {
   }
 
   void addLateChoice(DeferredChoice choice) {
-    if (lateChoices.size() < MAX_LATE_CHOICE_COUNT) {
+    if (lateChoices.size()
+        < (choice.choice() == Choice.YES ? MAX_LATE_YES_COUNT : MAX_LATE_CHOICE_COUNT)) {
       lateChoices.putIfAbsent(choice.proposalId(), choice);
     }
   }

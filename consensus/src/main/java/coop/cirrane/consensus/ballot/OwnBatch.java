@@ -21,7 +21,7 @@ final class OwnBatch {
   final BlockHeader header;
   final Digest openingHash;
 
-  /** The delivered choices that no final block holds yet, by position. */
+  /** The delivered and the dissenting choices that no final block holds yet, by position. */
   final Map<Integer, DeferredChoice> unrecordedChoices = new LinkedHashMap<>();
 
   /** What the node would choose where nothing binds it: delivered and carried choices. */
@@ -33,8 +33,14 @@ final class OwnBatch {
   /** Those of them that this process has passed to the signer, or need no signature. */
   ChoiceVector signed;
 
+  /**
+   * The choices that this process has seen recorded in this epoch, or in the one that decided them.
+   */
+  ChoiceVector recorded;
+
   long epoch;
   boolean isPolicyAsked;
+  boolean hasDeferredChoices;
 
   /** Whether the journal has been told of the batch in this epoch. */
   boolean isReserved;
@@ -45,6 +51,7 @@ final class OwnBatch {
     offered = ChoiceVector.createBlank(batch.size());
     chosen = offered;
     signed = offered;
+    recorded = offered;
     this.epoch = epoch;
   }
 
@@ -55,6 +62,7 @@ final class OwnBatch {
       offered = chosen.fillBlanks(offered);
       chosen = ChoiceVector.createBlank(header.batchSize());
       signed = chosen;
+      recorded = isPolicyAsked ? recorded : chosen;
       isPolicyAsked = false;
       isReserved = false;
     }

@@ -128,8 +128,7 @@ final class SetSigner {
   private long getIntervalMs(boolean hasShares) {
     double share = 1;
     if (hasShares) {
-      boolean isDeferred =
-          unsignedBatches.stream().anyMatch(own -> !own.unrecordedChoices.isEmpty());
+      boolean isDeferred = unsignedBatches.stream().anyMatch(own -> own.hasDeferredChoices);
       share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
     }
     return (long) (share * BallotTuning.PACE_FACTOR * sender.getTokenIntervalMs());

@@ -81,6 +81,11 @@ public final class BatchView implements Batch {
   }
 
   @Override
+  public Digest getProposalId(int position) {
+    return getTerms().getId(position);
+  }
+
+  @Override
   public long getFirstDeadlineMs() {
     return summary.open().firstDeadlineMs();
   }

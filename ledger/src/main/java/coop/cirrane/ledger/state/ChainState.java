@@ -3,6 +3,7 @@ package coop.cirrane.ledger.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterators;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
@@ -34,6 +35,7 @@ import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -313,6 +315,14 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
+  public Iterator<Batch> iterateBatchesNewestFirst() {
+    return Iterators.transform(
+        Iterators.filter(
+            batches.byHeight().descendingMap().values().iterator(), batch -> !isVoid(batch)),
+        this::createView);
+  }
+
+  @Override
   public Optional<KeyValue> findValue(String type, String key) {
     return KeyValue.findInTable(overlay, type, key);
   }
@@ -359,12 +369,11 @@ public final class ChainState implements LedgerState {
   }
 
   /**
-   * Returns whether the batch accepts no ballots in this epoch. From rules version 2 on, a batch
-   * with open proposals is carried over as it is, so only one that an earlier epoch decided is
-   * void.
+   * Returns whether the batch accepts no ballots in this epoch. From rules version 2 on, a batch is
+   * carried over as it is, a decided one too, so that it still takes late ballots.
    */
   public boolean isVoid(BatchSummary batch) {
-    return batch.tallyEpoch() < epoch.number() && (epoch.isVersion1() || !batch.hasOpenProposals());
+    return batch.tallyEpoch() < epoch.number() && epoch.isVersion1();
   }
 
   /** Returns whether the next block replaces void batches, as only rules version 1 does. */

@@ -142,6 +142,24 @@ class BallotArchiveTest {
     }
   }
 
+  @Test
+  void readsALateBallotOfALaterEpochWithOtherNodeIndexes() throws IOException {
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      Digest batch =
+          chain.openBatch(
+              chain.createProposal(ProposalType.NODE_BAN, TestNetwork.getNodeId(4), "\"left\""));
+      chain.vote(batch, "y", 0, 1, 2, 3, 4);
+      chain.commitEmptyBlock();
+      chain.recordSets(chain.signSet(5, Map.of(batch, "n")));
+    }
+    try (LedgerStorage storage = openStorage(network)) {
+
+      assertEquals(1, storage.getArchive().readLateBallots(0).getFirst().epoch());
+      assertEquals("yyyyy-n", storage.getArchive().readRecordedChoices(0).toString());
+    }
+  }
+
   private void recordLateChoice(TestChain chain, int nodeIndex, Digest proposalId, Choice choice) {
     LedgerState state = chain.getState();
     LateBallots record =

@@ -223,12 +223,8 @@ final class TallyInvariant {
       openedIdsInEpoch.clear();
     }
     // An upgrade also carries the batches that version 1 had yet to copy.
-    batches.values().removeIf(batch -> batch.proposals().stream().allMatch(this::isDecided));
-    batches.replaceAll((_, batch) -> createBatch(batch.proposals(), next));
-  }
 
-  private boolean isDecided(SignedProposal proposal) {
-    return decisions.containsKey(proposal.id());
+    batches.replaceAll((_, batch) -> createBatch(batch.proposals(), next));
   }
 
   private static OpenBatch createBatch(List<SignedProposal> proposals, Snapshot snapshot) {

@@ -1,0 +1,155 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.invariant.RetainedMemory;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What ballots cost stays bounded, whatever nodes send and however many proposals are open. */
+class BallotLoadTest extends ClusterTest {
+  private List<BlockBody> listBodies(long fromHeight) {
+    return cluster.getInvariants().getBlocks().stream()
+        .skip(fromHeight)
+        .map(Block::getBody)
+        .toList();
+  }
+
+  private void submitProposals(int count, int intervalMs) {
+    for (int index = 0; index < count; index++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(intervalMs));
+    }
+  }
+
+  @Test
+  void identicalSheetsStillFormAggregatesBesideAnInvalidShare() {
+    Behavior forger =
+        new Behavior() {
+          @Override
+          public void send(NodeProcess process, List<String> peerIds, Message message) {
+            BlsSignature share = process.getKeys().bls().sign(new byte[1]);
+            process.transmit(
+                peerIds,
+                message instanceof Message.Ballots ballots
+                    ? Adversary.replaceSets(
+                        ballots,
+                        shared ->
+                            new SharedSet(
+                                shared.set(), Lists.transform(shared.shares(), _ -> share)))
+                    : message);
+          }
+        };
+    start(createOptions(1, 30).setBehavior(7, forger));
+    submitProposals(20, 400);
+    client.waitUntilSettled(TIMEOUT);
+
+    // A block can catch one or two honest sheets alone, which is not worth an aggregate.
+    long honestSetCount =
+        listBodies(0).stream()
+            .flatMap(body -> body.ballotSets().stream())
+            .filter(set -> set.signerIndex() != 7)
+            .count();
+    assertTrue(honestSetCount < 2 * 20, "sets of honest nodes: " + honestSetCount);
+  }
+
+  @Test
+  void oneSignatureCoversChoicesOnHundredsOfBatches() {
+    Choice[] choice = {Choice.BLANK};
+    start(createOptions(1, 4).setVotePattern((_, _) -> choice[0]));
+    submitProposals(300, 40);
+    advanceSeconds(1);
+    assertTrue(
+        listBodies(0).stream()
+            .allMatch(body -> body.ballots().isEmpty() && body.ballotSets().isEmpty()));
+    long height = getCommittedHeight();
+
+    choice[0] = Choice.YES;
+    cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
+    client.waitUntilSettled(Duration.ofSeconds(1));
+    advanceSeconds(1);
+    int setCount = listBodies(height).stream().mapToInt(body -> body.ballotSets().size()).sum();
+    assertTrue(setCount <= 3 * 4, "sets: " + setCount);
+  }
+
+  @Test
+  void thePolicyIsAskedOncePerBallotWhileOtherChoicesArrive() {
+    Multiset<Digest> askedIds = HashMultiset.create();
+    start(
+        createOptions(1, 4)
+            .setVotePattern(
+                (index, proposal) -> {
+                  askedIds.add(proposal.id(), index == 0 ? 1 : 0);
+                  return Choice.BLANK;
+                }));
+    submitProposals(100, 40);
+    advanceSeconds(1);
+    for (SignedProposal proposal : client.getProposals().subList(0, 20)) {
+      OpenPosition open =
+          cluster
+              .getNode(0)
+              .getProcess()
+              .getLedger()
+              .getFinalizedState()
+              .findOpenPosition(proposal.id())
+              .orElseThrow();
+      DeferredChoice choice =
+          new DeferredChoice(
+              proposal.id(),
+              open.openingHash(),
+              open.position(),
+              proposal.proposal().deadlineMs(),
+              Choice.YES);
+      for (SimulatedNode node : cluster.getNodes()) {
+        cluster.getInvariants().onPolicyChoice(node, proposal, Choice.YES);
+        node.execute(replica -> replica.castBallots(List.of(choice)));
+      }
+      assertOutcome(Outcome.PASSED, proposal);
+    }
+    assertEquals(100, askedIds.size());
+  }
+
+  @Test
+  void aSignerThatFloodsTheLeaderDisplacesOnlyItsOwnSets() {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    ChoiceVector choices = ChoiceVector.create(Limits.MAX_BATCH_SIZE, _ -> Choice.YES);
+    long initialByteCount =
+        RetainedMemory.measure(cluster.getLeader().getProcess().getReplica()).byteCount();
+    for (int count = 0; count < 5_000; count++) {
+      adversary.sendToLeader(
+          adversary.signSheet(getEpoch().id(), new Sheet(adversary.drawDigest(), choices)));
+    }
+    assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofSeconds(1)));
+
+    // The flood has 6 MB.
+    long byteCount =
+        RetainedMemory.measure(cluster.getLeader().getProcess().getReplica()).byteCount()
+            - initialByteCount;
+    assertTrue(byteCount < 512 << 10, "retained bytes: " + byteCount);
+  }
+}
