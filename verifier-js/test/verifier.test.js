@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BASIC_PROPOSAL, DECISION_ENTRY, EVIDENCE, HEADER } from "../src/formats.js";
-import { FormatError, parseGenesis, VerificationError, verifyProof } from "../src/index.js";
+import { FormatError, parseGenesis, UnsupportedRulesError, VerificationError, verifyProof } from "../src/index.js";
 import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
 import { readJsonVector, readVector } from "./vectors.js";
 
@@ -12,7 +12,7 @@ const isRefusal = (error) => error instanceof VerificationError || error instanc
 /** @param {unknown} document */
 const encodeJson = (document) => Buffer.from(JSON.stringify(document));
 
-for (const directory of ["", "version-1/"]) {
+for (const directory of ["", "version-1/", "upgrade/"]) {
   const caseGenesis = parseGenesis(readVector(`${directory}genesis.json`));
   for (const { file, kind, valid, description } of readJsonVector(`${directory}cases.json`)) {
     test(`${directory}${file}: ${description}`, () => {
@@ -22,6 +22,11 @@ for (const directory of ["", "version-1/"]) {
     });
   }
 }
+
+test("gives no verdict on a later rules version", () => {
+  const upgradeGenesis = parseGenesis(readVector("upgrade/genesis.json"));
+  assert.throws(() => verifyProof(upgradeGenesis, readVector("upgrade/later-version.json")), UnsupportedRulesError);
+});
 
 test("reproduces the intermediate encodings", () => {
   const expected = readJsonVector("encodings.json");

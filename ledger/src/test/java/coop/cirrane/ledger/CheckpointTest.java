@@ -12,6 +12,8 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
@@ -22,6 +24,7 @@ import coop.cirrane.ledger.checkpoint.CheckpointSource;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import coop.cirrane.ledger.execution.StateMachine;
+import coop.cirrane.ledger.state.OpenIndex;
 import coop.cirrane.ledger.state.StateLog;
 import coop.cirrane.ledger.table.Namespaces;
 import coop.cirrane.ledger.table.OpenedId;
@@ -174,6 +177,47 @@ class CheckpointTest {
     InMemoryLedgerStore target = new InMemoryLedgerStore();
     new DirectSource().importInto(target);
     assertSameState(target);
+  }
+
+  @Test
+  void installsNoCheckpointOfALaterRulesVersion() {
+    chain.installRelease(RulesVersion.LATEST + 1);
+    String value = "{\"rules_version\":" + (RulesVersion.LATEST + 1) + "}";
+    chain.approveProposals(
+        chain.createProposal(ProposalType.CHARTER_CHANGE, "rules_version", value));
+    chain.commitEmptyBlock();
+    chain.commitEmptyBlock();
+    assertThrows(UnsupportedRulesException.class, () -> new DirectSource().importInto(store));
+    assertEquals(0, openLedger(store).getFinalizedState().height());
+  }
+
+  @ParameterizedTest(name = "isUpgraded={0}")
+  @ValueSource(booleans = {false, true})
+  void continuesACheckpointWithOpenBatchesOfRulesVersion1(boolean isUpgraded) throws Exception {
+    chain = TestChain.createVersion1(inputs.network());
+    SignedProposal open = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    Digest batch = chain.openBatch(open);
+    chain.vote(batch, "y", 0);
+    for (int count = 0; count <= OpenIndex.INDEX_DELAY_BLOCKS; count++) {
+      chain.commitEmptyBlock();
+    }
+    chain.installRelease(RulesVersion.SECOND);
+    if (isUpgraded) {
+      chain.commitEmptyBlock();
+    }
+    DirectSource source = new DirectSource();
+    StateMachine imported =
+        new StateMachine(chain.network().genesis(), chain.network().scheme(), store);
+    CheckpointImport.importCheckpoint(imported, source.export.getOffer(), source);
+    assertEquals(
+        batch,
+        imported.getFinalizedState().findOpenPosition(open.id()).orElseThrow().openingHash());
+
+    TestChain follower = new TestChain(chain.network(), store);
+    for (ExecutedBlock block : List.of(chain.commitEmptyBlock(), chain.approveBatch(batch))) {
+      follower.commit(follower.ledger().execute(follower.getState(), block.block()));
+    }
+    assertEquals(0, follower.getState().getOpenProposalCount());
   }
 
   @Test

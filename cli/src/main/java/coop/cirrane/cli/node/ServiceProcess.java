@@ -3,6 +3,7 @@ package coop.cirrane.cli.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,7 +31,12 @@ final class ServiceProcess {
       termination.join();
       return ExitCode.SUCCESS;
     } catch (CompletionException e) {
-      throw new CommandException(ExitCode.UNAVAILABLE, "stopped: " + e.getMessage(), e);
+      // A restart cannot help, and the systemd units restart after every other code.
+      int exitCode =
+          e.getCause() instanceof UnsupportedRulesException
+              ? ExitCode.BAD_INPUT
+              : ExitCode.UNAVAILABLE;
+      throw new CommandException(exitCode, "stopped: " + e.getMessage(), e);
     }
   }
 

@@ -14,6 +14,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.json.JsonFormatException;
 import coop.cirrane.crypto.Ed25519EdgeCases;
@@ -38,6 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,18 +64,32 @@ class ReceiptVerifierTest {
         isValid(verifier, vector.kind(), Files.readAllBytes(VECTORS.resolve(vector.file()))));
   }
 
-  static Stream<Case> listVersion1Cases() {
-    return Stream.of(readVector("version-1/cases.json", Case[].class));
+  static Stream<Arguments> listCasesOfOtherLedgers() {
+    return Stream.of("version-1/", "upgrade/")
+        .flatMap(
+            directory ->
+                Stream.of(readVector(directory + "cases.json", Case[].class))
+                    .map(vector -> Arguments.of(directory, vector)));
+  }
+
+  private static ReceiptVerifier createVerifierFor(String directory) {
+    return new ReceiptVerifier(
+        NativeSignatureScheme.INSTANCE, readVector(directory + "genesis.json", Genesis.class));
   }
 
   @ParameterizedTest
-  @MethodSource("listVersion1Cases")
-  void givesTheResultOfEachVersion1Vector(Case vector) throws IOException {
-    var version1Verifier =
-        new ReceiptVerifier(
-            NativeSignatureScheme.INSTANCE, readVector("version-1/genesis.json", Genesis.class));
-    byte[] proof = Files.readAllBytes(VECTORS.resolve("version-1").resolve(vector.file()));
-    assertEquals(vector.valid(), isValid(version1Verifier, vector.kind(), proof));
+  @MethodSource("listCasesOfOtherLedgers")
+  void givesTheResultOfEachVectorOfAnotherLedger(String directory, Case vector) throws IOException {
+    byte[] proof = Files.readAllBytes(VECTORS.resolve(directory + vector.file()));
+    assertEquals(vector.valid(), isValid(createVerifierFor(directory), vector.kind(), proof));
+  }
+
+  @Test
+  void givesNoVerdictOnALaterRulesVersion() {
+    EpochChain chain = readVector("upgrade/later-version.json", EpochChain.class);
+    assertThrows(
+        UnsupportedRulesException.class,
+        () -> createVerifierFor("upgrade/").verifyHead(chain.head(), chain.transitions()));
   }
 
   @Test

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.LedgerState;
@@ -48,6 +49,7 @@ public final class CheckpointImport {
   private static final int MAX_MEMORY_KEY_COUNT = 1_500_000;
 
   private final SignatureScheme scheme;
+  private final int latestRulesVersion;
   private final LedgerStore store;
   private final CheckpointSource source;
   private final Namespaces namespaces;
@@ -68,15 +70,12 @@ public final class CheckpointImport {
   private Digest segmentHash = Digest.ZERO;
 
   private CheckpointImport(
-      SignatureScheme scheme,
-      LedgerStore store,
-      CheckpointSource source,
-      Digest keySalt,
-      int maxMemoryKeyCount) {
+      StateContext context, CheckpointSource source, Digest keySalt, int maxMemoryKeyCount) {
     this.keySalt = keySalt.toBytes();
     this.maxMemoryKeyCount = maxMemoryKeyCount;
-    this.scheme = scheme;
-    this.store = store;
+    scheme = context.scheme;
+    latestRulesVersion = context.latestRulesVersion;
+    store = context.store;
     this.source = source;
     namespaces = Namespaces.read(store);
     staging = new StateTable(store, namespaces.getStaging());
@@ -93,13 +92,8 @@ public final class CheckpointImport {
       StateMachine ledger, CheckpointOffer offer, CheckpointSource source, int maxMemoryKeyCount)
       throws CheckpointException {
 
-    StateContext context = ledger.getContext();
     new CheckpointImport(
-            context.scheme,
-            context.store,
-            source,
-            offer.head().header().stateHash(),
-            maxMemoryKeyCount)
+            ledger.getContext(), source, offer.head().header().stateHash(), maxMemoryKeyCount)
         .install(ledger.getFinalizedState(), offer);
     ledger.reloadState();
   }
@@ -150,6 +144,9 @@ public final class CheckpointImport {
     Deque<EpochTransition> unverified = new ArrayDeque<>();
     Epoch epoch = localEpoch;
     while (true) {
+      if (epoch.rulesVersion() > latestRulesVersion) {
+        throw new UnsupportedRulesException(epoch.number(), epoch.rulesVersion());
+      }
       if (epoch.number() >= head.header().epoch()) {
         require(head.verify(scheme, epoch), "the head has no valid finalization");
         if (!head.header().closesEpoch()) {

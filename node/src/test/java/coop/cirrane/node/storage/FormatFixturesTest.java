@@ -21,17 +21,25 @@ class FormatFixturesTest {
   @Test
   void testVectorsAreReproducible() throws IOException {
     try (LedgerStorage storage = sample.openFilledStorage(directory)) {
-      for (Map.Entry<String, String> file :
-          new TestVectorGenerator(sample, storage).createFiles().entrySet()) {
-        Path path = VECTORS.resolve(file.getKey());
-        if (IS_UPDATING) {
-          Files.createDirectories(path.getParent());
-          Files.writeString(path, file.getValue());
-        }
-        assertTrue(
-            Files.readString(path).equals(file.getValue()),
-            file.getKey() + " differs from the generated vector");
+      assertFilesEqual(new TestVectorGenerator(sample, storage).createFiles());
+    }
+  }
+
+  @Test
+  void upgradeVectorsAreReproducible() throws IOException {
+    assertFilesEqual(UpgradeVectorGenerator.createFiles(directory));
+  }
+
+  private static void assertFilesEqual(Map<String, String> contentsByFile) throws IOException {
+    for (Map.Entry<String, String> file : contentsByFile.entrySet()) {
+      Path path = VECTORS.resolve(file.getKey());
+      if (IS_UPDATING) {
+        Files.createDirectories(path.getParent());
+        Files.writeString(path, file.getValue());
       }
+      assertTrue(
+          Files.readString(path).equals(file.getValue()),
+          file.getKey() + " differs from the generated vector");
     }
   }
 }
