@@ -10,6 +10,15 @@ import java.util.Optional;
 public interface SignatureScheme {
   boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature);
 
+  /**
+   * Returns whether {@link #verifyEd25519} holds for every check. It may cost less than they do
+   * singly.
+   */
+  default boolean verifyAllEd25519(List<Ed25519Check> checks) {
+    return checks.stream()
+        .allMatch(check -> verifyEd25519(check.key(), check.message(), check.signature()));
+  }
+
   /** Returns whether {@code key} is canonically encoded and has prime order. */
   boolean isValidKey(Ed25519PublicKey key);
 

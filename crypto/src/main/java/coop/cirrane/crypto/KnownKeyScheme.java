@@ -1,0 +1,150 @@
+package coop.cirrane.crypto;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.crypto.comb.CombTable;
+import coop.cirrane.crypto.comb.CombVerifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * A node's scheme. It accepts exactly what {@link NativeSignatureScheme} does, and verifies the
+ * Ed25519 signatures of known keys with comb tables once {@link #enableTablesIfFaster} has found
+ * that faster. The library confirms each rejection.
+ */
+public final class KnownKeyScheme implements SignatureScheme {
+  private static final SignatureScheme LIBRARY = NativeSignatureScheme.INSTANCE;
+
+  /** Shares an inversion well, and bounds the work that follows a forged signature. */
+  private static final int CHUNK_SIZE = 64;
+
+  private static final int MAX_TRIAL_COUNT = 100;
+  private static final int TRIAL_SIGNATURE_COUNT = 16;
+  private static final int REQUIRED_WIN_COUNT = 3;
+
+  /** A table is built when its key first signs. It is empty for an invalid key. */
+  private volatile Map<Ed25519PublicKey, Supplier<Optional<CombTable>>> tablesByKey = Map.of();
+
+  private volatile boolean usesTables;
+
+  /** Replaces the known keys. One thread calls it. */
+  public void setKnownKeys(Collection<Ed25519PublicKey> keys) {
+    Map<Ed25519PublicKey, Supplier<Optional<CombTable>>> tables = new HashMap<>();
+    for (Ed25519PublicKey key : keys) {
+      tables.put(key, tablesByKey.getOrDefault(key, Suppliers.memoize(() -> createTable(key))));
+    }
+    tablesByKey = tables;
+  }
+
+  private static Optional<CombTable> createTable(Ed25519PublicKey key) {
+    return LIBRARY.isValidKey(key) ? Optional.of(CombTable.forKey(key.bytes)) : Optional.empty();
+  }
+
+  /**
+   * Times both verifiers until the compiled tables have won repeatedly, or for a few seconds. It
+   * then builds the known keys' tables. Returns whether the tables are in use.
+   */
+  @CanIgnoreReturnValue
+  public boolean enableTablesIfFaster() throws InterruptedException {
+    Ed25519PrivateKey signer = Ed25519PrivateKey.fromSeed(new byte[32]);
+    byte[] message = new byte[96];
+    List<Ed25519Check> checks =
+        Collections.nCopies(
+            TRIAL_SIGNATURE_COUNT,
+            new Ed25519Check(signer.getPublicKey(), message, signer.sign(message)));
+    KnownKeyScheme trial = new KnownKeyScheme();
+    trial.setKnownKeys(List.of(signer.getPublicKey()));
+    trial.enableTables();
+    for (int trialCount = 0, winCount = 0; winCount < REQUIRED_WIN_COUNT; trialCount++) {
+      if (trialCount == MAX_TRIAL_COUNT) {
+        return false;
+      }
+      winCount = measureTimeNs(trial, checks) < measureTimeNs(LIBRARY, checks) ? winCount + 1 : 0;
+      Thread.sleep(trialCount);
+    }
+    enableTables();
+    tablesByKey.values().forEach(Supplier::get);
+    return true;
+  }
+
+  void enableTables() {
+    usesTables = true;
+  }
+
+  private static long measureTimeNs(SignatureScheme scheme, List<Ed25519Check> checks) {
+    long startNs = System.nanoTime();
+    checkState(scheme.verifyAllEd25519(checks), "a valid Ed25519 signature was refused");
+    return System.nanoTime() - startNs;
+  }
+
+  @Override
+  public boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature) {
+    return verifyAllEd25519(List.of(new Ed25519Check(key, message, signature)));
+  }
+
+  @Override
+  public boolean verifyAllEd25519(List<Ed25519Check> checks) {
+    if (!usesTables) {
+      return LIBRARY.verifyAllEd25519(checks);
+    }
+    for (List<Ed25519Check> chunk : Lists.partition(checks, CHUNK_SIZE)) {
+      if (!LIBRARY.verifyAllEd25519(listUnaccepted(chunk))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the checks that the tables reject, and those of keys without a table. */
+  List<Ed25519Check> listUnaccepted(List<Ed25519Check> checks) {
+    CombVerifier verifier = new CombVerifier();
+    List<Ed25519Check> added = new ArrayList<>(checks.size());
+    List<Ed25519Check> unaccepted = new ArrayList<>();
+    for (Ed25519Check check : checks) {
+      Optional<CombTable> table = tablesByKey.getOrDefault(check.key(), Optional::empty).get();
+      if (table.isPresent()) {
+        verifier.addSignature(
+            table.get(), check.key().bytes, check.message(), check.signature().bytes);
+        added.add(check);
+      } else {
+        unaccepted.add(check);
+      }
+    }
+    verifier.findInvalidIndexes().stream().mapToObj(added::get).forEach(unaccepted::add);
+    return unaccepted;
+  }
+
+  @Override
+  public boolean isValidKey(Ed25519PublicKey key) {
+    return LIBRARY.isValidKey(key);
+  }
+
+  @Override
+  public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
+    return LIBRARY.verifyBls(keys, message, signature);
+  }
+
+  @Override
+  public boolean verifyAllBls(List<BlsCheck> checks) {
+    return LIBRARY.verifyAllBls(checks);
+  }
+
+  @Override
+  public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
+    return LIBRARY.verifyPossession(key, proof);
+  }
+
+  @Override
+  public Optional<BlsSignature> aggregate(List<BlsSignature> signatures) {
+    return LIBRARY.aggregate(signatures);
+  }
+}
