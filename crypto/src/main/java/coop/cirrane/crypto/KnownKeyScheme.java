@@ -1,5 +1,7 @@
 package coop.cirrane.crypto;
 
+import coop.cirrane.crypto.comb.VectorModule;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
@@ -14,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
@@ -27,13 +31,16 @@ public final class KnownKeyScheme implements SignatureScheme {
   /** Shares an inversion well, and bounds the work that follows a forged signature. */
   private static final int CHUNK_SIZE = 64;
 
-  private static final int MAX_TRIAL_COUNT = 100;
-  private static final int TRIAL_SIGNATURE_COUNT = 16;
+  /** A pass over all lanes costs about as much as the library takes for one signature. */
+  private static final int MIN_CHUNK_SIZE = 2;
+
+  private static final int MAX_TRIAL_COUNT = 300;
   private static final int REQUIRED_WIN_COUNT = 3;
 
   /** A table is built when its key first signs. It is empty for an invalid key. */
   private volatile Map<Ed25519PublicKey, Supplier<Optional<CombTable>>> tablesByKey = Map.of();
 
+  private final Queue<CombVerifier> idleVerifiers = new ConcurrentLinkedQueue<>();
   private volatile boolean usesTables;
 
   /** Replaces the known keys. One thread calls it. */
@@ -50,50 +57,51 @@ public final class KnownKeyScheme implements SignatureScheme {
   }
 
   /**
-   * Times both verifiers until the compiled tables have won repeatedly, or for a few seconds. It
-   * then builds the known keys' tables. Returns whether the tables are in use.
+   * Times both verifiers until the compiled arithmetic has won repeatedly, or for about a minute. It
+   * then builds the tables and uses them. Without vector instructions the arithmetic never wins.
    */
   @CanIgnoreReturnValue
   public boolean enableTablesIfFaster() throws InterruptedException {
+    VectorModule.load();
     Ed25519PrivateKey signer = Ed25519PrivateKey.fromSeed(new byte[32]);
     byte[] message = new byte[96];
-    List<Ed25519Check> checks =
-        Collections.nCopies(
-            TRIAL_SIGNATURE_COUNT,
-            new Ed25519Check(signer.getPublicKey(), message, signer.sign(message)));
-    KnownKeyScheme trial = new KnownKeyScheme();
-    trial.setKnownKeys(List.of(signer.getPublicKey()));
-    trial.enableTables();
+    Ed25519Check check = new Ed25519Check(signer.getPublicKey(), message, signer.sign(message));
+    CombVerifier verifier = new CombVerifier();
     for (int trialCount = 0, winCount = 0; winCount < REQUIRED_WIN_COUNT; trialCount++) {
       if (trialCount == MAX_TRIAL_COUNT) {
         return false;
       }
-      winCount = measureTimeNs(trial, checks) < measureTimeNs(LIBRARY, checks) ? winCount + 1 : 0;
-      Thread.sleep(trialCount);
+      long startNs = System.nanoTime();
+      int signatureCount = verifier.runTrial();
+      long middleNs = System.nanoTime();
+      checkState(LIBRARY.verifyAllEd25519(Collections.nCopies(signatureCount, check)), "a valid signature was refused");
+      // The trial leaves out about half of the work: the hashes, the lookups and the encoding.
+      winCount = 2 * (middleNs - startNs) < System.nanoTime() - middleNs ? winCount + 1 : 0;
+      Thread.sleep(trialCount); // The compiler needs the core.
     }
-    enableTables();
+    verifier.findInvalidIndexes(List.of(toCombCheck(createTable(check.key()).orElseThrow(), check)));
     tablesByKey.values().forEach(Supplier::get);
+    enableTables();
     return true;
   }
 
   void enableTables() {
+    VectorModule.load();
     usesTables = true;
   }
 
-  private static long measureTimeNs(SignatureScheme scheme, List<Ed25519Check> checks) {
-    long startNs = System.nanoTime();
-    checkState(scheme.verifyAllEd25519(checks), "a valid Ed25519 signature was refused");
-    return System.nanoTime() - startNs;
+  private static CombVerifier.Check toCombCheck(CombTable table, Ed25519Check check) {
+    return new CombVerifier.Check(table, check.key().bytes, check.message(), check.signature().bytes);
   }
 
   @Override
   public boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature) {
-    return verifyAllEd25519(List.of(new Ed25519Check(key, message, signature)));
+    return LIBRARY.verifyEd25519(key, message, signature);
   }
 
   @Override
   public boolean verifyAllEd25519(List<Ed25519Check> checks) {
-    if (!usesTables) {
+    if (!usesTables || checks.size() < MIN_CHUNK_SIZE) {
       return LIBRARY.verifyAllEd25519(checks);
     }
     for (List<Ed25519Check> chunk : Lists.partition(checks, CHUNK_SIZE)) {
@@ -106,20 +114,21 @@ public final class KnownKeyScheme implements SignatureScheme {
 
   /** Returns the checks that the tables reject, and those of keys without a table. */
   List<Ed25519Check> listUnaccepted(List<Ed25519Check> checks) {
-    CombVerifier verifier = new CombVerifier();
+    List<CombVerifier.Check> combChecks = new ArrayList<>(checks.size());
     List<Ed25519Check> added = new ArrayList<>(checks.size());
     List<Ed25519Check> unaccepted = new ArrayList<>();
     for (Ed25519Check check : checks) {
       Optional<CombTable> table = tablesByKey.getOrDefault(check.key(), Optional::empty).get();
       if (table.isPresent()) {
-        verifier.addSignature(
-            table.get(), check.key().bytes, check.message(), check.signature().bytes);
+        combChecks.add(toCombCheck(table.get(), check));
         added.add(check);
       } else {
         unaccepted.add(check);
       }
     }
-    verifier.findInvalidIndexes().stream().mapToObj(added::get).forEach(unaccepted::add);
+    CombVerifier verifier = Objects.requireNonNullElseGet(idleVerifiers.poll(), CombVerifier::new);
+    verifier.findInvalidIndexes(combChecks).stream().mapToObj(added::get).forEach(unaccepted::add);
+    idleVerifiers.add(verifier);
     return unaccepted;
   }
 

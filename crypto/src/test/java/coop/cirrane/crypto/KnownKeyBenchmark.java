@@ -1,5 +1,6 @@
 package coop.cirrane.crypto;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import coop.cirrane.crypto.comb.CombTable;
@@ -15,7 +16,7 @@ class KnownKeyBenchmark {
   private static final int ROUND_COUNT = 20;
 
   @Test
-  void measureVerification() {
+  void measureVerification() throws InterruptedException {
     List<List<Ed25519Check>> checksByKey =
         IntStream.range(0, KEY_COUNT)
             .mapToObj(seed -> KnownKeySchemeTest.drawChecks(new SplittableRandom(seed)))
@@ -29,7 +30,8 @@ class KnownKeyBenchmark {
                 .toList());
     KnownKeyScheme scheme = new KnownKeyScheme();
     scheme.setKnownKeys(Lists.transform(checksByKey, checks -> checks.getFirst().key()));
-    scheme.enableTables();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    System.out.println("tables in use: " + scheme.enableTablesIfFaster() + ", after " + stopwatch);
     Microbenchmark.printCost(
         "600 signatures, library",
         ROUND_COUNT / 4,
@@ -38,14 +40,7 @@ class KnownKeyBenchmark {
         "600 signatures, tables, one list",
         ROUND_COUNT,
         () -> scheme.verifyAllEd25519(rounds.next()));
-    Microbenchmark.printCost(
-        "600 signatures, tables, singly",
-        ROUND_COUNT,
-        () ->
-            rounds.next().stream()
-                .allMatch(
-                    check ->
-                        scheme.verifyEd25519(check.key(), check.message(), check.signature())));
+    Microbenchmark.printCost("600 signatures, tables, lists of 4", ROUND_COUNT, () -> Lists.partition(rounds.next(), 4).stream().allMatch(scheme::verifyAllEd25519));
     Microbenchmark.printCost(
         "one table",
         100,

@@ -95,6 +95,7 @@ class KnownKeySchemeTest {
   /** Asserts that the tables accept exactly what the library does. The checks share a key. */
   private static long countValid(List<Ed25519Check> checks) {
     KnownKeyScheme scheme = new KnownKeyScheme();
+    scheme.enableTables();
     scheme.setKnownKeys(List.of(checks.getFirst().key()));
     List<Ed25519Check> expected =
         checks.stream()

@@ -1,6 +1,5 @@
 package coop.cirrane.crypto.comb;
 
-import static coop.cirrane.crypto.comb.Point.ADDEND_LENGTH;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -20,8 +19,11 @@ public final class CombTable {
   /** Selects the bits of column 0 from a word. */
   private static final long COLUMN_MASK = 0x0001_0001_0001_0001L;
 
+  /** Bounds the memory that building a large table takes. */
+  private static final int MAX_UNSTORED_COUNT = 128;
+
   private final int blockToothCount;
-  private final long[] entries;
+  private final int[] entries;
 
   /** Consumes {@code point}. {@code blockToothCount} divides 16. */
   CombTable(Point point, int blockToothCount) {
@@ -34,27 +36,37 @@ public final class CombTable {
       }
       point.addSelf(scratch);
     }
-    long[] addends = Point.toAddends(teethAndDoubles);
-    List<Point> sums = new ArrayList<>();
-    for (int firstTooth = 0; firstTooth < TOOTH_COUNT; firstTooth += blockToothCount) {
-      int firstIndex = sums.size();
-      Point first = new Point();
-      for (int tooth = 0; tooth < blockToothCount; tooth++) {
-        first.add(
-            addends,
-            2 * (firstTooth + tooth) * ADDEND_LENGTH,
-            tooth == blockToothCount - 1 ? 1 : -1,
-            scratch);
-      }
-      sums.add(first);
-      for (int signs = 1; signs < 1 << (blockToothCount - 1); signs++) {
-        Point sum = sums.get(firstIndex + (signs & (signs - 1))).copy();
-        int tooth = firstTooth + Integer.numberOfTrailingZeros(signs);
-        sum.add(addends, (2 * tooth + 1) * ADDEND_LENGTH, 1, scratch);
-        sums.add(sum);
-      }
+    int[] toothTable = new int[teethAndDoubles.size() * Addend.LENGTH];
+    Point.storeAll(teethAndDoubles, toothTable, 0);
+    int entryCount = 1 << (blockToothCount - 1);
+    entries = new int[TOOTH_COUNT / blockToothCount * entryCount * Addend.LENGTH];
+    for (int block = 0; block < TOOTH_COUNT / blockToothCount; block++) {
+      storeBlock(toothTable, block, entryCount);
     }
-    entries = Point.toAddends(sums);
+  }
+
+  /** Entry i has the signs of the Gray code of i, so that each differs from the previous in one. */
+  private void storeBlock(int[] toothTable, int block, int entryCount) {
+    Point.Scratch scratch = new Point.Scratch();
+    Addend addend = new Addend();
+    int firstTooth = block * blockToothCount;
+    Point sum = new Point();
+    for (int tooth = 0; tooth < blockToothCount; tooth++) {
+      addend.loadLane(0, toothTable, 2 * (firstTooth + tooth), tooth == blockToothCount - 1 ? 1 : -1);
+      sum.add(addend, scratch);
+    }
+    List<Point> unstored = new ArrayList<>();
+    for (int count = 1; count <= entryCount; count++) {
+      unstored.add(sum.copy());
+      if (unstored.size() == MAX_UNSTORED_COUNT || count == entryCount) {
+        Point.storeAll(unstored, entries, block * entryCount + count - unstored.size());
+        unstored.clear();
+      }
+      int tooth = Integer.numberOfTrailingZeros(count);
+      int signs = count ^ count >> 1;
+      addend.loadLane(0, toothTable, 2 * (firstTooth + tooth) + 1, 2 * (signs >> tooth & 1) - 1);
+      sum.add(addend, scratch);
+    }
   }
 
   /** Requires the encoding of a point of prime order. The table takes 30 KB. */
@@ -62,12 +74,22 @@ public final class CombTable {
     return new CombTable(Point.decode(CombVerifier.readInteger(publicKey, 0, publicKey.length)), 8);
   }
 
+  /** Sets one lane of {@code addend} to an entry that {@link #selectEntries} selected. */
+  void loadLane(Addend addend, int lane, int selection) {
+    addend.loadLane(lane, entries, selection >> 1, 1 - 2 * (selection & 1));
+  }
+
+  /** Reads each cache line of a selected entry. The result has no meaning. */
+  int prefetchEntry(int selection) {
+    int offset = (selection >> 1) * Addend.LENGTH;
+    return entries[offset] + entries[offset + Addend.LENGTH / 2] + entries[offset + Addend.LENGTH - 1];
+  }
+
   /**
-   * Copies the entries that an odd scalar below 2^256 selects to {@code addends}, and their signs
-   * to {@code signs}. A column's entries start at index {@code firstIndex + column * stride}.
-   * Copying them before any is used lets their cache misses overlap.
+   * Writes the entries that an odd scalar below 2^256 selects to {@code selections}, each as twice
+   * its index, plus 1 if it is negated. A column's start at {@code firstIndex + column * stride}.
    */
-  void selectEntries(BigInteger scalar, long[] addends, int[] signs, int firstIndex, int stride) {
+  void selectEntries(BigInteger scalar, int[] selections, int firstIndex, int stride) {
     // Bit i of this number is set if digit i is 1.
     ByteBuffer bits = ByteBuffer.wrap(scalar.shiftRight(1).setBit(255).toByteArray());
     long word3 = bits.getLong(1);
@@ -84,11 +106,8 @@ public final class CombTable {
               | getTeeth(word3, column) << 12;
       for (int block = 0; block < blockCount; block++, teeth >>= blockToothCount) {
         int negation = (teeth >> (blockToothCount - 1) & 1) - 1;
-        int entry = block * entryCount + ((teeth ^ negation) & (entryCount - 1));
-        int index = firstIndex + column * stride + block;
-        System.arraycopy(
-            entries, entry * ADDEND_LENGTH, addends, index * ADDEND_LENGTH, ADDEND_LENGTH);
-        signs[index] = negation | 1;
+        int entryIndex = block * entryCount + decodeGrayCode((teeth ^ negation) & (entryCount - 1));
+        selections[firstIndex + column * stride + block] = 2 * entryIndex - negation;
       }
     }
   }
@@ -97,5 +116,12 @@ public final class CombTable {
     long bits = word >>> column & COLUMN_MASK;
     bits |= bits >>> 15;
     return (int) (bits | bits >>> 30) & 15;
+  }
+
+  private static int decodeGrayCode(int code) {
+    int number = code ^ code >> 1;
+    number ^= number >> 2;
+    number ^= number >> 4;
+    return number ^ number >> 8;
   }
 }

@@ -1,7 +1,7 @@
 package coop.cirrane.crypto.comb;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static coop.cirrane.crypto.comb.FieldElement.LIMB_COUNT;
+import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.PRIME;
 
 import java.math.BigInteger;
@@ -11,13 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A mutable point of edwards25519 in extended coordinates, with the complete formulas of RFC 8032,
+ * One mutable point of edwards25519 in each lane, in extended coordinates, with the complete formulas of RFC 8032,
  * section 5.1.4. A new point is the identity.
  */
 final class Point {
-  /** An addend is the affine y + x, y - x and 2dxy of a point. */
-  static final int ADDEND_LENGTH = 3 * LIMB_COUNT;
-
   private static final BigInteger CURVE_CONSTANT =
       BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(PRIME)).mod(PRIME);
   private static final BigInteger ROOT_OF_MINUS_ONE =
@@ -68,17 +65,10 @@ final class Point {
     return copy;
   }
 
-  /** Adds the addend at {@code offset} times {@code sign}, which is 1 or -1. */
-  void add(long[] addends, int offset, int sign, Scratch scratch) {
-    // A negated point has y + x and y - x exchanged.
-    int sumOffset = (1 - sign) / 2 * LIMB_COUNT;
-    FieldElement factor = scratch.f;
-    scratch
-        .g
-        .setDifference(y, x)
-        .setProduct(scratch.g, factor.load(addends, offset + LIMB_COUNT - sumOffset, 1));
-    scratch.h.setSum(y, x).setProduct(scratch.h, factor.load(addends, offset + sumOffset, 1));
-    t.setProduct(t, factor.load(addends, offset + 2 * LIMB_COUNT, sign));
+  void add(Addend addend, Scratch scratch) {
+    scratch.g.setDifference(y, x).setProduct(scratch.g, addend.difference());
+    scratch.h.setSum(y, x).setProduct(scratch.h, addend.sum());
+    t.setProduct(t, addend.product());
     scratch.e.setDifference(scratch.h, scratch.g);
     scratch.h.setSum(scratch.h, scratch.g);
     z.setSum(z, z);
@@ -88,10 +78,10 @@ final class Point {
   }
 
   void addSelf(Scratch scratch) {
-    scratch.e.setSum(x, y).setSquare(scratch.e);
-    x.setSquare(x);
-    y.setSquare(y);
-    z.setSquare(z);
+    scratch.e.setSum(x, y).setProduct(scratch.e, scratch.e);
+    x.setProduct(x, x);
+    y.setProduct(y, y);
+    z.setProduct(z, z);
     scratch.h.setSum(x, y);
     scratch.e.setDifference(scratch.h, scratch.e);
     scratch.g.setDifference(x, y);
@@ -106,7 +96,7 @@ final class Point {
     z.setProduct(scratch.f, scratch.g);
   }
 
-  /** Divides x and y by z, with one inversion for all points. Only they stay usable. */
+  /** Divides x and y by z, with one inversion for all points. Only x and y stay usable. */
   private static void normalizeAll(List<Point> points) {
     FieldElement product = new FieldElement().set(ONE);
     for (Point point : points) {
@@ -122,37 +112,29 @@ final class Point {
     }
   }
 
-  /** Returns the addends of {@code points}, which it consumes. */
-  static long[] toAddends(List<Point> points) {
+  /** Writes the first lanes of {@code points}, which it consumes, to a table from {@code firstIndex} on. */
+  static void storeAll(List<Point> points, int[] table, int firstIndex) {
     normalizeAll(points);
-    long[] addends = new long[points.size() * ADDEND_LENGTH];
-    int offset = 0;
+    Addend addend = new Addend();
+    int entryIndex = firstIndex;
     for (Point point : points) {
-      point.t.setSum(point.y, point.x).store(addends, offset);
-      point.t.setDifference(point.y, point.x).store(addends, offset + LIMB_COUNT);
-      point
-          .t
-          .setProduct(point.x, point.y)
-          .setProduct(point.t, TWICE_CURVE_CONSTANT)
-          .store(addends, offset + 2 * LIMB_COUNT);
-      offset += ADDEND_LENGTH;
+      addend.sum().setSum(point.y, point.x);
+      addend.difference().setDifference(point.y, point.x);
+      addend.product().setProduct(point.x, point.y).setProduct(addend.product(), TWICE_CURVE_CONSTANT);
+      addend.storeFirstLane(table, entryIndex++);
     }
-    return addends;
   }
 
-  /** Returns the canonical encodings of {@code points}, which it consumes. */
+  /** Returns the canonical encodings of all lanes of {@code points}, which it consumes. */
   static List<byte[]> encodeAll(List<Point> points) {
     normalizeAll(points);
-    List<byte[]> encodings = new ArrayList<>(points.size());
+    List<byte[]> encodings = new ArrayList<>(points.size() * LANE_COUNT);
     for (Point point : points) {
-      long[] words = point.y.toWords();
-      words[3] |= point.x.toWords()[0] << 63;
-      ByteBuffer encoding =
-          ByteBuffer.allocate(words.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      for (long word : words) {
-        encoding.putLong(word);
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        byte[] encoding = point.y.encodeLane(lane);
+        encoding[31] |= (byte) (point.x.encodeLane(lane)[0] << 7);
+        encodings.add(encoding);
       }
-      encodings.add(encoding.array());
     }
     return encodings;
   }
