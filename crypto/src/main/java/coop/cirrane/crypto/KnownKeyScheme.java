@@ -1,7 +1,5 @@
 package coop.cirrane.crypto;
 
-import coop.cirrane.crypto.comb.VectorModule;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
@@ -9,12 +7,14 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.crypto.comb.CombTable;
 import coop.cirrane.crypto.comb.CombVerifier;
+import coop.cirrane.crypto.comb.VectorModule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -57,8 +57,8 @@ public final class KnownKeyScheme implements SignatureScheme {
   }
 
   /**
-   * Times both verifiers until the compiled arithmetic has won repeatedly, or for about a minute. It
-   * then builds the tables and uses them. Without vector instructions the arithmetic never wins.
+   * Times both verifiers until the compiled arithmetic has won repeatedly, or for about a minute.
+   * It then builds the tables and uses them. Without vector instructions the arithmetic never wins.
    */
   @CanIgnoreReturnValue
   public boolean enableTablesIfFaster() throws InterruptedException {
@@ -74,12 +74,15 @@ public final class KnownKeyScheme implements SignatureScheme {
       long startNs = System.nanoTime();
       int signatureCount = verifier.runTrial();
       long middleNs = System.nanoTime();
-      checkState(LIBRARY.verifyAllEd25519(Collections.nCopies(signatureCount, check)), "a valid signature was refused");
+      checkState(
+          LIBRARY.verifyAllEd25519(Collections.nCopies(signatureCount, check)),
+          "a valid signature was refused");
       // The trial leaves out about half of the work: the hashes, the lookups and the encoding.
       winCount = 2 * (middleNs - startNs) < System.nanoTime() - middleNs ? winCount + 1 : 0;
       Thread.sleep(trialCount); // The compiler needs the core.
     }
-    verifier.findInvalidIndexes(List.of(toCombCheck(createTable(check.key()).orElseThrow(), check)));
+    verifier.findInvalidIndexes(
+        List.of(toCombCheck(createTable(check.key()).orElseThrow(), check)));
     tablesByKey.values().forEach(Supplier::get);
     enableTables();
     return true;
@@ -91,7 +94,8 @@ public final class KnownKeyScheme implements SignatureScheme {
   }
 
   private static CombVerifier.Check toCombCheck(CombTable table, Ed25519Check check) {
-    return new CombVerifier.Check(table, check.key().bytes, check.message(), check.signature().bytes);
+    return new CombVerifier.Check(
+        table, check.key().bytes, check.message(), check.signature().bytes);
   }
 
   @Override

@@ -40,7 +40,10 @@ class KnownKeyBenchmark {
         "600 signatures, tables, one list",
         ROUND_COUNT,
         () -> scheme.verifyAllEd25519(rounds.next()));
-    Microbenchmark.printCost("600 signatures, tables, lists of 4", ROUND_COUNT, () -> Lists.partition(rounds.next(), 4).stream().allMatch(scheme::verifyAllEd25519));
+    Microbenchmark.printCost(
+        "600 signatures, tables, lists of 4",
+        ROUND_COUNT,
+        () -> Lists.partition(rounds.next(), 4).stream().allMatch(scheme::verifyAllEd25519));
     Microbenchmark.printCost(
         "one table",
         100,

@@ -14,8 +14,7 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.crypto.NativeSignatureScheme;
-import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.crypto.KnownKeyScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
@@ -63,7 +62,7 @@ public final class CirraneNode implements AutoCloseable {
   /** Enough to sign the nullify vote that ends a leader's window, and to send it. */
   private static final Duration YIELD_TIME = Duration.ofMillis(100);
 
-  private final SignatureScheme scheme = NativeSignatureScheme.INSTANCE;
+  private final KnownKeyScheme scheme = new KnownKeyScheme();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final SigningService signer;
   private final PrometheusMeterRegistry meterRegistry =
@@ -161,7 +160,7 @@ public final class CirraneNode implements AutoCloseable {
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
     metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
-    listeners.add(new ReplicaEventHandler(identity, transport, directory, this::fail));
+    listeners.add(new ReplicaEventHandler(identity, scheme, transport, directory, this::fail));
     listeners.add(metrics);
     listeners.add(policy);
 
@@ -196,6 +195,27 @@ public final class CirraneNode implements AutoCloseable {
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
     policy.start();
     LOG.info("the API listens on {}", api.start());
+  }
+
+  /** Speeds up Ed25519 verification in the background. Call it only in a node's own process. */
+  public void startTableVerifier() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("cirrane-tables")
+        .priority(Thread.MIN_PRIORITY)
+        .start(
+            () -> {
+              try {
+                LOG.info(
+                    "lists of Ed25519 signatures are verified with {}",
+                    scheme.enableTablesIfFaster()
+                        ? "comb tables"
+                        : "the library, which is faster on this CPU");
+              } catch (InterruptedException | IllegalStateException e) {
+                LOG.warn(
+                    "lists of Ed25519 signatures are verified with the library, more slowly", e);
+              }
+            });
   }
 
   public ApiServer getApi() {

@@ -4,8 +4,11 @@ import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.crypto.KnownKeyScheme;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.ForkReport;
@@ -13,12 +16,14 @@ import coop.cirrane.node.transport.PeerTransport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs the replica's events, connects to each epoch's nodes, and stops the node at a fork. */
 record ReplicaEventHandler(
     NodeIdentity identity,
+    KnownKeyScheme scheme,
     PeerTransport transport,
     DataDirectory directory,
     Consumer<Throwable> onFailure)
@@ -28,6 +33,11 @@ record ReplicaEventHandler(
   @Override
   public void onEpochStarted(Epoch epoch) {
     transport.setSnapshot(epoch.snapshot());
+    scheme.setKnownKeys(
+        Stream.concat(
+                epoch.snapshot().members().stream().map(MemberInfo::key),
+                epoch.snapshot().nodes().stream().map(NodeInfo::ed25519Key))
+            .toList());
     LOG.info(
         "epoch {} has {} nodes and total weight {}, under rules version {}",
         epoch.number(),

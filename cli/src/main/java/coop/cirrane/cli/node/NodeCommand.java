@@ -58,6 +58,7 @@ public final class NodeCommand implements Callable<Integer> {
       long untilMs = firstStartUntil.isBefore(Instant.EPOCH) ? 0 : firstStartUntil.toEpochMilli();
       node.runOnReplica(replica -> replica.allowFirstStart(untilMs));
     }
+    node.startTableVerifier();
     new HeapTrimmer(node).start();
     return ServiceProcess.runUntilStopped(node.getTermination(), node::close);
   }

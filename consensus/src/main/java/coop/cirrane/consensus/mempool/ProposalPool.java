@@ -2,6 +2,7 @@ package coop.cirrane.consensus.mempool;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.LeaderTargets;
@@ -223,16 +224,19 @@ public final class ProposalPool {
 
   /** This node verified its own submissions when it accepted them. */
   private Set<Integer> findInvalidSenders(Map<Integer, List<SignedProposal>> chunk) {
-    Set<Integer> invalidSenders = new LinkedHashSet<>();
-    chunk.forEach(
-        (senderIndex, proposals) -> {
-          if (senderIndex != context.selfIndex
-              && !SignedProposal.verifyAll(
-                  context.replica.scheme(), context.epoch.genesis().ledgerId(), proposals)) {
-            invalidSenders.add(senderIndex);
-          }
-        });
-    return invalidSenders;
+    Map<Integer, List<SignedProposal>> foreign =
+        Maps.filterKeys(chunk, senderIndex -> senderIndex != context.selfIndex);
+    // One long list costs far less per signature than one for each sender.
+    return verifyAll(foreign.values().stream().flatMap(List::stream).toList())
+        ? Set.of()
+        : new LinkedHashSet<>(
+            Maps.filterValues(foreign, proposals -> foreign.size() == 1 || !verifyAll(proposals))
+                .keySet());
+  }
+
+  private boolean verifyAll(List<SignedProposal> proposals) {
+    return SignedProposal.verifyAll(
+        context.replica.scheme(), context.epoch.genesis().ledgerId(), proposals);
   }
 
   private void addReceivedBytes(int senderIndex, long byteCount) {

@@ -16,8 +16,10 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.crypto.Ed25519Check;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -87,7 +89,23 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
-    return epoch.verifySingle(scheme, signerIndex, toSignedBytes(epoch.id(), leaves), signature);
+    return verifyAll(scheme, epoch, List.of(this));
+  }
+
+  /** Returns whether every set is signed by its node. A list costs less than its sets singly. */
+  public static boolean verifyAll(SignatureScheme scheme, Epoch epoch, List<BallotSet> sets) {
+    List<Ed25519Check> checks = new ArrayList<>(sets.size());
+    for (BallotSet set : sets) {
+      if (set.signerIndex < 0 || set.signerIndex >= epoch.snapshot().nodeCount()) {
+        return false;
+      }
+      checks.add(
+          new Ed25519Check(
+              epoch.snapshot().getNode(set.signerIndex).ed25519Key(),
+              toSignedBytes(epoch.id(), set.leaves),
+              set.signature));
+    }
+    return scheme.verifyAllEd25519(checks);
   }
 
   /** Returns the index of the leaf for a batch, or -1. */

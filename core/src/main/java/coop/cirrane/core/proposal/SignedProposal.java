@@ -8,10 +8,12 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.crypto.Ed25519Check;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +68,8 @@ public final class SignedProposal implements Encodable {
   public static boolean verifyAll(
       SignatureScheme scheme, Digest ledgerId, List<SignedProposal> proposals) {
     record SignedSet(Ed25519PublicKey key, int size, Digest root, Ed25519Signature signature) {}
-    Set<SignedSet> verifiedSets = new HashSet<>();
+    Set<SignedSet> listedSets = new HashSet<>();
+    List<Ed25519Check> checks = new ArrayList<>(proposals.size());
     for (SignedProposal signed : proposals) {
       MemberSignature signature = signed.signature();
       Optional<Digest> root =
@@ -81,13 +84,13 @@ public final class SignedProposal implements Encodable {
       SignedSet set =
           new SignedSet(
               signed.proposal.memberKey(), signature.setSize(), root.get(), signature.signature());
-      if ((set.size() == 1 || verifiedSets.add(set))
-          && !scheme.verifyEd25519(
-              set.key(), toSignedBytes(ledgerId, set.size(), set.root()), set.signature())) {
-        return false;
+      if (set.size() == 1 || listedSets.add(set)) {
+        checks.add(
+            new Ed25519Check(
+                set.key(), toSignedBytes(ledgerId, set.size(), set.root()), set.signature()));
       }
     }
-    return true;
+    return scheme.verifyAllEd25519(checks);
   }
 
   public boolean verify(SignatureScheme scheme, Digest ledgerId) {

@@ -1,6 +1,5 @@
 package coop.cirrane.crypto.comb;
 
-
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,7 +51,8 @@ public final class CombTable {
     int firstTooth = block * blockToothCount;
     Point sum = new Point();
     for (int tooth = 0; tooth < blockToothCount; tooth++) {
-      addend.loadLane(0, toothTable, 2 * (firstTooth + tooth), tooth == blockToothCount - 1 ? 1 : -1);
+      addend.loadLane(
+          0, toothTable, 2 * (firstTooth + tooth), tooth == blockToothCount - 1 ? 1 : -1);
       sum.add(addend, scratch);
     }
     List<Point> unstored = new ArrayList<>();
@@ -82,7 +82,9 @@ public final class CombTable {
   /** Reads each cache line of a selected entry. The result has no meaning. */
   int prefetchEntry(int selection) {
     int offset = (selection >> 1) * Addend.LENGTH;
-    return entries[offset] + entries[offset + Addend.LENGTH / 2] + entries[offset + Addend.LENGTH - 1];
+    return entries[offset]
+        + entries[offset + Addend.LENGTH / 2]
+        + entries[offset + Addend.LENGTH - 1];
   }
 
   /**

@@ -1,11 +1,9 @@
 package coop.cirrane.crypto.comb;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static coop.cirrane.crypto.comb.CombTable.COLUMN_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
 import java.math.BigInteger;
 import java.security.MessageDigest;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Judges each of a list of signatures by its own equation, as docs/cryptography.md states it. The
@@ -26,8 +25,16 @@ public final class CombVerifier {
       BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
 
   /** One block of 16 teeth takes 4 MB, and halves the base point's additions. Its y is 4/5. */
-  private static final Supplier<CombTable> BASE_TABLE = Suppliers.memoize(() ->
-      new CombTable(Point.decode(BigInteger.valueOf(5).modInverse(FieldElement.PRIME).shiftLeft(2).mod(FieldElement.PRIME)), 16));
+  private static final Supplier<CombTable> BASE_TABLE =
+      Suppliers.memoize(
+          () ->
+              new CombTable(
+                  Point.decode(
+                      BigInteger.valueOf(5)
+                          .modInverse(FieldElement.PRIME)
+                          .shiftLeft(2)
+                          .mod(FieldElement.PRIME)),
+                  16));
 
   /** One entry of the base point's table and two of the key's. */
   private static final int ADDENDS_PER_COLUMN = 3;
@@ -65,7 +72,9 @@ public final class CombVerifier {
     return invalidIndexes;
   }
 
-  /** Does the arithmetic of one signature per lane without any table, and returns the lane count. */
+  /**
+   * Does the arithmetic of one signature per lane without any table, and returns the lane count.
+   */
   public int runTrial() {
     sumColumns(List.of());
     return LANE_COUNT;
@@ -76,9 +85,14 @@ public final class CombVerifier {
     BigInteger response = readInteger(check.signature, LENGTH, 2 * LENGTH);
     sha512.update(check.signature, 0, LENGTH);
     sha512.update(check.publicKey);
-    BigInteger challenge = readInteger(sha512.digest(check.message), 0, 2 * LENGTH).mod(GROUP_ORDER);
-    BASE_TABLE.get().selectEntries(makeOdd(response.min(GROUP_ORDER)), selectionsByLane[lane], 0, ADDENDS_PER_COLUMN);
-    check.table.selectEntries(makeOdd(GROUP_ORDER.subtract(challenge)), selectionsByLane[lane], 1, ADDENDS_PER_COLUMN);
+    BigInteger challenge =
+        readInteger(sha512.digest(check.message), 0, 2 * LENGTH).mod(GROUP_ORDER);
+    BASE_TABLE
+        .get()
+        .selectEntries(
+            makeOdd(response.min(GROUP_ORDER)), selectionsByLane[lane], 0, ADDENDS_PER_COLUMN);
+    check.table.selectEntries(
+        makeOdd(GROUP_ORDER.subtract(challenge)), selectionsByLane[lane], 1, ADDENDS_PER_COLUMN);
     // Consecutive reads wait for the memory together. Between additions they would wait in turn.
     for (int index = 0; index < ADDEND_COUNT; index++) {
       prefetchedSum += getTable(check, index).prefetchEntry(selectionsByLane[lane][index]);
@@ -91,7 +105,8 @@ public final class CombVerifier {
     Point sum = new Point();
     for (int index = ADDEND_COUNT - 1; index >= 0; index--) {
       for (int lane = 0; lane < checksByLane.size(); lane++) {
-        getTable(checksByLane.get(lane), index).loadLane(addend, lane, selectionsByLane[lane][index]);
+        getTable(checksByLane.get(lane), index)
+            .loadLane(addend, lane, selectionsByLane[lane][index]);
       }
       sum.add(addend, scratch);
       if (index > 0 && index % ADDENDS_PER_COLUMN == 0) {

@@ -1,10 +1,10 @@
 package coop.cirrane.crypto.comb;
 
-import java.util.Arrays;
-import java.math.BigInteger;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.math.BigInteger;
+import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -13,9 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
  * bits in turn. An operation may name this element as an operand.
  *
  * <p>A limb's absolute value is at most the element's magnitude times {@link #getLimbBound}. A
- * product has magnitude 1, and a sum that of both operands. Magnitudes depend on the formula and not
- * on the values, so one run with assertions proves them for every input. FieldElementTest proves
- * that no product within {@link #MAX_MAGNITUDE_PRODUCT} overflows.
+ * product has magnitude 1, and a sum that of both operands. Magnitudes depend on the formula and
+ * not on the values, so one run with assertions proves them for every input. FieldElementTest
+ * proves that no product within {@link #MAX_MAGNITUDE_PRODUCT} overflows.
  */
 final class FieldElement {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
@@ -83,7 +83,9 @@ final class FieldElement {
   FieldElement setSum(FieldElement left, FieldElement right) {
     for (int index = 0; index < LIMB_COUNT; index++) {
       int offset = index * LANE_COUNT;
-      LongVector.fromArray(SPECIES, left.limbs, offset).add(LongVector.fromArray(SPECIES, right.limbs, offset)).intoArray(limbs, offset);
+      LongVector.fromArray(SPECIES, left.limbs, offset)
+          .add(LongVector.fromArray(SPECIES, right.limbs, offset))
+          .intoArray(limbs, offset);
     }
     assert setMagnitude(left.magnitude + right.magnitude);
     return this;
@@ -93,15 +95,18 @@ final class FieldElement {
   FieldElement setDifference(FieldElement left, FieldElement right) {
     for (int index = 0; index < LIMB_COUNT; index++) {
       int offset = index * LANE_COUNT;
-      LongVector.fromArray(SPECIES, left.limbs, offset).sub(LongVector.fromArray(SPECIES, right.limbs, offset)).intoArray(limbs, offset);
+      LongVector.fromArray(SPECIES, left.limbs, offset)
+          .sub(LongVector.fromArray(SPECIES, right.limbs, offset))
+          .intoArray(limbs, offset);
     }
     assert setMagnitude(left.magnitude + right.magnitude);
     return this;
   }
 
   /**
-   * Vectors stay in registers only within one compiled method, so this one is written out. A product
-   * of two odd limbs counts twice, and one that reaches 2^255 wraps around with a factor of 19.
+   * Vectors stay in registers only within one compiled method, so this one is written out. A
+   * product of two odd limbs counts twice, and one that reaches 2^255 wraps around with a factor of
+   * 19.
    */
   @CanIgnoreReturnValue
   FieldElement setProduct(FieldElement left, FieldElement right) {
@@ -140,16 +145,116 @@ final class FieldElement {
     LongVector wrapped7 = b7.mul(19);
     LongVector wrapped8 = b8.mul(19);
     LongVector wrapped9 = b9.mul(19);
-    LongVector sum0 = a0.mul(b0).add(twice1.mul(wrapped9)).add(a2.mul(wrapped8)).add(twice3.mul(wrapped7)).add(a4.mul(wrapped6)).add(twice5.mul(wrapped5)).add(a6.mul(wrapped4)).add(twice7.mul(wrapped3)).add(a8.mul(wrapped2)).add(twice9.mul(wrapped1));
-    LongVector sum1 = a0.mul(b1).add(a1.mul(b0)).add(a2.mul(wrapped9)).add(a3.mul(wrapped8)).add(a4.mul(wrapped7)).add(a5.mul(wrapped6)).add(a6.mul(wrapped5)).add(a7.mul(wrapped4)).add(a8.mul(wrapped3)).add(a9.mul(wrapped2));
-    LongVector sum2 = a0.mul(b2).add(twice1.mul(b1)).add(a2.mul(b0)).add(twice3.mul(wrapped9)).add(a4.mul(wrapped8)).add(twice5.mul(wrapped7)).add(a6.mul(wrapped6)).add(twice7.mul(wrapped5)).add(a8.mul(wrapped4)).add(twice9.mul(wrapped3));
-    LongVector sum3 = a0.mul(b3).add(a1.mul(b2)).add(a2.mul(b1)).add(a3.mul(b0)).add(a4.mul(wrapped9)).add(a5.mul(wrapped8)).add(a6.mul(wrapped7)).add(a7.mul(wrapped6)).add(a8.mul(wrapped5)).add(a9.mul(wrapped4));
-    LongVector sum4 = a0.mul(b4).add(twice1.mul(b3)).add(a2.mul(b2)).add(twice3.mul(b1)).add(a4.mul(b0)).add(twice5.mul(wrapped9)).add(a6.mul(wrapped8)).add(twice7.mul(wrapped7)).add(a8.mul(wrapped6)).add(twice9.mul(wrapped5));
-    LongVector sum5 = a0.mul(b5).add(a1.mul(b4)).add(a2.mul(b3)).add(a3.mul(b2)).add(a4.mul(b1)).add(a5.mul(b0)).add(a6.mul(wrapped9)).add(a7.mul(wrapped8)).add(a8.mul(wrapped7)).add(a9.mul(wrapped6));
-    LongVector sum6 = a0.mul(b6).add(twice1.mul(b5)).add(a2.mul(b4)).add(twice3.mul(b3)).add(a4.mul(b2)).add(twice5.mul(b1)).add(a6.mul(b0)).add(twice7.mul(wrapped9)).add(a8.mul(wrapped8)).add(twice9.mul(wrapped7));
-    LongVector sum7 = a0.mul(b7).add(a1.mul(b6)).add(a2.mul(b5)).add(a3.mul(b4)).add(a4.mul(b3)).add(a5.mul(b2)).add(a6.mul(b1)).add(a7.mul(b0)).add(a8.mul(wrapped9)).add(a9.mul(wrapped8));
-    LongVector sum8 = a0.mul(b8).add(twice1.mul(b7)).add(a2.mul(b6)).add(twice3.mul(b5)).add(a4.mul(b4)).add(twice5.mul(b3)).add(a6.mul(b2)).add(twice7.mul(b1)).add(a8.mul(b0)).add(twice9.mul(wrapped9));
-    LongVector sum9 = a0.mul(b9).add(a1.mul(b8)).add(a2.mul(b7)).add(a3.mul(b6)).add(a4.mul(b5)).add(a5.mul(b4)).add(a6.mul(b3)).add(a7.mul(b2)).add(a8.mul(b1)).add(a9.mul(b0));
+    LongVector sum0 =
+        a0.mul(b0)
+            .add(twice1.mul(wrapped9))
+            .add(a2.mul(wrapped8))
+            .add(twice3.mul(wrapped7))
+            .add(a4.mul(wrapped6))
+            .add(twice5.mul(wrapped5))
+            .add(a6.mul(wrapped4))
+            .add(twice7.mul(wrapped3))
+            .add(a8.mul(wrapped2))
+            .add(twice9.mul(wrapped1));
+    LongVector sum1 =
+        a0.mul(b1)
+            .add(a1.mul(b0))
+            .add(a2.mul(wrapped9))
+            .add(a3.mul(wrapped8))
+            .add(a4.mul(wrapped7))
+            .add(a5.mul(wrapped6))
+            .add(a6.mul(wrapped5))
+            .add(a7.mul(wrapped4))
+            .add(a8.mul(wrapped3))
+            .add(a9.mul(wrapped2));
+    LongVector sum2 =
+        a0.mul(b2)
+            .add(twice1.mul(b1))
+            .add(a2.mul(b0))
+            .add(twice3.mul(wrapped9))
+            .add(a4.mul(wrapped8))
+            .add(twice5.mul(wrapped7))
+            .add(a6.mul(wrapped6))
+            .add(twice7.mul(wrapped5))
+            .add(a8.mul(wrapped4))
+            .add(twice9.mul(wrapped3));
+    LongVector sum3 =
+        a0.mul(b3)
+            .add(a1.mul(b2))
+            .add(a2.mul(b1))
+            .add(a3.mul(b0))
+            .add(a4.mul(wrapped9))
+            .add(a5.mul(wrapped8))
+            .add(a6.mul(wrapped7))
+            .add(a7.mul(wrapped6))
+            .add(a8.mul(wrapped5))
+            .add(a9.mul(wrapped4));
+    LongVector sum4 =
+        a0.mul(b4)
+            .add(twice1.mul(b3))
+            .add(a2.mul(b2))
+            .add(twice3.mul(b1))
+            .add(a4.mul(b0))
+            .add(twice5.mul(wrapped9))
+            .add(a6.mul(wrapped8))
+            .add(twice7.mul(wrapped7))
+            .add(a8.mul(wrapped6))
+            .add(twice9.mul(wrapped5));
+    LongVector sum5 =
+        a0.mul(b5)
+            .add(a1.mul(b4))
+            .add(a2.mul(b3))
+            .add(a3.mul(b2))
+            .add(a4.mul(b1))
+            .add(a5.mul(b0))
+            .add(a6.mul(wrapped9))
+            .add(a7.mul(wrapped8))
+            .add(a8.mul(wrapped7))
+            .add(a9.mul(wrapped6));
+    LongVector sum6 =
+        a0.mul(b6)
+            .add(twice1.mul(b5))
+            .add(a2.mul(b4))
+            .add(twice3.mul(b3))
+            .add(a4.mul(b2))
+            .add(twice5.mul(b1))
+            .add(a6.mul(b0))
+            .add(twice7.mul(wrapped9))
+            .add(a8.mul(wrapped8))
+            .add(twice9.mul(wrapped7));
+    LongVector sum7 =
+        a0.mul(b7)
+            .add(a1.mul(b6))
+            .add(a2.mul(b5))
+            .add(a3.mul(b4))
+            .add(a4.mul(b3))
+            .add(a5.mul(b2))
+            .add(a6.mul(b1))
+            .add(a7.mul(b0))
+            .add(a8.mul(wrapped9))
+            .add(a9.mul(wrapped8));
+    LongVector sum8 =
+        a0.mul(b8)
+            .add(twice1.mul(b7))
+            .add(a2.mul(b6))
+            .add(twice3.mul(b5))
+            .add(a4.mul(b4))
+            .add(twice5.mul(b3))
+            .add(a6.mul(b2))
+            .add(twice7.mul(b1))
+            .add(a8.mul(b0))
+            .add(twice9.mul(wrapped9));
+    LongVector sum9 =
+        a0.mul(b9)
+            .add(a1.mul(b8))
+            .add(a2.mul(b7))
+            .add(a3.mul(b6))
+            .add(a4.mul(b5))
+            .add(a5.mul(b4))
+            .add(a6.mul(b3))
+            .add(a7.mul(b2))
+            .add(a8.mul(b1))
+            .add(a9.mul(b0));
     // Two chains of carries run side by side.
     sum1 = sum1.add(sum0.lanewise(ASHR, 26));
     sum0 = sum0.and(EVEN_MASK);
@@ -211,7 +316,10 @@ final class FieldElement {
     return result.setProduct(result, factor);
   }
 
-  /** Returns a lane's residue in 0..p-1 as 32 bytes, the least significant first. Requires a product. */
+  /**
+   * Returns a lane's residue in 0..p-1 as 32 bytes, the least significant first. Requires a
+   * product.
+   */
   byte[] encodeLane(int lane) {
     assert magnitude == 1;
     long[] digits = new long[LIMB_COUNT];

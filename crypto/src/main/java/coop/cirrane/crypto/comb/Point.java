@@ -5,14 +5,12 @@ import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.PRIME;
 
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One mutable point of edwards25519 in each lane, in extended coordinates, with the complete formulas of RFC 8032,
- * section 5.1.4. A new point is the identity.
+ * One mutable point of edwards25519 in each lane, in extended coordinates, with the complete
+ * formulas of RFC 8032, section 5.1.4. A new point is the identity.
  */
 final class Point {
   private static final BigInteger CURVE_CONSTANT =
@@ -112,7 +110,10 @@ final class Point {
     }
   }
 
-  /** Writes the first lanes of {@code points}, which it consumes, to a table from {@code firstIndex} on. */
+  /**
+   * Writes the first lanes of {@code points}, which it consumes, to a table from {@code firstIndex}
+   * on.
+   */
   static void storeAll(List<Point> points, int[] table, int firstIndex) {
     normalizeAll(points);
     Addend addend = new Addend();
@@ -120,7 +121,10 @@ final class Point {
     for (Point point : points) {
       addend.sum().setSum(point.y, point.x);
       addend.difference().setDifference(point.y, point.x);
-      addend.product().setProduct(point.x, point.y).setProduct(addend.product(), TWICE_CURVE_CONSTANT);
+      addend
+          .product()
+          .setProduct(point.x, point.y)
+          .setProduct(addend.product(), TWICE_CURVE_CONSTANT);
       addend.storeFirstLane(table, entryIndex++);
     }
   }

@@ -1,14 +1,5 @@
 package coop.cirrane.crypto.comb;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.function.IntFunction;
-import java.util.Random;
-import java.math.BigInteger;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.LIMB_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.MAX_MAGNITUDE_PRODUCT;
@@ -16,6 +7,16 @@ import static coop.cirrane.crypto.comb.FieldElement.PRIME;
 import static coop.cirrane.crypto.comb.FieldElement.STORED_MAGNITUDE;
 import static coop.cirrane.crypto.comb.FieldElement.getLimbBits;
 import static coop.cirrane.crypto.comb.FieldElement.getLimbBound;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class FieldElementTest {
   @BeforeAll
@@ -23,15 +24,24 @@ class FieldElementTest {
     VectorModule.load();
   }
 
-  /** Follows the largest absolute value through each step of a product. Exact arithmetic throws on overflow. */
+  /**
+   * Follows the largest absolute value through each step of a product. Exact arithmetic throws on
+   * overflow.
+   */
   @Test
   void noProductWithinTheLargestMagnitudesOverflows() {
     long[] bounds = new long[LIMB_COUNT];
     for (int left = 0; left < LIMB_COUNT; left++) {
       for (int right = 0; right < LIMB_COUNT; right++) {
-        long factor = (long) MAX_MAGNITUDE_PRODUCT * (left % 2 == 1 && right % 2 == 1 ? 2 : 1) * (left + right >= LIMB_COUNT ? 19 : 1);
+        long factor =
+            (long) MAX_MAGNITUDE_PRODUCT
+                * (left % 2 == 1 && right % 2 == 1 ? 2 : 1)
+                * (left + right >= LIMB_COUNT ? 19 : 1);
         int column = (left + right) % LIMB_COUNT;
-        bounds[column] = Math.addExact(bounds[column], Math.multiplyExact(factor, getLimbBound(left) * getLimbBound(right)));
+        bounds[column] =
+            Math.addExact(
+                bounds[column],
+                Math.multiplyExact(factor, getLimbBound(left) * getLimbBound(right)));
       }
     }
     for (int index : new int[] {0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0}) {
@@ -64,11 +74,16 @@ class FieldElementTest {
       Arrays.setAll(leftValues, lane -> drawLane(random, left, lane));
       Arrays.setAll(rightValues, lane -> drawLane(random, right, lane));
       FieldElement triple = new FieldElement().setSum(left, left);
-      assertValues(lane -> leftValues[lane].multiply(rightValues[lane]).multiply(BigInteger.valueOf(3)),
+      assertValues(
+          lane -> leftValues[lane].multiply(rightValues[lane]).multiply(BigInteger.valueOf(3)),
           new FieldElement().setProduct(triple.setSum(triple, left), right));
-      assertValues(lane -> leftValues[lane], new FieldElement().setProduct(left, FieldElement.fromInteger(BigInteger.ONE)));
+      assertValues(
+          lane -> leftValues[lane],
+          new FieldElement().setProduct(left, FieldElement.fromInteger(BigInteger.ONE)));
       if (count % 100 == 0) {
-        assertValues(lane -> leftValues[lane].modPow(PRIME.subtract(BigInteger.TWO), PRIME), left.computeInverse());
+        assertValues(
+            lane -> leftValues[lane].modPow(PRIME.subtract(BigInteger.TWO), PRIME),
+            left.computeInverse());
       }
     }
   }
@@ -98,7 +113,9 @@ class FieldElementTest {
 
   private static void assertValues(IntFunction<BigInteger> getExpected, FieldElement actual) {
     for (int lane = 0; lane < LANE_COUNT; lane++) {
-      assertEquals(getExpected.apply(lane).mod(PRIME), CombVerifier.readInteger(actual.encodeLane(lane), 0, 32));
+      assertEquals(
+          getExpected.apply(lane).mod(PRIME),
+          CombVerifier.readInteger(actual.encodeLane(lane), 0, 32));
     }
   }
 }

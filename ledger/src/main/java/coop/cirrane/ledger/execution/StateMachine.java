@@ -2,6 +2,7 @@ package coop.cirrane.ledger.execution;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -188,7 +189,7 @@ public final class StateMachine implements Ledger {
     return ballotCost <= LedgerLimits.MAX_BALLOT_COST
         && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
         && BatchBallots.verifyAll(scheme, epoch, body.ballots())
-        && body.ballotSets().stream().allMatch(set -> set.verify(scheme, epoch))
+        && BallotSet.verifyAll(scheme, epoch, body.ballotSets())
         && body.lateBallots().stream().allMatch(record -> record.verify(scheme, epoch))
         && body.withdrawals().stream().allMatch(withdrawal -> withdrawal.verify(scheme, ledgerId))
         && body.rejoins().stream().allMatch(rejoin -> rejoin.verify(scheme, epoch))
