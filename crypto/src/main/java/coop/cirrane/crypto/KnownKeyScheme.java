@@ -83,7 +83,9 @@ public final class KnownKeyScheme implements SignatureScheme {
     }
     verifier.findInvalidIndexes(
         List.of(toCombCheck(createTable(check.key()).orElseThrow(), check)));
-    tablesByKey.values().forEach(Supplier::get);
+    for (Supplier<Optional<CombTable>> table : tablesByKey.values()) {
+      var _ = table.get();
+    }
     enableTables();
     return true;
   }

@@ -102,7 +102,7 @@ class KnownKeySchemeTest {
             .filter(check -> !NativeSignatureScheme.INSTANCE.verifyAllEd25519(List.of(check)))
             .toList();
     assertEquals(expected, scheme.listUnaccepted(checks));
-    return checks.size() - expected.size();
+    return (long) checks.size() - expected.size();
   }
 
   /** Returns valid and mutated signatures in turn. */

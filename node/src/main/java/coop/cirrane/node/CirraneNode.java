@@ -198,6 +198,7 @@ public final class CirraneNode implements AutoCloseable {
   }
 
   /** Speeds up Ed25519 verification in the background. Call it only in a node's own process. */
+  @SuppressWarnings("ThreadPriorityCheck") // The priority affects only speed.
   public void startTableVerifier() {
     Thread.ofPlatform()
         .daemon()
