@@ -27,6 +27,9 @@ public final class LeaderRoute {
   /** A larger submission amortizes its own message. */
   private static final int MAX_RELAYED_PROPOSAL_COUNT = 2;
 
+  /** A leader with smaller batches has time for each message, so a relay would only add a delay. */
+  private static final int MIN_BUSY_BATCH_SIZE = 16;
+
   private static final int MAX_BUFFERED_PROPOSAL_COUNT = 64;
 
   /** A node uses a relay only while blocks keep coming through it. The relay serves for longer. */
@@ -48,6 +51,7 @@ public final class LeaderRoute {
   private final List<SignedProposal> bufferedProposals = new ArrayList<>();
   private Digest lastRelayedHash = Digest.ZERO;
   private int lastRelayIndex = -1;
+  private boolean isLeaderBusy;
 
   private long lastReceivedMs = ReplicaContext.NEVER_MS;
   private long lastRelayedMs = ReplicaContext.NEVER_MS;
@@ -58,7 +62,8 @@ public final class LeaderRoute {
   }
 
   /** Notes that another node relayed a block to this one. */
-  public void onBlockReceived(int relayIndex) {
+  public void onBlockReceived(int relayIndex, int batchSize) {
+    isLeaderBusy = batchSize >= MIN_BUSY_BATCH_SIZE;
     lastRelayIndex = relayIndex;
 
     lastReceivedMs = context.getNowMs();
@@ -101,7 +106,8 @@ public final class LeaderRoute {
    */
   public OptionalInt findProposalRelay(int proposalCount) {
     boolean isUseful =
-        proposalCount <= MAX_RELAYED_PROPOSAL_COUNT
+        isLeaderBusy
+            && proposalCount <= MAX_RELAYED_PROPOSAL_COUNT
             && context.getNowMs() - lastReceivedMs <= RELAY_FRESHNESS_MS;
     return isUseful ? OptionalInt.of(lastRelayIndex) : OptionalInt.empty();
   }

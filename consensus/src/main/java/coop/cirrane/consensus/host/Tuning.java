@@ -44,6 +44,12 @@ public final class Tuning {
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
+  /** A leader that has proposed less often may propose this many blocks in one interval. */
+  public static final int BURST_BLOCK_COUNT = 4;
+
+  /** A smaller block, of a few proposals or aggregates, counts as half of one. */
+  public static final int QUICK_BLOCK_BYTES = 2 << 10;
+
   /** Each block costs a collector a message from every node. */
   public static final int NODES_PER_INTERVAL_MS = 10;
 
@@ -59,6 +65,9 @@ public final class Tuning {
   public static final long GOSSIP_RETRY_MS = 40;
 
   // Escalation.
+
+  /** The inputs that a monitor passes on per timeout. */
+  public static final int MONITORED_INPUT_COUNT = 4;
 
   /** The inputs that a monitor tries in one step. Most that it holds are in the chain by then. */
   public static final int MAX_INPUT_DRAW_COUNT = 16;

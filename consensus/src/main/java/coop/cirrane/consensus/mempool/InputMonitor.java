@@ -15,13 +15,14 @@ import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tests the leader with the inputs that nodes escalate, one at a time: it sends the input to the
- * leader, and expects it in a block within a timeout. No node can turn this against an honest
+ * Tests the leader with the inputs that nodes escalate, a few at a time: it sends them to the
+ * leader, and expects them in a block within a timeout. No node can turn this against an honest
  * leader, which gets each input from the monitor itself. See journal/bad-leaders.md.
  */
 public final class InputMonitor {
@@ -34,7 +35,7 @@ public final class InputMonitor {
   /** The newest unchecked input of each sender. */
   private final Map<Integer, BlockBody> candidatesBySender = new LinkedHashMap<>();
 
-  private @Nullable BlockBody input;
+  private final List<BlockBody> inputs = new ArrayList<>();
   private Digest checkedBlockHash = Digest.ZERO;
   private long sentWindow = -1;
   private long waitStartMs;
@@ -64,12 +65,12 @@ public final class InputMonitor {
 
   /** Returns whether inputs are overdue. That lasts through the pause between two of them. */
   public boolean hasOverdueInputs() {
-    return input != null || context.getNowMs() - selectedMs < 2 * pacemaker.getTimeoutMs();
+    return !inputs.isEmpty() || context.getNowMs() - selectedMs < 2 * pacemaker.getTimeoutMs();
   }
 
-  /** Returns whether the leader has had a timeout for the input, and has omitted it. */
+  /** Returns whether the leader has had a timeout for the inputs, and has omitted one. */
   public boolean isInputOmitted() {
-    return input != null
+    return !inputs.isEmpty()
         && sentWindow == certificates.getCurrentWindow()
         && context.getNowMs() - waitStartMs >= pacemaker.getTimeoutMs();
   }
@@ -79,9 +80,9 @@ public final class InputMonitor {
     sentWindow = -1;
   }
 
-  /** Follows the tip and the window, and selects the next input when one is due. */
+  /** Follows the tip and the window, and selects the next inputs when they are due. */
   public void update() {
-    if (input == null && candidatesBySender.isEmpty()) {
+    if (inputs.isEmpty() && candidatesBySender.isEmpty()) {
       return;
     }
     LedgerState tip = tree.getTipState();
@@ -91,31 +92,34 @@ public final class InputMonitor {
       waitStartMs = context.getNowMs(); // The tip does not show what the next block can hold.
       return;
     }
-    if (input != null && !tip.blockHash().equals(checkedBlockHash)) {
-      if (!needsBlock(tip, input)) {
-        input = null;
-      } else if (isCrowdedOut(tip, input)) {
+    if (!tip.blockHash().equals(checkedBlockHash)) {
+      inputs.removeIf(input -> !needsBlock(tip, input));
+      if (inputs.stream().anyMatch(input -> isCrowdedOut(tip, input))) {
         waitStartMs = context.getNowMs();
       }
     }
     checkedBlockHash = tip.blockHash();
-    if (input == null
+    if (inputs.isEmpty()
         && context.getNowMs() - selectedMs >= context.replica.config().viewTimeoutMs()) {
-      selectInput(tip);
+      selectInputs(tip);
     }
-    if (input != null && sentWindow != certificates.getCurrentWindow()) {
+    if (!inputs.isEmpty() && sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
       waitStartMs = context.getNowMs();
-      context.send(
-          context.schedule.getLeader(sentWindow),
-          new Message.Escalation(context.getEpochNumber(), true, input));
+      for (BlockBody input : inputs) {
+        context.send(
+            context.schedule.getLeader(sentWindow),
+            new Message.Escalation(context.getEpochNumber(), true, input));
+      }
     }
   }
 
   /** Draws half of the senders by weight, because faulty nodes may be most of them by count. */
-  private void selectInput(LedgerState tip) {
+  private void selectInputs(LedgerState tip) {
     for (int draw = 0;
-        draw < Tuning.MAX_INPUT_DRAW_COUNT && !candidatesBySender.isEmpty();
+        draw < Tuning.MAX_INPUT_DRAW_COUNT
+            && !candidatesBySender.isEmpty()
+            && inputs.size() < Tuning.MONITORED_INPUT_COUNT;
         draw++) {
       boolean isByWeight = context.nextRandomLong() < 0;
       int senderIndex =
@@ -126,12 +130,12 @@ public final class InputMonitor {
       BlockBody candidate = requireNonNull(candidatesBySender.remove(senderIndex));
       if (needsBlock(tip, candidate)) {
         if (context.replica.ledger().verifyInputs(context.epoch, candidate)) {
-          input = candidate;
+          inputs.add(candidate);
           selectedMs = context.getNowMs();
           sentWindow = -1;
-          return;
+        } else {
+          context.ignoreNode(senderIndex, "invalid signature on an escalated input");
         }
-        context.ignoreNode(senderIndex, "invalid signature on an escalated input");
       }
     }
   }

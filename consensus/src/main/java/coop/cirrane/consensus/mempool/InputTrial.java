@@ -49,7 +49,8 @@ public final class InputTrial {
     if (!input.proposals().isEmpty()) {
       // Escalated inputs come first and in order of size, so a small proposal always has space.
       return countProposalBytes(input)
-              > Tuning.LARGE_BLOCK_BYTES / context.schedule.getMonitorCount()
+              > Tuning.LARGE_BLOCK_BYTES
+                  / (Tuning.MONITORED_INPUT_COUNT * context.schedule.getMonitorCount())
           && block.getBodyByteCount() >= Tuning.LARGE_BLOCK_BYTES;
     }
     BlockBuilder builder = startBlock(context, parent, block.header().timestampMs());

@@ -50,8 +50,8 @@ public final class Mempool {
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
     proposals = new ProposalPool(context, tree, onWork);
-    escalatedInputs = new EscalatedInputs(context);
-    rejoinLimiter = new RejoinLimiter(context);
+    rejoinLimiter = new RejoinLimiter(context, tree);
+    escalatedInputs = new EscalatedInputs(context, rejoinLimiter);
   }
 
   public boolean hasOtherItems() {
@@ -124,12 +124,16 @@ public final class Mempool {
   }
 
   /**
-   * Moves withdrawals, evidence and rejoin records into a block, and returns whether it took any.
+   * Moves withdrawals, evidence and rejoin records into a block, and returns whether they need it.
    */
   public boolean takeOtherItems(BlockBuilder builder) {
     Arrays.fill(addedCounts, 0);
     int count = takeItems(evidence.values(), Limits.MAX_EVIDENCE_PER_BLOCK, builder::addEvidence);
-    count += takeItems(rejoinsByNode.values(), Limits.MAX_REJOINS_PER_BLOCK, builder::addRejoin);
+    count +=
+        takeItems(
+            rejoinsByNode.values(),
+            Limits.MAX_REJOINS_PER_BLOCK,
+            rejoin -> builder.addRejoin(rejoin) && rejoinLimiter.isWork(rejoin));
     count +=
         takeItems(withdrawals.values(), Limits.MAX_WITHDRAWALS_PER_BLOCK, builder::addWithdrawal);
     return count > 0;

@@ -54,6 +54,7 @@ public final class Outbox {
   private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable SubmissionRouter router;
   private boolean isSendScheduled;
+  private long lastSendMs = ReplicaContext.NEVER_MS;
 
   public Outbox(ReplicaContext replica) {
     this.replica = replica;
@@ -279,12 +280,15 @@ public final class Outbox {
   private void scheduleSend() {
     if (!isSendScheduled && proposals.hasWaiting()) {
       isSendScheduled = true;
-      replica.host().schedule(Tuning.SUBMISSION_LINGER_MS, this::sendNewProposals);
+      // The first proposal after a pause leaves at once, and those that follow it share a message.
+      long delayMs = lastSendMs + Tuning.SUBMISSION_LINGER_MS - replica.getNowMs();
+      replica.host().schedule(Math.max(0, delayMs), this::sendNewProposals);
     }
   }
 
   private void sendNewProposals() {
     isSendScheduled = false;
+    lastSendMs = replica.getNowMs();
     long lastWindow = getRouter().getTargets().lastWindow();
     for (List<Pending> chunk :
         Lists.partition(proposals.releaseWaiting(), MAX_PROPOSALS_PER_MESSAGE)) {

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.mempool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import java.util.ArrayDeque;
@@ -23,15 +24,17 @@ final class RejoinLimiter {
   }
 
   private final EpochContext context;
+  private final BlockTree tree;
   private final Map<Integer, Budget> budgetsByNode = new HashMap<>();
 
-  RejoinLimiter(EpochContext context) {
+  RejoinLimiter(EpochContext context, BlockTree tree) {
+    this.tree = tree;
     this.context = context;
   }
 
   /** Charges a committed record, and returns whether it was within the budget. */
   boolean onCommitted(Rejoin rejoin) {
-    boolean isWork = isWork(rejoin);
+    boolean isWork = hasBudget(rejoin, 0);
     Budget budget = budgetsByNode.computeIfAbsent(rejoin.nodeIndex(), _ -> new Budget());
     budget.committedNonces.add(rejoin.nonce());
     if (budget.committedNonces.size() > 2 * Tuning.REJOIN_BURST_COUNT) {
@@ -50,12 +53,19 @@ final class RejoinLimiter {
 
   /** Returns whether a leader adds a block for the record. */
   boolean isWork(Rejoin rejoin) {
-    return hasBudget(rejoin, 0);
+    return hasBudget(rejoin, 0) && !isNodeRejoining(rejoin.nodeIndex());
   }
 
   /** Like {@link #isWork}, with a margin for a leader that saw the commits later. */
   boolean isExpected(Rejoin rejoin) {
-    return hasBudget(rejoin, Tuning.REJOIN_REFILL_MS / 4);
+    return hasBudget(rejoin, Tuning.REJOIN_REFILL_MS / 4) && !isNodeRejoining(rejoin.nodeIndex());
+  }
+
+  /** Only a commit charges the budget, so a record on its way to one excludes further ones. */
+  private boolean isNodeRejoining(int nodeIndex) {
+    return tree.getExecutedPath(tree.getTipState().blockHash()).stream()
+        .flatMap(pending -> pending.block().getBody().rejoins().stream())
+        .anyMatch(rejoin -> rejoin.nodeIndex() == nodeIndex);
   }
 
   private boolean hasBudget(Rejoin rejoin, long marginMs) {

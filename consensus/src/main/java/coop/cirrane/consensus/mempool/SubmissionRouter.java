@@ -92,9 +92,7 @@ public final class SubmissionRouter {
       if (context.schedule.isMonitor(context.selfIndex)) {
         inputMonitor.addCandidate(senderIndex, input);
       }
-    } else if (isUpcomingLeader()
-        && context.schedule.isMonitor(senderIndex)
-        && input.rejoins().stream().allMatch(mempool.rejoinLimiter::isWork)) {
+    } else if (isUpcomingLeader() && context.schedule.isMonitor(senderIndex)) {
       mempool.addEscalatedInput(senderIndex, input);
     }
   }

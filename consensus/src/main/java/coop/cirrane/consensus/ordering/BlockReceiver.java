@@ -99,7 +99,7 @@ public final class BlockReceiver {
       relay.forwardBlock(signed, isFromLeader);
       PendingBlock pending = PendingBlock.createReceived(signed);
       if (senderIndex != header.leaderIndex() && !isRequested) {
-        leaderRoute.onBlockReceived(senderIndex);
+        leaderRoute.onBlockReceived(senderIndex, header.batchSize());
       }
       tree.add(pending);
       budget.evictExcessBlocks();

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -45,6 +46,10 @@ public final class Proposer {
   private boolean isSigning;
   private boolean isWakeUpScheduled;
   private long lastBlockMs = ReplicaContext.NEVER_MS;
+
+  /** When the blocks so far would have ended at one per block interval. */
+  private long paidUntilMs = ReplicaContext.NEVER_MS;
+
   private long lastBatchMs = ReplicaContext.NEVER_MS;
 
   public Proposer(
@@ -149,7 +154,9 @@ public final class Proposer {
             || parent.hasDueExpiry(timestampMs)
             || isEmptyBlockDue(parentView, view);
     long batchDueMs =
-        mempool.proposals.hasProposals() ? lastBatchMs + getBatchIntervalMs() : Long.MAX_VALUE;
+        mempool.proposals.hasProposals()
+            ? lastBatchMs + context.replica.config().batchIntervalMs()
+            : Long.MAX_VALUE;
     long workDueMs =
         isRequired || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
@@ -165,13 +172,16 @@ public final class Proposer {
     }
     long nowMs = context.getNowMs();
     long blockIntervalMs = pacemaker.getBlockIntervalMs();
-    long dueMs = Math.max(lastBlockMs + blockIntervalMs, workDueMs);
+    // At a low rate the two blocks of a decision follow at once. Under load they are evenly spaced.
+    long allowedMs =
+        Math.max(
+            lastBlockMs + blockIntervalMs / Tuning.BURST_BLOCK_COUNT,
+            paidUntilMs - (Tuning.BURST_BLOCK_COUNT - 1) * blockIntervalMs);
+    long dueMs = Math.max(allowedMs, workDueMs);
     if (nowMs < dueMs) {
-      // Past the block interval, a ballot or proposal that arrives can make a block due earlier.
+      // After that time, a ballot or proposal that arrives can make a block due earlier.
       scheduleWakeUp(
-          nowMs < lastBlockMs + blockIntervalMs
-              ? lastBlockMs + blockIntervalMs - nowMs
-              : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
+          nowMs < allowedMs ? allowedMs - nowMs : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
       return;
     }
     BlockBuilder builder =
@@ -196,13 +206,12 @@ public final class Proposer {
     } else {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
+      // Without the work of a large block, nodes have the time for twice as many.
+      boolean isSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
+      paidUntilMs =
+          Math.max(paidUntilMs, nowMs) + (isSmall ? blockIntervalMs / 2 : blockIntervalMs);
       sign(executed.block(), executed);
     }
-  }
-
-  private long getBatchIntervalMs() {
-    int configuredMs = context.replica.config().batchIntervalMs();
-    return configuredMs > 0 ? configuredMs : pacemaker.getBlockIntervalMs();
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */

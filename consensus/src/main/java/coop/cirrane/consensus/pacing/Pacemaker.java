@@ -60,7 +60,7 @@ public final class Pacemaker {
     return timeout.getTimeoutMs();
   }
 
-  /** Returns the least time between two blocks of a leader. */
+  /** Returns the least mean time between two blocks of a leader. */
   public long getBlockIntervalMs() {
     int configuredMs = context.replica.config().blockIntervalMs();
     return configuredMs > 0
