@@ -55,7 +55,7 @@ class TallyTest {
             "yyyyyyyyyyyyyyyynyya",
             "yyyyyyyyyyyyyyyynyya",
             "yyyyyyyy-yyyyyyyyyyy",
-            "-yyy-yyy-yyyyyyyyyyy");
+            "-yyy-yyy-yyyyyyyynyy");
     Tally tally = new Tally(chain.getState().epoch().snapshot(), 20);
     for (int nodeIndex = 0; nodeIndex < rows.size(); nodeIndex++) {
       tally.addRecord(chain.signSheet(Digest.ZERO, rows.get(nodeIndex), nodeIndex));
