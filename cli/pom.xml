@@ -40,12 +40,6 @@
       <version>1.14.1</version>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>coop.cirrane</groupId>
       <artifactId>cirrane-crypto</artifactId>
       <version>${project.version}</version>

@@ -2,8 +2,8 @@ package coop.cirrane.cli;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;

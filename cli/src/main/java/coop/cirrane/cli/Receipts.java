@@ -1,6 +1,6 @@
 package coop.cirrane.cli;
 
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.receipt.Receipt;
 import java.util.List;
 

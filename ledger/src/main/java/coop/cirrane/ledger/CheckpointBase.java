@@ -1,7 +1,7 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.table.MerkleNode;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;

@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;

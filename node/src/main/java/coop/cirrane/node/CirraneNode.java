@@ -31,7 +31,6 @@ import coop.cirrane.node.policy.DecidedProposals;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.ListenerList;
-import coop.cirrane.node.runtime.NodeHost;
 import coop.cirrane.node.runtime.NodeMetrics;
 import coop.cirrane.node.runtime.QuotaMetrics;
 import coop.cirrane.node.runtime.ReplicaThread;

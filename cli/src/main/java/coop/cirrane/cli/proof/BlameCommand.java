@@ -10,7 +10,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.json.Json;

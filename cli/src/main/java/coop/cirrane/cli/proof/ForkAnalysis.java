@@ -3,9 +3,9 @@ package coop.cirrane.cli.proof;
 import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;

@@ -1,6 +1,6 @@
 package coop.cirrane.core.api;
 
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Snapshot;
 import java.util.List;
 

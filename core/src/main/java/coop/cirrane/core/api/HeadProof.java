@@ -1,7 +1,7 @@
 package coop.cirrane.core.api;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.EpochTransition;
 import java.util.List;
 
 /** A head that a response is proved against. It need not be the newest head. */

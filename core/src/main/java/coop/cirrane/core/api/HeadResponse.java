@@ -1,9 +1,9 @@
 package coop.cirrane.core.api;
 
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.merkle.MerkleHashes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

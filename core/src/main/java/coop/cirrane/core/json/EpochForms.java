@@ -1,8 +1,8 @@
 package coop.cirrane.core.json;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Charter;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;

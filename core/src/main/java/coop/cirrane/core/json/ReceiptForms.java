@@ -1,9 +1,9 @@
 package coop.cirrane.core.json;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;

@@ -3,9 +3,9 @@ package coop.cirrane.core.receipt;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.merkle.MerkleProofs;
 import java.util.List;
 

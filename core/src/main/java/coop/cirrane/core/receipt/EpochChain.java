@@ -1,7 +1,7 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.EpochTransition;
 import java.util.List;
 
 /** A head with the transitions to its epoch, so that it verifies from the genesis. */

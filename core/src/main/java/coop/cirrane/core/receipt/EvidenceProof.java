@@ -1,6 +1,6 @@
 package coop.cirrane.core.receipt;
 
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.evidence.Evidence;
 import java.util.List;
 

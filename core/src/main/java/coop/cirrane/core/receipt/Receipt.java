@@ -2,10 +2,10 @@ package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;

@@ -1,10 +1,10 @@
 package coop.cirrane.faults.checker;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.Proposal;

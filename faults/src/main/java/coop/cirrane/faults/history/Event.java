@@ -2,11 +2,11 @@ package coop.cirrane.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;

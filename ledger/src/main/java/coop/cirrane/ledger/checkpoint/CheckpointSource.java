@@ -1,6 +1,6 @@
 package coop.cirrane.ledger.checkpoint;
 
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import java.util.List;
 import java.util.function.BiPredicate;
 

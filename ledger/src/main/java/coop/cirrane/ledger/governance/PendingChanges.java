@@ -3,7 +3,7 @@ package coop.cirrane.ledger.governance;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;

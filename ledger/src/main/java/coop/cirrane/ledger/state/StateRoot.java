@@ -1,11 +1,11 @@
 package coop.cirrane.ledger.state;
 
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.ledger.v1.RecentLeaders;
 import java.util.List;

@@ -1,9 +1,9 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.primitives.Longs;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.DecidedProposal;

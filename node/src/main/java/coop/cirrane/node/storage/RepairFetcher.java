@@ -2,9 +2,9 @@ package coop.cirrane.node.storage;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;

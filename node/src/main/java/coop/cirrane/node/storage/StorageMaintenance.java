@@ -2,10 +2,10 @@ package coop.cirrane.node.storage;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;

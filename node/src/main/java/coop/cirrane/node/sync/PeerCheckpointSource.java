@@ -1,7 +1,7 @@
 package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
-import coop.cirrane.core.epoch.EpochTransition;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
 import coop.cirrane.ledger.checkpoint.CheckpointSource;
 import coop.cirrane.ledger.checkpoint.RowRequest;

@@ -2,11 +2,11 @@ package coop.cirrane.node.sync;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.checkpoint.CheckpointOffer;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import java.util.List;

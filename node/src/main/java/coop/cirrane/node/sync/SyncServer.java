@@ -1,9 +1,9 @@
 package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.epoch.EpochTransition;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.checkpoint.CheckpointExport;

@@ -1,7 +1,9 @@
-package coop.cirrane.cli;
+package coop.cirrane.faults;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -9,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+/** Checks all modules. It is here because this module depends on all others. */
 class ArchitectureTest {
   private static final JavaClasses PRODUCTION_CLASSES =
       new ClassFileImporter()
@@ -18,10 +21,18 @@ class ArchitectureTest {
 
   @Test
   void modulesDependDownwardOnly() {
-    var architecture =
-        layeredArchitecture().consideringOnlyDependenciesInLayers().withOptionalLayers(true);
+    var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("crypto", "core", "ledger", "consensus", "client", "node", "cli")) {
+        List.of(
+            "crypto",
+            "core",
+            "ledger",
+            "consensus",
+            "client",
+            "node",
+            "cli",
+            "testbed",
+            "simulation")) {
       architecture = architecture.layer(module).definedBy("coop.cirrane." + module + "..");
     }
     architecture
@@ -37,6 +48,47 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("crypto", "core", "ledger")
         .whereLayer("node")
         .mayOnlyAccessLayers("crypto", "core", "ledger", "consensus")
+        .whereLayer("simulation")
+        .mayOnlyAccessLayers("crypto", "core", "ledger", "consensus")
+        .whereLayer("testbed")
+        .mayNotBeAccessedByAnyLayer()
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void noPackagesFormACycle() {
+    slices().matching("coop.cirrane.(**)").should().beFreeOfCycles().check(PRODUCTION_CLASSES);
+  }
+
+  /** This excludes timers, tuning constants, settings and every way to send a message. */
+  @Test
+  void theSafetyRulesAndTheSignerUseNoOtherPartOfConsensus() {
+    classes()
+        .that()
+        .resideInAnyPackage("..consensus.safety", "..consensus.signing")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "..consensus.safety",
+            "..consensus.signing",
+            "..consensus.protocol",
+            "coop.cirrane.ledger..",
+            "coop.cirrane.core..",
+            "coop.cirrane.crypto..",
+            "java.lang..",
+            "java.util",
+            "java.util.function",
+            "java.util.stream",
+            "com.google.common.base",
+            "com.google.common.collect",
+            "org.jspecify..")
+        .check(PRODUCTION_CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage("..consensus.protocol")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("..consensus.host")
         .check(PRODUCTION_CLASSES);
   }
 

@@ -1,4 +1,4 @@
-package coop.cirrane.node.runtime;
+package coop.cirrane.node;
 
 import static com.google.common.base.Preconditions.checkState;
 

@@ -1,4 +1,4 @@
-package coop.cirrane.node.runtime;
+package coop.cirrane.node;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.ClaimChunk;
@@ -10,6 +10,7 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.disk.BlockLog;
 import coop.cirrane.node.disk.ClaimFiles;
+import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,11 +1,13 @@
-package coop.cirrane.core.epoch;
+package coop.cirrane.core.block;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 
