@@ -35,14 +35,14 @@ public class PlantedFaultTest {
   private static final int NODE_COUNT = 4;
 
   /** Only a timely run checks these. */
-  private static final String TIMELY_KINDS = ".*(DELAY|LOST_WINDOW|IDLE_WRITES|UNSAFE_RESUME).*";
+  private static final String TIMELY_KINDS =
+      ".*(DELAY|LOST_WINDOW|IDLE_WRITES|UNSAFE_RESUME|BALLOT_RATE).*";
 
   private final PatchingClassLoader classLoader = new PatchingClassLoader();
 
   @Test
   void countingBallotsOfAnOldEpochIsCaught() {
-    patch(
-        "ledger.state.StateRoot", "boundaryHeight", replaceBody(code -> code.lconst_0().lreturn()));
+    patch("ledger.state.BatchSummary", "carryInto", replaceBody(code -> code.aload(0).areturn()));
     assertCaught("WRONG_OUTCOME");
   }
 
@@ -181,6 +181,13 @@ public class PlantedFaultTest {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
     return field.get(owner);
+  }
+
+  @Test
+  void recordingBallotsWithoutATokenIsCaught() {
+    patch(
+        "ledger.tally.SignerBudgets", "getWaitMs", replaceBody(code -> code.lconst_0().lreturn()));
+    assertCaught("BALLOT_RATE", BehaviorKind.FRAGMENTS_BALLOTS);
   }
 
   private void patch(String className, String methodName, CodeTransform transform) {

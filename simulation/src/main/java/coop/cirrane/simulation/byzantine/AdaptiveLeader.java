@@ -6,13 +6,12 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
-import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
@@ -24,6 +23,7 @@ import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +59,11 @@ public final class AdaptiveLeader implements Behavior {
     /** Proposals but no ballots, so that its blocks look useful. */
     PROPOSALS,
     /** The inputs with which just enough monitors test it. */
-    MONITORED_INPUTS
+    MONITORED_INPUTS,
+    /** Those, and the inputs of just so much weight that the other nodes cannot end the window. */
+    HEAVY_NODES_INPUTS,
+    /** Its own ballots, one position per set. */
+    FRAGMENTS
   }
 
   /**
@@ -70,6 +74,9 @@ public final class AdaptiveLeader implements Behavior {
    */
   public record Strategy(
       Pace pace, Content content, int blockCount, LastBlock lastBlock, long blockTimeOffsetMs) {
+    public static final Strategy FRAGMENTING =
+        new Strategy(Pace.FAST, Content.FRAGMENTS, Views.WINDOW_LENGTH, LastBlock.ALL_NODES, 0);
+
     static Strategy draw(Adversary adversary) {
       if (adversary.drawInt(4) == 0) {
         return planLongestDelay(adversary);
@@ -100,7 +107,7 @@ public final class AdaptiveLeader implements Behavior {
               && adversary.isFaulty(adversary.getLeaderId(window + 2));
       return new Strategy(
           Pace.STEADY,
-          Content.MONITORED_INPUTS,
+          Content.HEAVY_NODES_INPUTS,
           raisesTimeout ? Tuning.GOOD_VIEW_COUNT / 2 : Views.WINDOW_LENGTH,
           LastBlock.NOBODY,
           0);
@@ -112,7 +119,9 @@ public final class AdaptiveLeader implements Behavior {
   private static final long HEARTBEAT_INTERVAL_MS = 150;
   private static final double MIN_DELAY_MS = 100;
   private static final int MAX_PROPOSAL_COUNT = 64;
-  private static final int IGNORED_MONITOR_PERCENT = 15;
+
+  /** These nodes may nullify, since their votes move no other node. */
+  private static final int OMITTED_PERCENT = 26;
 
   /** The time from a block to its notarization in the reference network, with a margin. */
   private static final long VIEW_TIME_MS = 220;
@@ -120,11 +129,12 @@ public final class AdaptiveLeader implements Behavior {
   private final Function<Adversary, Strategy> selectStrategy;
   private final BlockForger forger = new BlockForger();
   private final Deque<SignedProposal> proposals = new ArrayDeque<>();
-  private final List<BlockBody> monitoredInputs = new ArrayList<>();
+  private final List<BlockBody> inputs = new ArrayList<>();
   private Strategy strategy = new Strategy(Pace.FAST, Content.NOTHING, 0, LastBlock.ALL_NODES, 0);
   private EpochView view = new EpochView(0, Views.BASE_VIEW);
   private @Nullable Block lastBlock;
   private @Nullable Certificate notarization;
+  private BitSet omittedNodes = new BitSet();
   private long viewStartMs;
   private long heartbeatMs;
   private double delayMs = MIN_DELAY_MS;
@@ -173,9 +183,10 @@ public final class AdaptiveLeader implements Behavior {
     }
     if (isNewWindow) {
       lastBlock = null;
-      monitoredInputs.clear();
+      inputs.clear();
       if (adversary.isLeader()) {
         strategy = selectStrategy.apply(adversary);
+        omittedNodes = adversary.selectLightNodes(OMITTED_PERCENT);
       }
     }
     view = newView;
@@ -206,7 +217,7 @@ public final class AdaptiveLeader implements Behavior {
               findParentHash(process),
               nextView,
               nowMs + strategy.blockTimeOffsetMs(),
-              this::addContent)
+              builder -> addContent(adversary, builder))
           .ifPresent(block -> propose(adversary, block));
     }
   }
@@ -215,7 +226,7 @@ public final class AdaptiveLeader implements Behavior {
     return adversary.getStatus().viewTimeoutMs() - VIEW_TIME_MS;
   }
 
-  private void addContent(BlockBuilder builder) {
+  private void addContent(Adversary adversary, BlockBuilder builder) {
     switch (strategy.content()) {
       case NOTHING -> {}
       case PROPOSALS -> {
@@ -223,25 +234,31 @@ public final class AdaptiveLeader implements Behavior {
           proposals.removeFirst();
         }
       }
-      case MONITORED_INPUTS -> {
-        monitoredInputs.forEach(builder::addInputs);
-        monitoredInputs.clear();
+      case MONITORED_INPUTS, HEAVY_NODES_INPUTS -> {
+        inputs.forEach(builder::addInputs);
+        inputs.clear();
       }
+      case FRAGMENTS -> BallotFragmenter.addFragments(adversary, builder);
     }
   }
 
-  /** The lightest monitors may nullify, since their votes alone move no other node. */
-  private static boolean isMonitorIgnored(Adversary adversary, String peerId) {
-    Snapshot snapshot = adversary.getEpoch().snapshot();
-    int peerIndex = snapshot.indexOf(peerId);
-    long lighterWeight =
-        new Schedule(adversary.getEpoch())
-            .streamMonitors()
-            .filter(index -> !adversary.isFaulty(snapshot.getNode(index).nodeId()))
-            .mapToLong(snapshot::getWeight)
-            .filter(weight -> peerIndex < 0 || weight <= snapshot.getWeight(peerIndex))
-            .sum();
-    return 100 * lighterWeight <= IGNORED_MONITOR_PERCENT * snapshot.totalWeight();
+  private void collectInputs(Adversary adversary, String peerId, Message message) {
+    int peerIndex = adversary.getEpoch().snapshot().indexOf(peerId);
+    boolean isPeerServed = peerIndex >= 0 && !omittedNodes.get(peerIndex);
+    if (message instanceof Message.Escalation escalation
+        && escalation.isForLeader()
+        && isPeerServed) {
+      inputs.add(escalation.input());
+    } else if (strategy.content() == Content.HEAVY_NODES_INPUTS) {
+      if (message instanceof Submission submission && isPeerServed) {
+        inputs.add(BlockBody.ofProposals(submission.items().proposals()));
+      } else if (message instanceof Message.Ballots ballots) {
+        ballots.sets().stream()
+            .map(SharedSet::set)
+            .filter(set -> !omittedNodes.get(set.signerIndex()))
+            .forEach(set -> inputs.add(BlockBody.ofBallotSets(List.of(set), List.of())));
+      }
+    }
   }
 
   private Digest findParentHash(NodeProcess process) {
@@ -289,12 +306,13 @@ public final class AdaptiveLeader implements Behavior {
         proposals.removeFirst();
       }
     }
-    if (message instanceof Message.Escalation escalation) {
-      // As a monitor, the replica would stop voting for the blocks of a faulty leader.
-      if (escalation.isForLeader() && !isMonitorIgnored(new Adversary(process), peerId)) {
-        monitoredInputs.add(escalation.input());
-      }
-      return;
+    Adversary adversary = new Adversary(process);
+    if (adversary.isLeader()) {
+      followView(adversary);
+      collectInputs(adversary, peerId, message);
+    }
+    if (message instanceof Message.Escalation) {
+      return; // As a monitor, the replica would stop voting for the blocks of a faulty leader.
     }
     process.deliver(peerId, message);
   }
@@ -320,6 +338,10 @@ public final class AdaptiveLeader implements Behavior {
   @Override
   public boolean allowsSigning(NodeProcess process, SigningRequest request) {
     Adversary adversary = new Adversary(process);
+    if (request instanceof SigningRequest.SignBallots) {
+      // The replica would stop voting for a leader that omits them.
+      return !adversary.isFaulty(adversary.getStatus().leaderId());
+    }
     return !(request instanceof SignVote vote)
         || switch (vote.statement().kind()) {
           case PROPOSE -> false;

@@ -20,6 +20,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -30,6 +31,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -99,6 +101,19 @@ public record Adversary(NodeProcess process) {
         Digest.ZERO,
         Digest.ZERO,
         Digest.ZERO);
+  }
+
+  /** Returns the faulty nodes, and the lightest honest ones up to a share of the total weight. */
+  public BitSet selectLightNodes(int weightPercent) {
+    Snapshot snapshot = getEpoch().snapshot();
+    BitSet nodes = new BitSet();
+    long weight = 0;
+    for (int index : new Schedule(getEpoch()).streamNodesByWeight().boxed().toList().reversed()) {
+      boolean isFaulty = isFaulty(snapshot.getNode(index).nodeId());
+      weight += isFaulty ? 0 : snapshot.getWeight(index);
+      nodes.set(index, isFaulty || 100 * weight <= weightPercent * snapshot.totalWeight());
+    }
+    return nodes;
   }
 
   public void sendToLeader(Message message) {

@@ -4,6 +4,8 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.HashSet;
@@ -26,6 +28,25 @@ public final class BallotFragmenter implements Behavior {
     for (Sheet sheet : sheets) {
       if (sentSheets.add(sheet)) {
         sendFragment(adversary, message.epoch(), sheet, 0);
+      }
+    }
+  }
+
+  /** Fills a faulty leader's own block with fragments for every batch that accepts ballots. */
+  static void addFragments(Adversary adversary, BlockBuilder builder) {
+    for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
+      for (int position = 0; position < batch.size(); position++) {
+        int votedPosition = position;
+        Sheet fragment =
+            new Sheet(
+                batch.openingHash(),
+                ChoiceVector.create(
+                    position + 1, index -> index == votedPosition ? Choice.YES : Choice.BLANK));
+        if (batch.getRecordedChoices(adversary.getIndex()).get(position) == Choice.BLANK
+            && !builder.addBallotSet(
+                adversary.signSheet(adversary.getEpoch().id(), fragment).sets().getFirst().set())) {
+          break;
+        }
       }
     }
   }

@@ -1,9 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.BitSet;
@@ -15,7 +13,7 @@ import java.util.BitSet;
 public final class SelectiveLeader implements Behavior {
   private static final int OMITTED_WEIGHT_PERCENT = 30;
 
-  private final BitSet omittedNodes = new BitSet();
+  private BitSet omittedNodes = new BitSet();
   private long epochNumber = -1;
 
   @Override
@@ -37,17 +35,9 @@ public final class SelectiveLeader implements Behavior {
 
   private void selectOmittedNodes(Adversary adversary) {
     Epoch epoch = adversary.getEpoch();
-    if (epoch.number() == epochNumber) {
-      return;
-    }
-    epochNumber = epoch.number();
-    omittedNodes.clear();
-    Snapshot snapshot = epoch.snapshot();
-    long remainingWeight = snapshot.totalWeight() * OMITTED_WEIGHT_PERCENT / 100;
-    for (int index : new Schedule(epoch).streamNodesByWeight().boxed().toList().reversed()) {
-      boolean isFaulty = adversary.isFaulty(snapshot.getNode(index).nodeId());
-      remainingWeight -= isFaulty ? 0 : snapshot.getWeight(index);
-      omittedNodes.set(index, isFaulty || remainingWeight >= 0);
+    if (epoch.number() != epochNumber) {
+      epochNumber = epoch.number();
+      omittedNodes = adversary.selectLightNodes(OMITTED_WEIGHT_PERCENT);
     }
   }
 }

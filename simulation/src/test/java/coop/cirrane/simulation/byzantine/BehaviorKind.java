@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.simulation.cluster.Behavior;
+import java.util.List;
 
 /** The Byzantine behaviors. */
 public enum BehaviorKind {
@@ -32,7 +33,8 @@ public enum BehaviorKind {
   FRAGMENTS_BALLOTS,
   LARGE_ANCESTORS,
   ADAPTIVE_LEADER,
-  DELAYING_LEADER;
+  DELAYING_LEADER,
+  SELECTIVE_LEADER;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -66,7 +68,12 @@ public enum BehaviorKind {
       case ENDS_WINDOWS -> new WindowEnder();
       case FALSE_REJOINS -> new FalseRejoiner();
       case FILLS_QUOTAS -> new QuotaFiller();
-      case FRAGMENTS_BALLOTS -> new BallotFragmenter();
+      case FRAGMENTS_BALLOTS ->
+          CombinedBehavior.combine(
+              List.of(
+                  new BallotFragmenter(),
+                  new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.FRAGMENTING)));
+      case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();
       case DELAYING_LEADER -> new AdaptiveLeader(AdaptiveLeader.Strategy::planLongestDelay);

@@ -6,6 +6,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Signs and submits proposals. It submits one again only if the node refused it, dropped it or
@@ -28,6 +31,7 @@ public final class SimulatedClient {
   private final SimulatedCluster cluster;
   private final List<SignedProposal> proposals = new ArrayList<>();
   private int settledCount;
+  private int reservedMemberIndex = -1;
 
   public SimulatedClient(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -39,25 +43,42 @@ public final class SimulatedClient {
 
   /** Signs a proposal without submitting it. */
   public SignedProposal createProposal(String type, String key, String value, Duration lifetime) {
-    long nonce = cluster.getRandom().nextLong();
-    int memberIndex = Math.floorMod(nonce, SimulatedCluster.MEMBER_COUNT);
+    int memberIndex = cluster.getRandom().nextInt(SimulatedCluster.MEMBER_COUNT);
+    return createProposal(
+        memberIndex == reservedMemberIndex
+            ? (memberIndex + 1) % SimulatedCluster.MEMBER_COUNT
+            : memberIndex,
+        List.of(new KeyChange(type, key, value)),
+        "",
+        lifetime);
+  }
+
+  public SignedProposal createProposal(
+      int memberIndex, List<KeyChange> changes, String rationale, Duration lifetime) {
     Ed25519Signer memberKey = cluster.getMemberKey(memberIndex);
     return SignedProposal.sign(
         cluster.getGenesis().ledgerId(),
         new Proposal(
             SimulatedCluster.formatMemberId(memberIndex),
             memberKey.getPublicKey(),
-            type,
-            key,
-            value,
+            changes,
+            rationale,
+            OptionalLong.empty(),
             cluster.getWallTimeMs() + lifetime.toMillis(),
-            Proposal.ANY_VERSION,
-            nonce),
+            cluster.getRandom().nextLong()),
         memberKey);
   }
 
+  /** Keeps the member from being drawn as a proposer. */
+  public void reserveMember(int memberIndex) {
+    reservedMemberIndex = memberIndex;
+  }
+
   public SignedProposal submit(String type, String key, String value, Duration lifetime) {
-    SignedProposal proposal = createProposal(type, key, value, lifetime);
+    return submit(createProposal(type, key, value, lifetime));
+  }
+
+  public SignedProposal submit(SignedProposal proposal) {
     proposals.add(proposal);
     submitToRandomNode(proposal);
     return proposal;
@@ -87,8 +108,11 @@ public final class SimulatedClient {
 
   public void withdraw(SignedProposal proposal, SimulatedNode node) {
     Ed25519Signer memberKey =
-        cluster.getMemberKey(
-            Math.floorMod(proposal.proposal().nonce(), SimulatedCluster.MEMBER_COUNT));
+        IntStream.range(0, SimulatedCluster.MEMBER_COUNT)
+            .mapToObj(cluster::getMemberKey)
+            .filter(key -> key.getPublicKey().equals(proposal.proposal().memberKey()))
+            .findFirst()
+            .orElseThrow();
     node.execute(
         replica ->
             replica.submitWithdrawal(
@@ -151,8 +175,8 @@ public final class SimulatedClient {
                   () ->
                       "is offered "
                           + proposal
-                          + " of type "
-                          + proposal.proposal().type()
+                          + " of types "
+                          + proposal.proposal().types()
                           + " "
                           + rejections);
         });

@@ -31,6 +31,7 @@ public final class DelayInvariant {
   public static final long FAULTY_WINDOW_MS = 2_500;
   private static final long EPOCH_CHANGE_MS = 1_000;
   private static final long EVIDENCE_DELAY_MS = 10_000;
+  private static final long BALLOT_DELAY_MS = 5_000;
   private static final long POLL_INTERVAL_MS = 50;
 
   /** The votes for a block have all been cast this long after it was signed. */
@@ -70,9 +71,7 @@ public final class DelayInvariant {
                     .findDecision(proposal.id())
                     .filter(entry -> ((Entry.Decision) entry.content()).outcome() == Outcome.PASSED)
                     .isPresent()
-                // The delay that is excused can exceed the deadline.
-                || cluster.getWallTimeMs()
-                    > proposal.proposal().deadlineMs() - DeadlineInvariant.MAX_LEAD_MS);
+                || isNearDeadline(proposal));
   }
 
   /** Expects that a proposal has an outcome soon after its deadline, if a block opens it. */
@@ -89,6 +88,27 @@ public final class DelayInvariant {
                     () ->
                         !invariants.isOpened(proposal.id())
                             || invariants.findDecision(proposal.id()).isPresent()));
+  }
+
+  /** Expects that the chain records a choice, before or after the outcome. */
+  void expectBallot(SimulatedNode node, SignedProposal proposal) {
+    // A faulty leader can omit a ballot that decides nothing until its batch has closed.
+    if (!isStopped) {
+      expect(
+          Kind.LOST_BALLOT,
+          () -> "the chain lacks the ballot of " + node + " on " + proposal,
+          BALLOT_DELAY_MS,
+          () ->
+              invariants.isBallotRecorded(node.getId(), proposal.id())
+                  || isNearDeadline(proposal)
+                  || (isLeaderFaulty && invariants.findDecision(proposal.id()).isPresent()));
+    }
+  }
+
+  /** The delay that is excused can exceed a proposal's lifetime. */
+  private boolean isNearDeadline(SignedProposal proposal) {
+    return cluster.getWallTimeMs()
+        > proposal.proposal().deadlineMs() - DeadlineInvariant.MAX_LEAD_MS;
   }
 
   public boolean isExpectingProof() {

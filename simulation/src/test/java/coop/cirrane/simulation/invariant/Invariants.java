@@ -52,7 +52,8 @@ public final class Invariants {
   private final MemoryInvariant memory = new MemoryInvariant();
   private final WorkInvariant work;
   private final DeadlineInvariant deadlines = new DeadlineInvariant();
-  private final ReceiptInvariant receipts = new ReceiptInvariant();
+  private final BallotRateInvariant ballotRates = new BallotRateInvariant();
+  private final EffectInvariant effects;
   private final Set<IgnoredPeer> ignoredPeers = new HashSet<>();
   private @Nullable DelayInvariant delays;
   private final ChainInvariant chain;
@@ -80,6 +81,7 @@ public final class Invariants {
     chain = new ChainInvariant(genesis.ledgerId());
     tally = new TallyInvariant(scheme, faultyIds::contains);
     epochs.add(Epoch.createFirst(genesis));
+    effects = new EffectInvariant(getEpoch());
   }
 
   /** Requires that from now on only the Byzantine nodes fail. */
@@ -94,6 +96,10 @@ public final class Invariants {
 
   Epoch getEpoch(long epochNumber) {
     return epochs.get((int) epochNumber);
+  }
+
+  boolean isBallotRecorded(String nodeId, Digest proposalId) {
+    return tally.isBallotRecorded(nodeId, proposalId);
   }
 
   boolean canCertify(Snapshot snapshot, Statement statement) {
@@ -224,6 +230,9 @@ public final class Invariants {
   public void onPolicyChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
     if (isEnabled) {
       tally.addPolicyChoice(node.getId(), proposal.id(), choice);
+      if (delays != null && node.isHonest() && choice != Choice.BLANK) {
+        delays.expectBallot(node, proposal);
+      }
     }
   }
 
@@ -324,7 +333,8 @@ public final class Invariants {
     entriesByBlock.add(executed.entries());
     tally.addBlock(epoch, executed);
     deadlines.addBlock(executed);
-    receipts.addBlock(executed.block());
+    ballotRates.addBlock(executed.block());
+    effects.addBlock(epoch, executed);
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Offense offense) {
         Violation.check(

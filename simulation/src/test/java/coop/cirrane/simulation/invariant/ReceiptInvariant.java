@@ -1,13 +1,9 @@
 package coop.cirrane.simulation.invariant;
 
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.InvalidBlockException;
@@ -21,37 +17,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 
-/** Every decision has a receipt that verifies, and that no faulty node can make costly to build. */
+/** Every decision has a receipt that verifies. */
 public final class ReceiptInvariant {
-  /** A receipt is built from the records of its batch. */
-  private static final int MAX_RECORDS_PER_SIGNER = 32;
-
-  private record SignerKey(Digest openingHash, int signerIndex) {}
-
-  private final Map<SignerKey, Integer> recordCounts = new HashMap<>();
-
-  void addBlock(Block block) {
-    for (BatchBallots ballots : block.getBody().ballots()) {
-      for (BallotRecord record : ballots.records()) {
-        if (record.attestation() instanceof Attestation.Single single) {
-          int count =
-              recordCounts.merge(
-                  new SignerKey(ballots.openingHash(), single.signerIndex()), 1, Integer::sum);
-          Violation.check(
-              count <= MAX_RECORDS_PER_SIGNER,
-              Kind.RECEIPT_COST,
-              "batch %s has %d records of node %d",
-              ballots.openingHash(),
-              count,
-              single.signerIndex());
-        }
-      }
-    }
-  }
+  private ReceiptInvariant() {}
 
   /** Replays the chain of {@code node} into the real storage, and builds each receipt from it. */
   public static void checkReceipts(SimulatedCluster cluster, SimulatedNode node) {

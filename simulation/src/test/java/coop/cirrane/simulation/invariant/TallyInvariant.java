@@ -1,18 +1,19 @@
 package coop.cirrane.simulation.invariant;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
@@ -48,7 +49,7 @@ final class TallyInvariant {
   private final Map<Digest, Entry> decisions = new HashMap<>();
   private final Set<Digest> openedIds = new HashSet<>();
   private final Set<Digest> openedIdsInEpoch = new HashSet<>();
-  private final Map<String, Integer> pendingWeights = new HashMap<>();
+  private final SetMultimap<Digest, String> voterIdsByProposal = HashMultimap.create();
 
   TallyInvariant(SignatureScheme scheme, Predicate<String> isFaulty) {
     this.scheme = scheme;
@@ -61,6 +62,10 @@ final class TallyInvariant {
 
   Optional<Entry> findDecision(Digest proposalId) {
     return Optional.ofNullable(decisions.get(proposalId));
+  }
+
+  boolean isBallotRecorded(String nodeId, Digest proposalId) {
+    return voterIdsByProposal.containsEntry(proposalId, nodeId);
   }
 
   boolean isOpened(Digest proposalId) {
@@ -76,6 +81,7 @@ final class TallyInvariant {
     executed.openedBatch().ifPresent(batch -> openBatch(epoch, batch));
     body.ballots().forEach(ballots -> addBallots(epoch, ballots));
     body.ballotSets().forEach(set -> addSet(epoch, set));
+    body.lateBallots().forEach(record -> addLateBallots(epoch, record));
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         check(
@@ -146,14 +152,25 @@ final class TallyInvariant {
                 epoch.snapshot().getNode(nodeIndex).nodeId(),
                 batch.proposals().get(position).id(),
                 choices.get(position));
-        check(
-            ballot.choice() == Choice.BLANK
-                || policyBallots.contains(ballot)
-                || isFaulty.test(ballot.nodeId()),
-            "not a choice of the node's policy",
-            ballot);
+        addBallot(ballot);
         batch.choices()[position][nodeIndex] = ballot.choice();
       }
+    }
+  }
+
+  private void addLateBallots(Epoch epoch, LateBallots record) {
+    check(record.verify(scheme, epoch), "not signed under this epoch's snapshot", record);
+    String nodeId = epoch.snapshot().getNode(record.signerIndex()).nodeId();
+    record.items().forEach(item -> addBallot(new Ballot(nodeId, item.proposalId(), item.choice())));
+  }
+
+  private void addBallot(Ballot ballot) {
+    if (ballot.choice() != Choice.BLANK) {
+      check(
+          policyBallots.contains(ballot) || isFaulty.test(ballot.nodeId()),
+          "not a choice of the node's policy",
+          ballot);
+      voterIdsByProposal.put(ballot.proposalId(), ballot.nodeId());
     }
   }
 
@@ -189,13 +206,6 @@ final class TallyInvariant {
                               && withdrawal.verify(scheme, epoch.genesis().ledgerId()));
         };
     check(isJustified, "not justified by the chain", decision);
-    if (decision.outcome() == Outcome.PASSED
-        && proposal.type().equals(ProposalType.WEIGHT_CHANGE)) {
-      pendingWeights.put(proposal.key(), Integer.parseInt(proposal.value()));
-    } else if (decision.outcome() == Outcome.PASSED
-        && proposal.type().equals(ProposalType.NODE_BAN)) {
-      pendingWeights.put(proposal.key(), 0);
-    }
   }
 
   private void checkUndecided(Epoch epoch, OpenBatch batch) {
@@ -212,13 +222,7 @@ final class TallyInvariant {
   }
 
   private void closeEpoch(Snapshot next) {
-    pendingWeights.forEach(
-        (nodeId, weight) ->
-            check(
-                weight == (next.indexOf(nodeId) < 0 ? 0 : next.getWeight(next.indexOf(nodeId))),
-                "a passed change had no effect",
-                nodeId));
-    pendingWeights.clear();
+
     if (next.rulesVersion() == RulesVersion.FIRST) {
       openedIdsInEpoch.clear();
     }
@@ -246,7 +250,10 @@ final class TallyInvariant {
 
   private static boolean reachesThreshold(Epoch epoch, Proposal proposal, long weight) {
     return 100 * weight
-        >= epoch.findType(proposal.type()).orElseThrow().thresholdPercent()
+        >= proposal.changes().stream()
+                .mapToInt(change -> epoch.findType(change.type()).orElseThrow().thresholdPercent())
+                .max()
+                .orElseThrow()
             * epoch.snapshot().totalWeight();
   }
 

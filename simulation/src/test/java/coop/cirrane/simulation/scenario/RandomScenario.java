@@ -57,7 +57,7 @@ public final class RandomScenario {
   private final ReplicaConfig config;
   private final ClusterOptions options;
   private final StringBuilder description = new StringBuilder();
-  private final boolean isTimely;
+  private boolean isTimely;
   private final boolean checksReceipts;
   private boolean areVotesUnanimous;
   private boolean isUpgrade;
@@ -133,6 +133,7 @@ public final class RandomScenario {
   /** Has the nodes move from the release of rules version 1 to this one, during the faults. */
   public void startAtVersion1() {
     isUpgrade = true;
+    isTimely = false;
     options.startAtVersion1();
     description.append(", upgrade");
   }
@@ -162,10 +163,7 @@ public final class RandomScenario {
 
   /** Includes a policy that defers ballots, and answers differently each time that it is asked. */
   private VotePattern drawVotePattern() {
-    if (isTimely) {
-      return (nodeIndex, proposal) ->
-          TimelyRun.decide(nodeIndex, proposal, getWallTimeMs.getAsLong());
-    }
+
     SplittableRandom policyRandom = random.split();
     List<Choice> choices =
         List.of(
@@ -185,7 +183,9 @@ public final class RandomScenario {
           default -> (_, _) -> choices.get(policyRandom.nextInt(choices.size()));
         };
     return (nodeIndex, proposal) ->
-        areVotesUnanimous ? Choice.YES : pattern.decide(nodeIndex, proposal);
+        isTimely
+            ? TimelyRun.decide(nodeIndex, proposal, getWallTimeMs.getAsLong())
+            : areVotesUnanimous ? Choice.YES : pattern.decide(nodeIndex, proposal);
   }
 
   /** Throws {@link Violation}, or whatever a replica throws. */
@@ -194,7 +194,7 @@ public final class RandomScenario {
     cluster.getTrace().log("scenario", () -> description + ", " + config);
     SimulatedClient client = new SimulatedClient(cluster);
     getWallTimeMs = cluster::getWallTimeMs;
-    if (isTimely && !isUpgrade) {
+    if (isTimely) {
       TimelyRun run = new TimelyRun(cluster, client, random.split());
       DelayInvariant delays = run.offerLoad();
       checkIdleCluster(cluster);
@@ -225,11 +225,7 @@ public final class RandomScenario {
 
   /** The Byzantine nodes stay active. They submit no proposal that a block could open. */
   private static void checkIdleCluster(SimulatedCluster cluster) {
-    if (Violation.Kind.IDLE_WRITES.isEnforced()) {
-      cluster.runUntilQuiescent(IDLE_TIME, RECOVERY_TIMEOUT, Violation.Kind.IDLE_WRITES);
-    } else {
-      cluster.advanceTime(IDLE_TIME);
-    }
+    cluster.runUntilQuiescent(IDLE_TIME, RECOVERY_TIMEOUT, Violation.Kind.IDLE_WRITES);
   }
 
   private void injectFaults(SimulatedCluster cluster, SimulatedClient client) {

@@ -3,6 +3,7 @@ package coop.cirrane.simulation.scenario;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedClient;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
@@ -10,6 +11,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -20,6 +22,7 @@ final class RandomWorkload {
   private final SplittableRandom random;
   private final List<Integer> faultyIndexes;
   private final boolean changesSnapshots;
+  private final ExtendedWorkload extendedWorkload;
 
   /** The range of each genesis node's weight over all changes submitted so far. */
   private final List<Integer> minWeights;
@@ -39,6 +42,12 @@ final class RandomWorkload {
     changesSnapshots = random.nextInt(3) != 0;
     minWeights = new ArrayList<>(weights);
     maxWeights = new ArrayList<>(weights);
+    extendedWorkload =
+        new ExtendedWorkload(
+            cluster,
+            client,
+            random,
+            () -> drawWeightChange(cluster.getNode(random.nextInt(weights.size()))));
   }
 
   void submitRequest() {
@@ -61,6 +70,8 @@ final class RandomWorkload {
       SignedProposal proposal =
           client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", drawLifetime());
       node.execute(replica -> replica.submitProposal(proposal));
+    } else if (draw >= 36) {
+      extendedWorkload.submitProposal(changesSnapshots, drawLifetime());
     } else {
       client.submit(
           random.nextBoolean() ? ProposalType.DISPATCH_RULE : ProposalType.TARIFF_PARAMETER,
@@ -80,6 +91,13 @@ final class RandomWorkload {
       client.submitNode(addedNode, minWeights.get(index), drawLifetime());
       return;
     }
+    drawWeightChange(node)
+        .ifPresent(
+            change -> client.submit(change.type(), change.key(), change.value(), drawLifetime()));
+  }
+
+  private Optional<KeyChange> drawWeightChange(SimulatedNode node) {
+    int index = node.getIndex();
     int weight = random.nextInt(1, Math.min(Limits.MAX_WEIGHT, 2 * maxWeights.get(index)) + 1);
     List<Integer> bounds = faultyIndexes.contains(index) ? maxWeights : minWeights;
     int previousBound = bounds.get(index);
@@ -89,10 +107,11 @@ final class RandomWorkload {
             ? Math.max(previousBound, weight)
             : Math.min(previousBound, weight));
     if (isFaultBoundKept()) {
-      client.submitWeightChange(node, weight, drawLifetime());
-    } else {
-      bounds.set(index, previousBound);
+      return Optional.of(
+          new KeyChange(ProposalType.WEIGHT_CHANGE, node.getId(), Integer.toString(weight)));
     }
+    bounds.set(index, previousBound);
+    return Optional.empty();
   }
 
   /** Returns whether the faulty nodes stay under a third, whichever of the changes pass. */

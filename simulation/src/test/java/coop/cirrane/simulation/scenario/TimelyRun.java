@@ -23,10 +23,20 @@ import java.util.SplittableRandom;
 final class TimelyRun {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration LIFETIME = Duration.ofMinutes(1);
+
+  /** More positions than a signer has tokens. */
+  private static final int LARGE_BURST_COUNT = 300;
+
   private static final String APPROVED_KEY = "approved";
 
   /** Honest nodes approve these within a second of their deadlines, or never. */
   private static final String LATE_KEY = "late";
+
+  /** One node opposes these, often after their outcome. */
+  private static final String DISSENT_KEY = "dissent";
+
+  private static final Duration DISSENT_LIFETIME = Duration.ofSeconds(20);
+  private static final int MAX_DISSENT_DELAY_MS = 4_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
@@ -39,6 +49,13 @@ final class TimelyRun {
   }
 
   static Choice decide(int nodeIndex, SignedProposal proposal, long nowMs) {
+    if (proposal.proposal().key().equals(DISSENT_KEY)
+        && nodeIndex == Math.floorMod(proposal.id().word0(), 4)) {
+      long ageMs = nowMs - proposal.proposal().deadlineMs() + DISSENT_LIFETIME.toMillis();
+      return ageMs < Math.floorMod(proposal.id().word1(), MAX_DISSENT_DELAY_MS)
+          ? Choice.BLANK
+          : Choice.NO;
+    }
     long approvalMs =
         proposal.proposal().deadlineMs()
             + Math.floorMod(proposal.id().word0(), 2_000)
@@ -74,9 +91,15 @@ final class TimelyRun {
       SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
       int weight = cluster.getGenesis().snapshot().getWeight(node.getIndex());
       client.submitWeightChange(node, Math.min(Limits.MAX_WEIGHT, weight + 1), LIFETIME);
+    } else if (draw >= 56) {
+      client.submit(ProposalType.DISPATCH_RULE, DISSENT_KEY, "1", DISSENT_LIFETIME);
+      for (long delayMs = 500; delayMs <= MAX_DISSENT_DELAY_MS; delayMs += 500) {
+        cluster.getEvents().schedule(delayMs, this::reevaluateBallots);
+      }
     } else if (draw < 6) {
       // A burst opens as one large batch, which stays open until its deadline.
-      int count = draw == 1 ? random.nextInt(40, 80) : 1;
+      int count =
+          draw != 1 ? 1 : random.nextInt(4) == 0 ? LARGE_BURST_COUNT : random.nextInt(40, 80);
       Duration lifetime = Duration.ofMillis(random.nextInt(1_000, 5_000));
       SimulatedNode node = cluster.getActiveNodes().getFirst();
       for (int index = 0; index < count; index++) {
