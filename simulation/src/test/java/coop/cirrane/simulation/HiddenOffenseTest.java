@@ -5,24 +5,35 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 commits an offense, and tries to make its holders drop one of the two claims. */
 class HiddenOffenseTest extends ClusterTest {
@@ -43,6 +54,49 @@ class HiddenOffenseTest extends ClusterTest {
   private Message signBallot(Digest openingHash, Choice choice) {
     return adversary.signSheet(
         adversary.getEpoch().id(), new Sheet(openingHash, ChoiceVector.create(1, _ -> choice)));
+  }
+
+  @ParameterizedTest(name = "batchCount={0}")
+  @ValueSource(ints = {1, 12})
+  void twoSetsThatAreBothRecordedAreStillCompared(int batchCount) {
+    List<Digest> openingHashes = new ArrayList<>();
+    for (int index = 0; index < batchCount; index++) {
+      List<SignedProposal> proposals =
+          Stream.generate(
+                  () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))
+              .limit(2)
+              .toList();
+      cluster.getNode(1).execute(replica -> proposals.forEach(replica::submitProposal));
+      assertOutcome(Outcome.PASSED, proposals.getLast());
+      openingHashes.add(getDecision(proposals.getLast()).openingHash());
+    }
+    for (String choices : List.of("y", "nn")) {
+      List<BallotLeaf> leaves =
+          openingHashes.stream()
+              .sorted()
+              .map(
+                  hash -> new BallotLeaf(hash, SparseChoices.of(TestNetwork.parseChoices(choices))))
+              .toList();
+      BallotSet set =
+          new BallotSet(
+              0,
+              leaves,
+              adversary
+                  .process()
+                  .getKeys()
+                  .ed25519()
+                  .sign(BallotSet.toSignedBytes(getEpoch().id(), leaves)));
+      adversary.sendToLeader(new Message.Ballots(0, false, List.of(new SharedSet(set, List.of()))));
+      cluster.runUntil(
+          "the set is recorded",
+          TIMEOUT,
+          () ->
+              cluster.getInvariants().getBlocks().stream()
+                  .anyMatch(block -> block.getBody().ballotSets().contains(set)));
+      cluster.advanceTime(Duration.ofMillis(700));
+    }
+    cluster.runUntil(
+        "the offense is proved", TIMEOUT, () -> !cluster.getInvariants().getOffenses().isEmpty());
   }
 
   private Message signVote(VoteKind kind, long view) {

@@ -227,8 +227,8 @@ public final class BallotPool {
     List.copyOf(unsharedSets).forEach(this::makeWhole);
     List<PooledBatch> dueBatches =
         queuedBatches.stream()
-            .takeWhile(batch -> batch.dueMs <= dueMs)
             .limit(MAX_AGGREGATED_BATCHES_PER_BLOCK)
+            .filter(batch -> batch.dueMs <= dueMs || batch.isComplete)
             .toList();
     List<AggregateBuilder.Group> groups = selectGroups(dueBatches, tip);
     Map<Sheet, BallotRecord> records =

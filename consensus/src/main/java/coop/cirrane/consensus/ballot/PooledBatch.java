@@ -29,6 +29,9 @@ final class PooledBatch {
   /** Changes only while the batch is outside the pool's queue. */
   long dueMs;
 
+  /** Whether no further ballot can join these, so that any block may take them. */
+  boolean isComplete;
+
   PooledBatch(Digest openingHash, long createdMs) {
     this.openingHash = openingHash;
     this.createdMs = createdMs;
@@ -56,8 +59,8 @@ final class PooledBatch {
 
   /**
    * Returns when a block should record the ballots. Each aggregate costs every node a pairing, so
-   * they wait for each other unless they decide a proposal or are complete. The newest batch that
-   * does is due first.
+   * they wait for each other unless they decide a proposal. The newest batch that does is due
+   * first.
    */
   long computeDueMs(EpochContext context, Batch batch) {
     long[] yesWeights = new long[batch.size()];
@@ -69,7 +72,7 @@ final class PooledBatch {
                     (choice == Choice.YES ? yesWeights : dissentWeights)[position] +=
                         group.weight));
     long totalWeight = context.epoch.snapshot().totalWeight();
-    boolean isComplete = true;
+    isComplete = true;
     boolean isDeciding = false;
     boolean hasOpenBallot = false;
     for (int position = 0; position < batch.size() && !isDeciding; position++) {
@@ -88,10 +91,13 @@ final class PooledBatch {
                 && (yesWeight >= requiredWeight || totalWeight - dissentWeight < requiredWeight);
       }
     }
-    if (isDeciding || isComplete) {
-      return isDeciding ? ReplicaContext.NEVER_MS - batch.openingHeader().height() : createdMs;
+    if (isDeciding) {
+      return ReplicaContext.NEVER_MS - batch.openingHeader().height();
     }
-    long holdMs = BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), hasOpenBallot);
+    long holdMs =
+        isComplete
+            ? BallotTuning.HOLD_MS
+            : BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), hasOpenBallot);
     long untilDeadlineMs = batch.getFirstDeadlineMs() - context.replica.host().getWallTimeMs();
     return Math.min(
         createdMs + holdMs,

@@ -28,6 +28,11 @@ final class SetSigner {
   /** Choices that arrive one by one are worth a short wait, even if they aggregate. */
   private static final double MIN_DEFERRED_PACE_SHARE = 0.25;
 
+  /**
+   * Tokens would let a node of a small cluster sign, and sync its journal, several times per block.
+   */
+  private static final long MIN_DEFERRED_INTERVAL_MS = 40;
+
   private final EpochContext context;
   private final BlockTree tree;
   private final OwnBallots ballots;
@@ -126,12 +131,17 @@ final class SetSigner {
   }
 
   private long getIntervalMs(boolean hasShares) {
+    boolean isDeferred =
+        unsignedBatches.stream()
+            .limit(BallotSet.MAX_LEAF_COUNT)
+            .anyMatch(own -> own.hasDeferredChoices);
     double share = 1;
     if (hasShares) {
-      boolean isDeferred = unsignedBatches.stream().anyMatch(own -> own.hasDeferredChoices);
       share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
     }
-    return (long) (share * BallotTuning.PACE_FACTOR * sender.getTokenIntervalMs());
+    return Math.max(
+        isDeferred ? MIN_DEFERRED_INTERVAL_MS : 0,
+        (long) (share * BallotTuning.PACE_FACTOR * sender.getTokenIntervalMs()));
   }
 
   private void signSet(boolean hasShares) {

@@ -244,7 +244,9 @@ final class BallotClaims {
       if (part.sheet.conflictsWith(recorded)) {
         reportConflict(part, getProof);
         release(part.getOwner());
-      } else if (covers(recorded.choices(), part.sheet.choices())) {
+      } else if (covers(recorded.choices(), part.sheet.choices())
+          // A block can record a set or sheet that contradicts an earlier one, and counts the rest.
+          && (part.isCompared || compareWithState(part))) {
         releasePart(part);
       }
     }

@@ -72,6 +72,7 @@ public final class ClaimExchange {
   private final CertificateStore certificates;
   private final Services services;
   private final BallotClaims ballotClaims;
+  private final RecentSets recentSets;
   private final List<SignedClaim> claimsToBroadcast = new ArrayList<>();
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
   private final int[] checkedCountsBySender;
@@ -90,6 +91,8 @@ public final class ClaimExchange {
     detector = new EquivocationDetector(context, services.clock, reporter, services.log);
     ballotClaims =
         new BallotClaims(context, reporter, services.clock, services.log, isPendingBlock);
+    recentSets =
+        new RecentSets(context, set -> ballotClaims.addBallots(set, Source.SIGNER_OR_RELAY));
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
@@ -175,7 +178,7 @@ public final class ClaimExchange {
   }
 
   public void onBallots(Message.Ballots ballots) {
-    ballots.sets().forEach(shared -> ballotClaims.addBallots(shared.set(), Source.SIGNER_OR_RELAY));
+    ballots.sets().forEach(shared -> recentSets.addSet(shared.set()));
   }
 
   public void onCommitted(ExecutedBlock executed) {
@@ -186,6 +189,7 @@ public final class ClaimExchange {
     services.log.addRecord(commit);
     detector.onCommitted(commit);
     ballotClaims.onCommitted(executed);
+    recentSets.onCommitted(executed);
   }
 
   /** Takes what can be evidence from a message that arrives after the epoch has closed. */
@@ -261,6 +265,7 @@ public final class ClaimExchange {
 
   /** Like {@link #findVotes}, for unrecorded ballot sets. */
   public List<BallotSet> findSets(int signerIndex) {
+    recentSets.passOnSetsOf(signerIndex);
     return ballotClaims
         .streamVerifiedBallots(signerIndex)
         .limit(Message.MAX_SET_CLAIM_COUNT)
@@ -269,6 +274,7 @@ public final class ClaimExchange {
 
   /** Passes the ballots that have arrived since the last maintenance run to the claim log. */
   public void logBallots() {
+    recentSets.passOnAllSets();
     ballotClaims.logBallots();
   }
 
@@ -284,6 +290,7 @@ public final class ClaimExchange {
     }
     send(context.streamPeers(), claimsToBroadcast.stream().limit(Message.MAX_CLAIM_COUNT).toList());
     claimsToBroadcast.clear();
+    recentSets.passOnOldSets();
     ballotClaims.runMaintenance();
     List<BallotSet> dueBallots = ballotClaims.takeDueBallots(FORWARD_INTERVAL_MS);
     for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {

@@ -195,6 +195,19 @@ public final class SparseChoices implements Encodable {
     return positions;
   }
 
+  /** Returns whether {@code known} has each of these ballots, with the same choice. */
+  public boolean isPartOf(ChoiceVector known) {
+    if (endPosition > known.size()) {
+      return false;
+    }
+    for (int ballot : listBallots()) {
+      if (known.get(ballot >> 2) != CHOICES[ballot & 3]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the number of these ballots at positions that are blank in {@code earlier}. */
   public int countNewBallots(ChoiceVector earlier) {
     int count = 0;
