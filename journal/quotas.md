@@ -27,6 +27,10 @@ use up the limit.
 A proposal of several types counts under a type of its own. Under its first type, a stalled 80% change could have used up
 the share of a 67% type. Under its strictest type, a change of thresholds would have had to move it.
 
+The counts were first a persistent map by scope, with about 600 updates per block of 300 proposals. With the admission
+checks they took 17% of `execute` in a profile of `StateMachineBenchmark`. As arrays that each batch update copies, with
+one lookup for a pair within its reserve, they take 6%. The terms of a batch take another 4%.
+
 ## Bytes
 
 The buckets are one row, rewritten by each block that charges one: about 35 B per active member. One row per member would

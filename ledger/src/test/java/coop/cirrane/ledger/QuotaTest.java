@@ -17,7 +17,6 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.quota.OpenLimits;
-import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.quota.OpenUsage.Count;
 import coop.cirrane.ledger.quota.OpenUsage.Scope;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.pcollections.HashTreePMap;
 
 class QuotaTest {
   private static final String RULE = ProposalType.DISPATCH_RULE;
@@ -104,19 +102,17 @@ class QuotaTest {
       {limit.perMemberAndType(), 0, 0}, {share, limit.perType(), 0}, {share, 0, limit.total()}
     };
     for (int[] counts : Stream.of(admittedCounts, refusedCounts).flatMap(Stream::of).toList()) {
-      OpenUsage usage =
-          new OpenUsage(
-              HashTreePMap.from(
-                  Map.of(
-                      scope,
-                      toCount.apply(counts[0]),
-                      scope.forAnyMember(),
-                      toCount.apply(counts[1]),
-                      Scope.ALL,
-                      toCount.apply(counts[2]))));
+      Map<Scope, Count> usage =
+          Map.of(
+              scope,
+              toCount.apply(counts[0]),
+              scope.forAnyMember(),
+              toCount.apply(counts[1]),
+              Scope.ALL,
+              toCount.apply(counts[2]));
       assertEquals(
           List.of(refusedCounts).contains(counts),
-          new OpenLimits(epoch, usage).checkProposal(scope).isPresent());
+          new OpenLimits(epoch, usage::get).checkProposal(scope).isPresent());
     }
   }
 
@@ -124,9 +120,7 @@ class QuotaTest {
   void countsTheProposalsOfTheBlockItself() {
     Scope scope = new Scope("member-1", RULE);
     Count count = new Count(OpenLimits.PROPOSALS.perMemberAndType() - 1, 1);
-    OpenLimits limits =
-        new OpenLimits(
-            chain.getState().epoch(), new OpenUsage(HashTreePMap.singleton(scope, count)));
+    OpenLimits limits = new OpenLimits(chain.getState().epoch(), _ -> count);
     assertEquals(Optional.empty(), limits.checkProposal(scope));
     limits.addProposal(scope);
     assertTrue(limits.checkProposal(scope).isPresent());

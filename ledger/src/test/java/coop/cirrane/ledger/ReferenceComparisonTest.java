@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -65,6 +66,9 @@ class ReferenceComparisonTest {
           reference.applyBlock(block, executed.epoch()),
           Lists.transform(executed.decisions(), ReferenceComparisonTest::dropReason));
       assertEquals(reference.getOpenProposalCount(), executed.state().getOpenProposalCount());
+      for (QuotaStatus.Member member : tip.getQuotaStatus(0).members()) {
+        assertEquals(reference.countOpenProposals(member.memberId()), Set.copyOf(member.open()));
+      }
       if (height % 10 == 0) {
         for (Digest id : reference.getOpenedIds()) {
           assertEquals(reference.findOpenPosition(id), executed.state().findOpenPosition(id));

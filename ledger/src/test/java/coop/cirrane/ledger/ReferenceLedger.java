@@ -2,6 +2,7 @@ package coop.cirrane.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
@@ -61,6 +62,25 @@ final class ReferenceLedger {
       openPolls.values().forEach(poll -> poll.ballots.clear());
     }
     return decisions;
+  }
+
+  /** Counts the member's open proposals, and the batches that hold them, by type. */
+  Set<QuotaStatus.Open> countOpenProposals(String memberId) {
+    Map<String, List<Digest>> batchesByType = new HashMap<>();
+    for (Poll poll : openPolls.values()) {
+      List<String> types = poll.proposal.types();
+      if (poll.proposal.memberId().equals(memberId)) {
+        batchesByType
+            .computeIfAbsent(
+                types.size() == 1 ? types.getFirst() : "(mixed)", _ -> new ArrayList<>())
+            .add(poll.opening.hash());
+      }
+    }
+    Set<QuotaStatus.Open> counts = new HashSet<>();
+    batchesByType.forEach(
+        (type, hashes) ->
+            counts.add(new QuotaStatus.Open(type, hashes.size(), Set.copyOf(hashes).size())));
+    return counts;
   }
 
   Set<Digest> getOpenedIds() {

@@ -9,8 +9,9 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.ledger.Rejection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -31,6 +32,9 @@ public final class ByteBudgets implements Encodable {
 
     Bucket refill(Quotas quotas, long timeMs) {
       long elapsedMs = timeMs - updatedMs;
+      if (elapsedMs == 0) {
+        return this;
+      }
       long rate = quotas.refillBytesPerDay();
       long refilledBytes =
           LongMath.saturatedAdd(
@@ -43,15 +47,16 @@ public final class ByteBudgets implements Encodable {
     }
   }
 
-  private final SortedMap<String, Bucket> bucketsByMember = new TreeMap<>();
+  private final Map<String, Bucket> bucketsByMember = new HashMap<>();
   private boolean isModified;
 
   public static ByteBudgets read(ByteReader reader) {
     ByteBudgets budgets = new ByteBudgets();
+    String previousId = "";
     for (int remaining = reader.readCount(Integer.MAX_VALUE); remaining > 0; remaining--) {
       String memberId = reader.readString(Limits.MAX_IDENTIFIER_LENGTH);
-      checkArgument(
-          budgets.bucketsByMember.tailMap(memberId).isEmpty(), "members must be sorted by ID");
+      checkArgument(memberId.compareTo(previousId) > 0, "members must be sorted by ID");
+      previousId = memberId;
       budgets.bucketsByMember.put(
           memberId, new Bucket(reader.readLong(), reader.readLong(), reader.readByte()));
     }
@@ -61,13 +66,14 @@ public final class ByteBudgets implements Encodable {
   @Override
   public void write(ByteWriter writer) {
     writer.writeCount(bucketsByMember.size());
-    bucketsByMember.forEach(
-        (memberId, bucket) ->
-            writer
-                .writeString(memberId)
-                .writeLong(bucket.spentBytes)
-                .writeLong(bucket.updatedMs)
-                .writeByte(bucket.freeProposalCount));
+    new TreeMap<>(bucketsByMember)
+        .forEach(
+            (memberId, bucket) ->
+                writer
+                    .writeString(memberId)
+                    .writeLong(bucket.spentBytes)
+                    .writeLong(bucket.updatedMs)
+                    .writeByte(bucket.freeProposalCount));
   }
 
   public long getRemainingBytes(Quotas quotas, String memberId, long timeMs) {

@@ -2,11 +2,14 @@ package coop.cirrane.ledger.quota;
 
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.quota.OpenUsage.Count;
 import coop.cirrane.ledger.quota.OpenUsage.Scope;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces the limits on open proposals while one block opens them. Each pair of a member and a
@@ -33,11 +36,8 @@ public final class OpenLimits {
       return Math.clamp(reservedTotal / pairCount, 1, perMemberAndType);
     }
 
-    private Optional<Rejection> check(Epoch epoch, Scope scope, ToIntFunction<Scope> getCount) {
+    private Optional<Rejection> checkBeyondShare(Scope scope, ToIntFunction<Scope> getCount) {
       int count = getCount.applyAsInt(scope);
-      if (count < getReservedShare(epoch)) {
-        return Optional.empty();
-      }
       String message;
       if (count >= perMemberAndType) {
         message = "which is the limit per member and type";
@@ -56,28 +56,65 @@ public final class OpenLimits {
     }
   }
 
-  private final Epoch epoch;
-  private final OpenUsage usage;
-  private final Map<Scope, Integer> addedCounts = new HashMap<>();
+  /** The use of one scope, with the proposals that the block has added. */
+  private static final class Counter {
+    int proposalCount;
+    int batchCount;
+    Counter @Nullable [] enclosingCounters;
+  }
 
-  public OpenLimits(Epoch epoch, OpenUsage usage) {
-    this.epoch = epoch;
-    this.usage = usage;
+  private final Function<Scope, Count> getUsage;
+  private final int reservedProposalCount;
+  private final int reservedBatchCount;
+  private final Map<Scope, Counter> counters = new HashMap<>();
+
+  /** {@code getUsage} gives the counts of the block's parent. */
+  public OpenLimits(Epoch epoch, Function<Scope, Count> getUsage) {
+    this.getUsage = getUsage;
+    reservedProposalCount = PROPOSALS.getReservedShare(epoch);
+    reservedBatchCount = BATCHES.getReservedShare(epoch);
   }
 
   /** Returns why the block cannot open another proposal of the member and type in {@code scope}. */
   public Optional<Rejection> checkProposal(Scope scope) {
-    return PROPOSALS
-        .check(epoch, scope, this::getProposalCount)
-        .or(() -> BATCHES.check(epoch, scope, counted -> usage.getCount(counted).batchCount()));
+    Counter counter = getCounter(scope);
+    Optional<Rejection> rejection =
+        counter.proposalCount < reservedProposalCount
+            ? Optional.empty()
+            : PROPOSALS.checkBeyondShare(scope, this::getProposalCount);
+    return rejection.isPresent() || counter.batchCount < reservedBatchCount
+        ? rejection
+        : BATCHES.checkBeyondShare(scope, counted -> getCounter(counted).batchCount);
   }
 
   public void addProposal(Scope scope) {
-    scope.listEnclosingScopes().forEach(counted -> addedCounts.merge(counted, 1, Integer::sum));
+    Counter counter = getCounter(scope);
+    if (counter.enclosingCounters == null) {
+      counter.enclosingCounters =
+          new Counter[] {
+            getCounter(scope.forAnyMember()), getCounter(scope.forAnyType()), getCounter(Scope.ALL)
+          };
+    }
+    counter.proposalCount++;
+    for (Counter enclosing : counter.enclosingCounters) {
+      enclosing.proposalCount++;
+    }
   }
 
   /** Returns the open proposals, with those that the block has added. */
   public int getProposalCount(Scope scope) {
-    return usage.getCount(scope).proposalCount() + addedCounts.getOrDefault(scope, 0);
+    return getCounter(scope).proposalCount;
+  }
+
+  private Counter getCounter(Scope scope) {
+    Counter counter = counters.get(scope);
+    if (counter == null) {
+      Count count = getUsage.apply(scope);
+      counter = new Counter();
+      counter.proposalCount = count.proposalCount();
+      counter.batchCount = count.batchCount();
+      counters.put(scope, counter);
+    }
+    return counter;
   }
 }

@@ -1,19 +1,17 @@
 package coop.cirrane.ledger.quota;
 
 import coop.cirrane.ledger.terms.BatchTerms;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.pcollections.HashTreePMap;
-import org.pcollections.PMap;
 
 /**
- * The open proposals of one state, counted by member and type. It shares structure with its parent.
+ * The open proposals of one state, counted by member and type. Its counts are immutable. It shares
+ * the numbering of the scopes with all states of its state machine, so only that thread may use it.
  */
-public record OpenUsage(PMap<Scope, Count> counts) {
-  public static final OpenUsage EMPTY = new OpenUsage(HashTreePMap.empty());
-
+public final class OpenUsage {
   /** Stands for all members or all types in a {@link Scope}. It is not an identifier. */
   public static final String ANY = "*";
 
@@ -48,47 +46,79 @@ public record OpenUsage(PMap<Scope, Count> counts) {
     static final Count NONE = new Count(0, 0);
   }
 
+  /** The index of each scope that has occurred; for a pair, then those of its enclosing scopes. */
+  private final Map<Scope, int[]> indexesByScope;
+
+  private final int[] proposalCounts;
+  private final int[] batchCounts;
+
+  private OpenUsage(Map<Scope, int[]> indexesByScope, int[] proposalCounts, int[] batchCounts) {
+    this.indexesByScope = indexesByScope;
+    this.proposalCounts = proposalCounts;
+    this.batchCounts = batchCounts;
+  }
+
+  public static OpenUsage createEmpty() {
+    return new OpenUsage(new HashMap<>(Map.of(Scope.ALL, new int[] {0})), new int[1], new int[1]);
+  }
+
+  /** Thread-safe. */
+  public int getTotalProposalCount() {
+    return proposalCounts[0];
+  }
+
   public Count getCount(Scope scope) {
-    Count count = counts.get(scope);
-    return count == null ? Count.NONE : count;
+    int[] indexes = indexesByScope.get(scope);
+    return indexes == null || indexes[0] >= proposalCounts.length
+        ? Count.NONE
+        : new Count(proposalCounts[indexes[0]], batchCounts[indexes[0]]);
   }
 
   /** Returns the usage after the open positions of one batch have changed. */
   public OpenUsage updateBatch(BatchTerms terms, BitSet previousPositions, BitSet positions) {
-    int[] previousCounts = countByCategory(terms, previousPositions);
-    int[] nextCounts = countByCategory(terms, positions);
-    Map<Scope, int[]> countsInBatch = new HashMap<>();
-    for (int index = 0; index < nextCounts.length; index++) {
-      if (previousCounts[index] + nextCounts[index] > 0) {
-        for (Scope scope : Scope.of(terms.getCategories().get(index)).listEnclosingScopes()) {
-          int[] previousAndNext = countsInBatch.computeIfAbsent(scope, _ -> new int[2]);
-          previousAndNext[0] += previousCounts[index];
-          previousAndNext[1] += nextCounts[index];
-        }
-      }
+    int[][] indexesByCategory = new int[terms.getCategories().size()][];
+    Arrays.setAll(
+        indexesByCategory, index -> getIndexes(Scope.of(terms.getCategories().get(index))));
+    int[] previous = countByScope(terms, indexesByCategory, previousPositions);
+    int[] next = countByScope(terms, indexesByCategory, positions);
+    OpenUsage updated =
+        new OpenUsage(
+            indexesByScope,
+            Arrays.copyOf(proposalCounts, next.length),
+            Arrays.copyOf(batchCounts, next.length));
+    for (int index = 0; index < next.length; index++) {
+      updated.proposalCounts[index] += next[index] - previous[index];
+      updated.batchCounts[index] += Integer.signum(next[index]) - Integer.signum(previous[index]);
     }
-    PMap<Scope, Count> updated = counts;
-    for (Map.Entry<Scope, int[]> item : countsInBatch.entrySet()) {
-      int previous = item.getValue()[0];
-      int next = item.getValue()[1];
-      if (next != previous) {
-        Count old = getCount(item.getKey());
-        Count count =
-            new Count(
-                old.proposalCount + next - previous,
-                old.batchCount + Integer.signum(next) - Integer.signum(previous));
-        updated =
-            count.equals(Count.NONE)
-                ? updated.minus(item.getKey())
-                : updated.plus(item.getKey(), count);
-      }
-    }
-    return new OpenUsage(updated);
+    return updated;
   }
 
-  private static int[] countByCategory(BatchTerms terms, BitSet positions) {
-    int[] categoryCounts = new int[terms.getCategories().size()];
-    positions.stream().forEach(position -> categoryCounts[terms.getCategoryIndex(position)]++);
-    return categoryCounts;
+  private int[] getIndexes(Scope scope) {
+    int[] indexes = indexesByScope.get(scope);
+    return indexes != null
+        ? indexes
+        : addScope(scope, scope.listEnclosingScopes().stream().mapToInt(this::getIndex).toArray());
+  }
+
+  private int getIndex(Scope scope) {
+    int[] indexes = indexesByScope.get(scope);
+    return (indexes != null ? indexes : addScope(scope, new int[] {indexesByScope.size()}))[0];
+  }
+
+  private int[] addScope(Scope scope, int[] indexes) {
+    indexesByScope.put(scope, indexes);
+    return indexes;
+  }
+
+  private int[] countByScope(BatchTerms terms, int[][] indexesByCategory, BitSet positions) {
+    int[] counts = new int[indexesByScope.size()];
+    for (int position = positions.nextSetBit(0);
+        position >= 0;
+        position = positions.nextSetBit(position + 1)) {
+      for (int index : indexesByCategory[terms.getCategoryIndex(position)]) {
+        counts[index]++;
+      }
+    }
+    return counts;
   }
 }

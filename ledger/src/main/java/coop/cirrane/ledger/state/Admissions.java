@@ -35,7 +35,7 @@ public final class Admissions {
   public Admissions(Epoch epoch, BatchIndex batches, Overlay parentOverlay) {
     this.epoch = epoch;
     this.batches = batches;
-    limits = new OpenLimits(epoch, batches.usage());
+    limits = new OpenLimits(epoch, batches.usage()::getCount);
     byte[] row = parentOverlay.getState(StateKeys.forBudgets());
     budgets = row == null ? new ByteBudgets() : ByteReader.decode(row, ByteBudgets::read);
   }
@@ -47,15 +47,16 @@ public final class Admissions {
     if (epoch.isVersion1()) {
       return checkVersion1Capacity(scope.forAnyType());
     }
-    boolean isGovernance =
-        category.types().stream()
-            .allMatch(type -> ProposalType.isGovernance(type, epoch.rulesVersion()));
-    return limits
-        .checkProposal(scope)
-        .or(
-            () ->
-                budgets.checkCharge(
-                    getQuotas(), scope.memberId(), timestampMs, getCost(signed), isGovernance));
+    Optional<Rejection> rejection = limits.checkProposal(scope);
+    if (rejection.isPresent()) {
+      return rejection;
+    }
+    boolean isGovernance = true;
+    for (String type : category.types()) {
+      isGovernance &= ProposalType.isGovernance(type, epoch.rulesVersion());
+    }
+    return budgets.checkCharge(
+        getQuotas(), scope.memberId(), timestampMs, getCost(signed), isGovernance);
   }
 
   private Optional<Rejection> checkVersion1Capacity(Scope member) {

@@ -30,14 +30,15 @@ public record BatchIndex(
     PSortedSet<Timer> decisionTimes,
     OpenUsage usage,
     PSortedMap<Long, BatchTerms> recentTerms) {
-  public static final BatchIndex EMPTY =
-      new BatchIndex(
-          TreePMap.empty(),
-          HashTreePMap.empty(),
-          TreePSet.empty(),
-          TreePSet.empty(),
-          OpenUsage.EMPTY,
-          TreePMap.empty());
+  static BatchIndex createEmpty() {
+    return new BatchIndex(
+        TreePMap.empty(),
+        HashTreePMap.empty(),
+        TreePSet.empty(),
+        TreePSet.empty(),
+        OpenUsage.createEmpty(),
+        TreePMap.empty());
+  }
 
   /** A time that belongs to the batch at {@code height}. */
   public record Timer(long timeMs, long height) implements Comparable<Timer> {

@@ -24,7 +24,6 @@ import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
-import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
@@ -90,7 +89,7 @@ public final class ChainState implements LedgerState {
           null,
           epoch,
           StateRoot.createInitial(genesis.ledgerId()),
-          BatchIndex.EMPTY);
+          BatchIndex.createEmpty());
     }
     BlockHeader header = tip.get().header();
     StateRoot root = tip.get().root();
@@ -106,7 +105,7 @@ public final class ChainState implements LedgerState {
     Epoch epoch = new Epoch(genesis, snapshot);
     context.finalizedHeight = header.height();
     Overlay overlay = new Overlay(context, header.height(), epoch, null);
-    BatchIndex batches = BatchIndex.EMPTY;
+    BatchIndex batches = BatchIndex.createEmpty();
     for (BatchSummary batch : readBatches(context.table, header)) {
       BatchTerms terms =
           batch.hasOpenProposals() ? context.batchCache.getTerms(batch, overlay) : BatchTerms.EMPTY;
@@ -165,7 +164,7 @@ public final class ChainState implements LedgerState {
 
   @Override
   public int getOpenProposalCount() {
-    return batches.usage().getCount(OpenUsage.Scope.ALL).proposalCount();
+    return batches.usage().getTotalProposalCount();
   }
 
   @Override
