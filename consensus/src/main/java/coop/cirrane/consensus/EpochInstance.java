@@ -333,7 +333,8 @@ final class EpochInstance {
       if (statement.view() <= certificates.getCommittedView()) {
         shared.forkDetector.onPastCertificate(
             context.getNodeId(senderIndex), context.getEpochNumber(), certificate);
-      } else if (certificates.isNeeded(statement)) {
+      } else if (certificates.isNeeded(statement)
+          && !certificates.isInBulkRange(statement.view())) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
           return;

@@ -109,12 +109,14 @@ public final class Voter {
       arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
       if (pending.getExecuted() == null
           || pending.isInvalid()
-          || !VotingRules.isOpenForNotarize(pending.view(), certificates, votes)) {
+          || !VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
+          // A node that has returned from a pause does not check or store the blocks that it
+          // missed.
+          || !hasPlausibleTime(pending.header())) {
         continue;
       }
       storeAndVerify(pending);
-      if (VotingRules.mayNotarize(pending, tree, certificates, votes)
-          && hasPlausibleTime(pending.header())) {
+      if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
         signVote(
             new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
       }

@@ -76,6 +76,16 @@ public final class CertificateStore {
         && finalizations.size() > MAX_LAG_FINALIZATION_COUNT;
   }
 
+  /** Returns whether {@code view} is final, and its block will come with a proof of its own. */
+  public boolean isInBulkRange(long view) {
+    return view < getFinalizedView() && isFarBehind();
+  }
+
+  /** Returns whether the final blocks that this node lacks are best fetched in bulk. */
+  public boolean isFarBehind() {
+    return getFinalizedView() - committedView > 2 * Views.WINDOW_LENGTH;
+  }
+
   public Optional<Certificate> findHighestNotarization() {
     return Optional.ofNullable(notarizations.lastEntry()).map(Map.Entry::getValue);
   }

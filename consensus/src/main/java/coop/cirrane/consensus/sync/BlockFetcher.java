@@ -200,10 +200,7 @@ public final class BlockFetcher {
       return;
     }
     // A node that is far behind gets the final blocks in bulk, through catch-up.
-    boolean isBulkFaster =
-        view <= certificates.getFinalizedView()
-            && certificates.getFinalizedView() - certificates.getCommittedView()
-                > 2 * Views.WINDOW_LENGTH;
+    boolean isBulkFaster = view <= certificates.getFinalizedView() && certificates.isFarBehind();
     if (view > certificates.getCommittedView()
         && !isBulkFaster
         && found.size() < MAX_MISSING_COUNT) {

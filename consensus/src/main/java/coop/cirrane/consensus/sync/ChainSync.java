@@ -6,6 +6,8 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.vote.Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChainSync {
 
+  private static final int MAX_DRAW_COUNT = 8;
+
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
   private final ReplicaContext replica;
@@ -24,6 +28,7 @@ public final class ChainSync {
   private final ForkDetector forkDetector;
 
   private @Nullable Hint hint;
+  private @Nullable NodeSet recentSigners;
   private @Nullable String awaitedPeerId;
   private long requestMs = ReplicaContext.NEVER_MS;
   private long timeoutMs = Tuning.MIN_SYNC_TIMEOUT_MS;
@@ -55,9 +60,16 @@ public final class ChainSync {
   /** {@code isPolling} is for a node that may get no message that would show it to be behind. */
   public void tick(EpochContext context, CertificateStore certificates, boolean isPolling) {
     long nowMs = replica.getNowMs();
-
+    recentSigners =
+        certificates.getUncommittedFinalizations().stream()
+            .findFirst()
+            .map(Certificate::signers)
+            .orElse(null);
     if (certificates.getFinalizedView() > certificates.getCommittedView()) {
-      addHint(Optional.empty(), getHeight() + 1, Tuning.SYNC_HINT_DELAY_MS);
+      addHint(
+          Optional.empty(),
+          getHeight() + 1,
+          certificates.isFarBehind() ? 0 : Tuning.SYNC_HINT_DELAY_MS);
     }
     if (awaitedPeerId != null) {
       if (nowMs - requestMs < timeoutMs) {
@@ -70,17 +82,20 @@ public final class ChainSync {
     if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
       Optional<String> hintedPeerId = hint.peerId().filter(_ -> failureCount % 3 == 0);
       hint = null;
-      request(hintedPeerId.orElseGet(() -> samplePeerId(context)));
+      request(hintedPeerId.orElseGet(() -> samplePeerId(context)), getHeight() + 1);
     } else if (isPolling && nowMs - requestMs >= Tuning.SYNC_POLL_INTERVAL_MS) {
-      request(samplePeerId(context));
+      request(samplePeerId(context), getHeight() + 1);
     }
   }
 
-  /** Passes a verified segment to {@code commitSegment}, and then requests the next one. */
+  /**
+   * Requests the blocks after a verified segment, and passes the segment to {@code commitSegment}
+   * in a later step, so that the request leaves first and the next transfer overlaps the execution.
+   */
   public void onResponse(
       EpochContext context,
       String peerId,
-      Optional<ChainSegment> segment,
+      Optional<ChainSegment> response,
       Consumer<ChainSegment> commitSegment) {
     if (!peerId.equals(awaitedPeerId)) {
       return;
@@ -91,30 +106,30 @@ public final class ChainSync {
             4 * (replica.getNowMs() - requestMs),
             Tuning.MIN_SYNC_TIMEOUT_MS,
             Tuning.MAX_SYNC_TIMEOUT_MS);
-    long previousHeight = getHeight();
-    segment
-        .filter(found -> found.verify(replica.scheme(), replica.getFinalizedState().epoch()))
-        .ifPresent(commitSegment);
-    if (getHeight() == previousHeight) {
-      segment.ifPresent(
+    ChainSegment segment = response.orElse(null);
+    if (segment == null || !isUseful(segment) || !segment.verify(replica.scheme(), context.epoch)) {
+      response.ifPresent(
           found -> forkDetector.onAnnouncement(peerId, new Message.HeadAnnouncement(found.head())));
       failureCount++;
-    } else {
-      // A peer that serves one block at a time must not keep this node's attention.
-      boolean isSubstantial = getHeight() - previousHeight > 1;
-      request(
-          isSubstantial && replica.host().getRandom().nextInt(4) > 0
-              ? peerId
-              : samplePeerId(context));
+      return;
     }
+    long lastHeight = segment.blocks().getLast().header().height();
+    // A peer that serves one block at a time must not keep this node's attention.
+    boolean keepsPeer = lastHeight - getHeight() > 1 && replica.host().getRandom().nextInt(4) > 0;
+    request(keepsPeer ? peerId : samplePeerId(context), lastHeight + 1);
+    context.runLater(0, () -> commitSegment.accept(segment));
   }
 
-  private void request(String peerId) {
+  private boolean isUseful(ChainSegment segment) {
+    return segment.blocks().getFirst().header().height() <= getHeight() + 1
+        && segment.blocks().getLast().header().height() > getHeight();
+  }
+
+  private void request(String peerId, long fromHeight) {
     awaitedPeerId = peerId;
     requestMs = replica.getNowMs();
     replica.send(
-        peerId,
-        new Message.ChainRequest(replica.getFinalizedState().epoch().number(), getHeight() + 1));
+        peerId, new Message.ChainRequest(replica.getFinalizedState().epoch().number(), fromHeight));
   }
 
   private String samplePeerId(EpochContext context) {
@@ -123,7 +138,14 @@ public final class ChainSync {
       return bootstrapPeerIds.get(replica.host().getRandom().nextInt(bootstrapPeerIds.size()));
     }
 
-    return context.getNodeId(context.samplePeer(failureCount));
+    // The signers of a recent finalization are not catching up themselves.
+    int peerIndex = context.samplePeer(failureCount);
+    for (int draw = 0;
+        draw < MAX_DRAW_COUNT && recentSigners != null && !recentSigners.contains(peerIndex);
+        draw++) {
+      peerIndex = context.samplePeer(failureCount);
+    }
+    return context.getNodeId(peerIndex);
   }
 
   private long getHeight() {

@@ -1,8 +1,11 @@
 package coop.cirrane.simulation.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.math.Quantiles;
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -38,8 +41,13 @@ public final class ReturnScenario {
 
   /** How the nodes are away. */
   public enum Absence {
-    /** Their messages queue up. */
+    /** Their messages queue up, and they read one peer's after another's, as from sockets. */
     PAUSE,
+    /**
+     * They read the queued messages in the order of arrival, and so learn late how far behind they
+     * are.
+     */
+    PAUSE_IN_ORDER,
     /** Their messages are lost. */
     PARTITION,
     RESTART
@@ -76,6 +84,8 @@ public final class ReturnScenario {
   private final Map<Digest, Request> requests = new HashMap<>();
   private final List<Double> reachableLatenciesMs = new ArrayList<>();
   private final List<Double> newLatenciesMs = new ArrayList<>();
+  private final ListMultimap<Integer, Runnable> queuedDeliveries =
+      MultimapBuilder.treeKeys().arrayListValues().build();
   private long returnMs = Long.MAX_VALUE;
   private long initialBusyNs;
   private double catchUpMs = Double.POSITIVE_INFINITY;
@@ -113,7 +123,11 @@ public final class ReturnScenario {
     cluster.runUntilReady(Duration.ofSeconds(10));
     offerLoad(WARMUP_MS);
     switch (absence) {
-      case PAUSE -> returningNodes.forEach(SimulatedNode::pause);
+      case PAUSE -> {
+        returningNodes.forEach(SimulatedNode::pause);
+        cluster.getNetwork().setFilter(this::passOrQueue);
+      }
+      case PAUSE_IN_ORDER -> returningNodes.forEach(SimulatedNode::pause);
       case PARTITION -> cluster.getNetwork().partition(returningNodes);
       case RESTART -> returningNodes.forEach(SimulatedNode::crash);
     }
@@ -121,6 +135,7 @@ public final class ReturnScenario {
     returnMs = events.getTimeMs();
     initialBusyNs = absence == Absence.RESTART ? 0 : returningNodes.getFirst().getBusyTimeNs();
     cluster.getNetwork().heal();
+    queuedDeliveries.values().forEach(Runnable::run);
     returningNodes.forEach(SimulatedNode::start);
     offerLoad(observationMs);
     cluster.advanceTime(Duration.ofSeconds(1));
@@ -134,6 +149,16 @@ public final class ReturnScenario {
         Quantiles.percentiles().index(99).compute(reachableLatenciesMs),
         Quantiles.percentiles().index(99).compute(newLatenciesMs),
         busyMs);
+  }
+
+  private boolean passOrQueue(SimulatedNode sender, SimulatedNode receiver, Message message) {
+    if (!returningNodes.contains(receiver)) {
+      return true;
+    }
+    queuedDeliveries.put(
+        sender.getIndex(),
+        () -> receiver.execute(replica -> replica.onMessage(sender.getId(), message)));
+    return false;
   }
 
   private void offerLoad(long durationMs) {

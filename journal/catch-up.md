@@ -1,0 +1,46 @@
+# A node that returns after 30 s of peak load
+
+## Problem
+
+At 600 nodes and 3,000/s, the three heaviest nodes needed 24 s to catch up after a pause of 30 s, and the proposals that needed their weight waited as long.
+
+## Roofline
+
+The node has missed 90,000 proposals, about 40 MB. Finalized blocks need no signature check, so a proposal costs 30 us in the cost model, and the
+backlog 2.7 s. New blocks take 9% of the core meanwhile, which gives **3.0 s**. One peer serves 16 MiB/s, or 2.5 s, so the transfer must overlap the
+execution. Only a cheaper execution lowers this bound.
+
+## Measurement
+
+`bin/simulate return` pauses 22% of the weight for 30 s at 3,000/s, under the one-core cost model. It has 16 nodes and the block interval of 600, since
+each simulated node executes every proposal. Times are simulated seconds from the return, for one seed. Nothing here was run at 600 nodes.
+
+| Queued messages are read peer by peer | All three caught up | Backlog decided | Core time of the heaviest | p99 of new proposals |
+| --- | --- | --- | --- | --- |
+| All four changes | 3.7 | 3.8 | 3.9 | 2.8 |
+| Without requesting the next segment before executing this one | 5.7 | 3.9 | 4.4 | 3.4 |
+| Without preferring the signers of a recent finalization as sources | 5.6 | 4.0 | 3.9 | 3.1 |
+| Without skipping the certificates below a far finalization | 4.0 | 4.5 | 4.3 | 3.6 |
+| Without asking again at once when far behind | 3.7 | 3.8 | 3.9 | 2.8 |
+| None of the four | 6.0 | 5.0 | 4.8 | 4.2 |
+
+Asking again at once matters when the messages were lost instead: 3.2 s against 3.9 s. A fifth change is in all rows: a voter compares a block's time with its
+clock before it verifies and stores the block, not after. It gained 0.2 s of core time where the queue is read in order.
+
+| Other cases, with all changes | All three caught up | Backlog decided | p99 of new proposals |
+| --- | --- | --- | --- |
+| Independent votes | 3.7 | 4.0 | 3.7 |
+| Messages were lost | 3.2 | 3.7 | 2.8 |
+| The nodes restart | 3.1 | 7.2 | 2.9 |
+| The queue is read in order of arrival | 4.8 | 8.3 | 3.9 |
+
+Proposals that need no returning node kept a p99 of 0.53 to 0.58 s in every run.
+
+## Wrong guesses
+
+- Signature checks looked like the cost, but catch-up never checked the signatures inside finalized blocks. The checks that it did make were those of 660
+  queued certificates.
+- Skipping those certificates first made the catch-up slower, 5.6 s against 4.1 s. All three nodes then fetched in bulk, found each other, and stayed with a peer
+  that answered only between two segments of its own.
+- In the last two cases the node casts its ballots only after it has caught up, and a block takes 2,048 of them per signer, although nine in ten are on decided
+  proposals. Counting only the open ones gave 5.3 s instead of 8.3 s.
