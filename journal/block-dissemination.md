@@ -48,3 +48,38 @@ nothing when most relays are late.
 A small block that went straight to all relays overtook its large parent, and up to 100 heavy nodes then fetched the
 parent. Small blocks now take the longer path for one timeout after a large one. A node 40 views behind asked for 16
 blocks every 100 ms and received each up to four times; it now asks for one, and catch-up brings the rest.
+
+## Relays from the schedule, and gossip
+
+The sections above describe the first design. Three findings replaced it.
+
+- With a third of the weight in light nodes, most relays are faulty and every honest vote is needed. Relays that acknowledged and
+  withheld made 49 of 51 windows fail in the cost model: the nodes behind them learned of a block only from a heartbeat, and fetched it
+  after the others had timed out.
+- A leader could assign 58 recipients to each of 600 nodes, so one block of 4 MiB made every node send 230 MB.
+- A relay sent 240 Mbit/s for a whole window, while the median node sent under 1.
+
+| Option against withholding | Verdict |
+| --- | --- |
+| Backup relays from the heaviest nodes (the old fallback) | They serve only those nodes, and come after half a timeout |
+| Send directly | 60 MB per block at the peak |
+| Announce to random peers | With 14% honest nodes by count, a tenth of them hear nothing |
+| Subscribe to peers after a miss | Faulty nodes fill the subscriptions, and each window has new first misses |
+| **Announce over a fixed random graph, only while blocks are late** | Chosen. A receiver's 11 to 17 sources are drawn by weight and by count |
+
+A node starts announcing when a block stays unnotarized for 150 ms, or when it had to request one, and stops 60 s later. The p99 with 33%
+of withholding nodes went from 9.5 s and unanswered proposals to 1.7 and 1.2 s ([bad-leaders.md](bad-leaders.md)).
+
+Since gossip repairs a failed relay within a view, relays need no assignment and no supervision, and can change with each view. That
+spreads the bytes as striping would, with whole blocks and no further messages. Only the hop between regions keeps its nodes for a
+window, as three gateways per zone: a connection that has never carried a block needs several round trips of slow start, which is
+short inside a region and 200 ms between them. The model has no slow start, so that choice rests on the measurement in
+[peer-transport.md](peer-transport.md).
+
+| 3,000/s, unanimous | Median node | Busiest node, mean of the run | p99 |
+| --- | --- | --- | --- |
+| 600 nodes, assigned relays, 2 s ([erasure-coding.md](erasure-coding.md)) | | 239 to 266 Mbit/s | 357 to 433 ms |
+| 600 nodes, scheduled relays, 5 s | 7 Mbit/s | 57 Mbit/s | 353 ms |
+
+A dead relay now affects a view in every window, and no longer is replaced. While light nodes are down, gossip is therefore always on,
+at about 13 small messages per node and block.

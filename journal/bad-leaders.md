@@ -1,0 +1,94 @@
+# Bounding a bad leader
+
+## Problem
+
+A review showed that one node with 9% of the weight, breaking no signing rule, raised the simulated p99 to 58 s, and a third of the
+weight to 220 s. Its nullify votes made every node time out, which raised every timeout to 5 s; it then took one timeout for each of
+its 32 views. It could also void its successor's window, keep an idle cluster writing, and switch all leaders to another order of
+signature checks for 10 minutes. The targets are a p99 of 2 s with 9% and 5 s with 33%.
+
+All figures here are from the cost model, one seed each. "64 nodes" is the 64-node reference table with relays and the block
+interval of 600 nodes (`--direct-send-limit 0 --block-interval-ms 85`), because 600 nodes at the peak need 3 GB per simulated second.
+Runs have 13 to 60 windows, so a p99 is close to the run's worst sequence of leaders, and not that of a long run.
+
+## The budget
+
+With a share f of faulty leaders, honest windows of H seconds and faulty ones of F, the p99 is about F times the number of faulty
+leaders in a row that 1% of the time meets. With H = 2.7 s that is F at 9% and 2.7 F at 33%. So F must stay near 1 s.
+
+| Option | Verdict |
+| --- | --- |
+| Only a time limit on each window | An honest window takes 2.7 s, so F is above 4 s. It stays as the last resort |
+| Short windows for everyone | Then H = F, and 33% needs windows of 0.7 s: four times as many leader changes in normal operation |
+| Keep requests by nullify vote | Nobody can check a request, which was the cause |
+| A node nullifies when its own input is overdue | One node's vote ends nothing. Alone, it fails at a low rate, where one node holds the input |
+| Every node forwards every overdue input | 600 x 600 messages at the leader |
+| **Monitors test the leader with a sample, and holders nullify as well** | Chosen |
+
+A monitor judges an input by offering it to a block builder that it then discards, and the leader adds it past all pools. One
+mechanism therefore serves proposals, ballots, withdrawals, evidence and rejoin records, with the ledger's own rules and quotas. It
+replaced the separate escalation of evidence. The bypass matters: through the usual pools, a node could fill its own quota and then
+have the honest leader blamed for dropping its input.
+
+## Steps, at 6 proposals/s
+
+p99 in seconds, 64 nodes.
+
+| Code | Strategy | 9% | 33%, heaviest | 33%, lightest |
+| --- | --- | --- | --- | --- |
+| Before | Slow empty blocks, nullify requests, withholding relays and collectors, no votes | 10.8 | 28.0 | Not run |
+| Monitors | The same, without the collectors | 1.0 | 9.5 | 5% unanswered |
+| Monitors | Serves only what monitors send | 3.7 | 5.3 | 3.9 |
+| With gossip ([block-dissemination.md](block-dissemination.md)) | The first strategy | Not run | 1.7 | 1.2 |
+| With holders that nullify | Serves only what monitors send | Not run | 1.6 | 1.4 |
+| The same | The independent adversary `DELAYING_LEADER` | 1.2 | 1.6 | 1.6 |
+
+At 3,000/s and 33%, the first strategy gave 1.4 s and `DELAYING_LEADER` 1.3 s. At 600 nodes and 6/s, `DELAYING_LEADER` gave 1.5 s with
+9% and 2.0 s with 33%. These runs preceded ballot sets.
+
+The worst strategy that remained omits the ballots of the lightest 30%, which is too little to end the window (`SelectiveLeader`). At
+600 nodes with 9% it gave 2.4 s, at the 75% and 80% thresholds. Four inputs per monitor in place of one, together with quicker small
+blocks, gave 0.85 s, and 1.3 s at most. The two changes were not measured apart.
+
+## Wrong guesses
+
+- **"Monitors are enough."** A leader that served exactly their samples kept its whole window, and was worse than under the old code
+  (3.7 against 1.7 s), where a lone nullify vote had unseated it.
+- **"The pacemaker is the problem."** At 33% the larger loss was in honest windows: relays that acknowledged and withheld made 49 of
+  51 windows fail.
+- **Growth by half per failure** kept faulty windows shorter on paper, but a network with delays of up to 700 ms then needed 6 windows,
+  and a test allows 5. The timeout doubles.
+- **Judging a failure by the last view** missed most failures of a slow network, where a late notarization starts a new view just
+  before the nullification. Any long wait in the window now counts.
+- **Charging rejoin records at their commit** let a node add three more while the first was on its way.
+
+## The successor's window
+
+The next leader used to extend the last block before its notarization. A leader that sent that block to nobody else thereby made its
+successor sign a proposal that could never be valid, and a second one would be an offense.
+
+| Option | Verdict |
+| --- | --- |
+| Extend early only if the block came in time | The leader can still make the others nullify first |
+| Stop trusting a leader after one such case | Each faulty node gets one window, and hundreds of nodes can be faulty |
+| Let voters notarize the parent late | A new voting rule, and equivocation still defeats it |
+| **Wait for the notarization** | Chosen |
+
+This costs part of a vote round per window. With checks before proposing and the new relays, the p99 of 64 nodes at 3,000/s went from
+318 to 386 ms and the p50 from 238 to 245 ms; the three were not measured apart. On machines the early proposal had gained about 90 ms
+([leader-load.md](leader-load.md)).
+
+## One order of signature checks
+
+Checking after proposing lets any node void a window with one forged signature, and the leader cannot prove who sent it. So leaders
+always check first. That was too slow for independent votes when each node signed each batch; ballot sets bound that cost.
+
+## Special cases
+
+| Removed | Added |
+| --- | --- |
+| Requests by nullify vote; the estimate of other nodes' block time | Following a third of the weight |
+| Abandoned windows, repeated failures, and the decay over 64 views | One rule for a failure, and one for good views |
+| Three flags and two delays for skipping a leader; heartbeats that depended on the phase | One silence rule for current and upcoming leaders; `Decline` |
+| The early proposal; deferred checks; a slow leader's deferred vote | The time limits of a window and of finalization |
+| The escalation of evidence; backup relays | Monitors, and the rule for a node's own inputs |
