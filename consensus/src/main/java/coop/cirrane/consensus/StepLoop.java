@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -227,7 +226,8 @@ final class StepLoop {
       instance.restartTimers();
       shared.clockProbe.cancelRound();
     }
-    shared.delays.addDelay(StepDelays.Resource.CPU, nowMs - tickMs - Tuning.TICK_INTERVAL_MS);
+    shared.delays.onTick(
+        nowMs - tickMs, instance.context.isLeader(instance.certificates.getCurrentWindow()));
     tickMs = nowMs;
     shared.chainSync.tick(
         instance.context, instance.certificates, instance.getPhase() != ReplicaStatus.Phase.READY);

@@ -87,7 +87,12 @@ public final class BlockGossip {
     }
   }
 
-  boolean isActive() {
+  /** Returns whether a recent block reached this node through no relay. */
+  boolean hasMissedBlocks() {
+    return !unrelayedViews.isEmpty();
+  }
+
+  private boolean isActive() {
     return context.getNowMs() < activeUntilMs;
   }
 
@@ -139,9 +144,7 @@ public final class BlockGossip {
     missing.announcedSources.set(senderIndex);
     missing.unaskedSources.put(senderIndex, proposal.blockHash());
     // While the relays deliver every block, a request at once would only bring a second copy.
-    if (!unrelayedViews.isEmpty()
-        && !missing.awaitsReliableSource
-        && !unreliableSources.get(senderIndex)) {
+    if (hasMissedBlocks() && !missing.awaitsReliableSource && !unreliableSources.get(senderIndex)) {
       requestBlock(missing, senderIndex);
     } else if (missing.unaskedSources.size() == 1) {
       context.runLater(Tuning.GOSSIP_RETRY_MS, () -> askRemainingSources(view, missing));

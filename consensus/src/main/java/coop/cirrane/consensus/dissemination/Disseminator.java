@@ -67,9 +67,9 @@ public final class Disseminator {
     }
     long view = signed.block().view();
     prepareWindow(Views.getWindow(view));
-    // One gateway per zone keeps this node's link free. Late blocks are worth more copies.
+    // One gateway per zone keeps the links free. A relay that withholds is worth more copies.
     boolean usesAllGateways =
-        gossip.isActive() || signed.block().getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
+        gossip.hasMissedBlocks() || signed.block().getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
     for (int slot = 0; slot < gateways.length; slot++) {
       int turn = (int) (view % countGateways(slot - slot % GATEWAYS_PER_ZONE));
       if (gateways[slot] >= 0 && (usesAllGateways || slot % GATEWAYS_PER_ZONE == turn)) {

@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Measures how long this node's own signer, disk and timers take. No peer chooses the size of these
+ * Measures how long this node's own signer, disk and timers take. A step is timed by ticks, so that
+ * a busy replica thread does not count as a slow signer or disk. No peer chooses the size of these
  * steps, except that of a stored block. See journal/slow-nodes.md.
  */
 public final class StepDelays {
@@ -28,6 +29,8 @@ public final class StepDelays {
 
   private final Host host;
   private final long viewTimeoutMs;
+  private long tickTimeMs;
+  private boolean isLeader;
   private final Map<Resource, Meter> meters = new EnumMap<>(Resource.class);
 
   public StepDelays(Host host, long viewTimeoutMs) {
@@ -41,16 +44,34 @@ public final class StepDelays {
   /** Starts a step, and returns the action that ends it. */
   public Runnable startStep(Resource resource) {
     Meter meter = requireNonNull(meters.get(resource));
-    Long startMs = host.getMonotonicTimeMs();
+    Long startMs = tickTimeMs;
+    long startTimeMs = host.getMonotonicTimeMs();
     meter.pendingStartsMs.add(startMs);
     return () -> {
       meter.pendingStartsMs.remove(startMs);
-      addDelay(resource, host.getMonotonicTimeMs() - startMs);
+      addDelay(resource, tickTimeMs - startMs);
+      addThreadDelay(host.getMonotonicTimeMs() - startTimeMs - (tickTimeMs - startMs));
     };
   }
 
+  /**
+   * Takes a tick that came {@code elapsedMs} after the last. A leader's work makes any node's ticks
+   * late, so only those of a follower show that it is slower than the others.
+   */
+  public void onTick(long elapsedMs, boolean isLeader) {
+    tickTimeMs += Tuning.TICK_INTERVAL_MS;
+    this.isLeader = isLeader;
+    addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
+  }
+
+  private void addThreadDelay(long delayMs) {
+    if (!isLeader) {
+      addDelay(Resource.CPU, delayMs);
+    }
+  }
+
   /** One long stall counts no more than a timeout, so it does not mark the node as slow. */
-  public void addDelay(Resource resource, long delayMs) {
+  private void addDelay(Resource resource, long delayMs) {
     Meter meter = requireNonNull(meters.get(resource));
     meter.meanDelayMs +=
         (Math.min(delayMs, viewTimeoutMs) - meter.meanDelayMs) / Tuning.AVERAGED_STEP_COUNT;
@@ -67,7 +88,7 @@ public final class StepDelays {
             entry -> {
               Long startMs = entry.getValue().pendingStartsMs.peek();
               return nowMs - entry.getValue().slowMs < Tuning.SLOW_STATE_MS
-                  || (startMs != null && nowMs - startMs > viewTimeoutMs / 2);
+                  || (startMs != null && tickTimeMs - startMs > viewTimeoutMs / 2);
             })
         .map(Map.Entry::getKey)
         .findFirst();

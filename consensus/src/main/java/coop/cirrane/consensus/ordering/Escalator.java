@@ -92,6 +92,8 @@ public final class Escalator {
                 .limit(1),
             ballotCaster.listOverdueInputs(sentBeforeMs, 1).stream())
         .anyMatch(input -> InputTrial.needsBlock(context, tree.getTipState(), input))) {
+      ProgressMonitor.logNullify(
+          context, certificates, voter, "its leader omits this node's inputs");
       pacemaker.onInputOmitted();
       voter.nullifyAndBroadcast();
     }

@@ -14,6 +14,7 @@ import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
+import java.util.Optional;
 
 /** Does what a timer triggers: timeouts, resends and requests for what is missing. */
 public final class ProgressMonitor {
@@ -57,11 +58,23 @@ public final class ProgressMonitor {
 
   /** Nullifies the current view if the leader is absent or late, or omits an input. */
   public void nullifyIfDue() {
-    if (pacemaker.isNullifyDue()) {
+    Optional<String> reason = pacemaker.findNullifyReason();
+    if (reason.isPresent()) {
+      logNullify(context, certificates, voter, reason.get());
       voter.nullify();
     } else if (inputMonitor.isInputOmitted()) {
+      logNullify(context, certificates, voter, "its leader omits a monitored input");
       pacemaker.onInputOmitted();
       voter.nullifyAndBroadcast();
+    }
+  }
+
+  /** Logs the first nullify vote of a window. */
+  static void logNullify(
+      EpochContext context, CertificateStore certificates, Voter voter, String reason) {
+    if (voter.isEnabled() && !voter.hasNullifiedCurrentWindow()) {
+      context.log(
+          "this node nullifies view " + certificates.getCurrentView() + ", because " + reason);
     }
   }
 

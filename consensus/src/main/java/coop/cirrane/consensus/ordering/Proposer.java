@@ -44,6 +44,7 @@ public final class Proposer {
   private @Nullable PendingBlock lastProposal;
   private long lastAbandonedWindow = -1;
   private boolean isSigning;
+  private boolean isLastBlockSmall;
   private boolean isWakeUpScheduled;
   private long lastBlockMs = ReplicaContext.NEVER_MS;
 
@@ -177,11 +178,19 @@ public final class Proposer {
         Math.max(
             lastBlockMs + blockIntervalMs / Tuning.BURST_BLOCK_COUNT,
             paidUntilMs - (Tuning.BURST_BLOCK_COUNT - 1) * blockIntervalMs);
+    if (!isLastBlockSmall) {
+      // Late notarizations mean busy cores, which fewer and larger blocks relieve.
+      allowedMs =
+          Math.max(
+              allowedMs, lastBlockMs + (view - certificates.getCurrentView()) * blockIntervalMs);
+    }
     long dueMs = Math.max(allowedMs, workDueMs);
     if (nowMs < dueMs) {
       // After that time, a ballot or proposal that arrives can make a block due earlier.
       scheduleWakeUp(
-          nowMs < allowedMs ? allowedMs - nowMs : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
+          nowMs < allowedMs
+              ? Math.min(allowedMs - nowMs, Math.max(POLL_INTERVAL_MS, blockIntervalMs / 4))
+              : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
       return;
     }
     BlockBuilder builder =
@@ -207,9 +216,9 @@ public final class Proposer {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
       // Without the work of a large block, nodes have the time for twice as many.
-      boolean isSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
+      isLastBlockSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
       paidUntilMs =
-          Math.max(paidUntilMs, nowMs) + (isSmall ? blockIntervalMs / 2 : blockIntervalMs);
+          Math.max(paidUntilMs, nowMs) + (isLastBlockSmall ? blockIntervalMs / 2 : blockIntervalMs);
       sign(executed.block(), executed);
     }
   }

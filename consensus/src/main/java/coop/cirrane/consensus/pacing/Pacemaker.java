@@ -5,6 +5,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Decides when this node gives up on a leader: one that is absent, takes too long for a view, or
@@ -194,19 +195,30 @@ public final class Pacemaker {
         getWaitMs() >= getTimeoutMs() || nowMs - finalityWaitStartMs >= 3 * getTimeoutMs();
   }
 
-  /** Returns whether this node should nullify the current view. */
-  public boolean isNullifyDue() {
-    if (view != certificates.getCurrentView()) {
-      return false; // The timers are those of an earlier view until updateView runs.
-    }
+  /** Returns why this node should nullify the current view, if it should. */
+  public Optional<String> findNullifyReason() {
     long window = Views.getWindow(view);
-    return hasTimedOut
-        || windowWaitMs >= getWindowLimitMs()
-        || (isWindowMandatory
-            ? nullifyingNodes.get(context.schedule.getLeader(window))
-            : presence.isDeclined(window))
-        || presence.getSilenceMs(window) >= getTimeoutMs() + Tuning.HEARTBEAT_INTERVAL_MS
-        || includesHonestNode(nullifyingWeight);
+    if (view != certificates.getCurrentView()) {
+      return Optional.empty(); // The timers are those of an earlier view until updateView runs.
+    }
+    if (hasTimedOut) {
+      return Optional.of(
+          getWaitMs() >= getTimeoutMs() ? "the view timed out" : "no block became final in time");
+    }
+    if (isWindowMandatory
+        ? nullifyingNodes.get(context.schedule.getLeader(window))
+        : presence.isDeclined(window)) {
+      return Optional.of("its leader declined, nullified or disconnected");
+    }
+    if (includesHonestNode(nullifyingWeight)) {
+      return Optional.of("a third of the weight nullified");
+    }
+    if (presence.getSilenceMs(window) >= getTimeoutMs() + Tuning.HEARTBEAT_INTERVAL_MS) {
+      return Optional.of("its leader is silent");
+    }
+    return windowWaitMs >= getWindowLimitMs()
+        ? Optional.of("the window reached its time limit")
+        : Optional.empty();
   }
 
   private long getWindowLimitMs() {
