@@ -61,3 +61,14 @@ intern the IDs of a response, and has a few minutes of other changes.
 A separate benchmark of the two clients was useless: it measured the whole process, whose compiler took most of the time (1.0 and
 1.9 ms per request against 1.7 and 1.8). Running the JDK client's tasks on the calling thread would have put name lookups
 outside the timeout.
+
+## Checks on four nodes
+
+The machine was overloaded, so these are counts and sizes only.
+
+| Load | Result |
+| --- | --- |
+| 65,839 proposals of 16 KiB await manual votes | 200 of 200 proposals of another member commit. The nodes then hold 326 to 346 MB. |
+| 120,000 proposals await a webhook that hangs and then answers | All are decided, and every proposal of another member gets its receipt |
+| A version 1 webhook that needs 1 s, at 3,000/s | 44,910 of 44,910 verified; 2,888 decisions a second in the measured 15 s |
+| 1,000,000 proposals await manual votes | The live heap grows from 17 to 55 MB, and resident memory from 255 to 436 MB. The second figures follow the burst that submitted the backlog, so they overstate its cost by an unknown part. Listing and voting on 1,000 at offset 900,000 work, and the votes survive a kill. |

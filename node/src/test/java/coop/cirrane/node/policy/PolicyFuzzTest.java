@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -82,6 +83,22 @@ class PolicyFuzzTest {
                     .allMatch(Action.NO::equals));
           } catch (IOException expected) {
             // The dispatcher treats invalid JSON as a failed request.
+          }
+        });
+  }
+
+  @Test
+  void parsesOrRefusesAMutatedCursor() {
+    Fuzzer.fuzzBinary(
+        "123456789012345678.123456789".getBytes(UTF_8),
+        new Random(1),
+        500,
+        input -> {
+          try {
+            BallotCursor cursor = BallotCursor.parse(new String(input, UTF_8));
+            assertEquals(cursor, BallotCursor.parse(cursor.toString()));
+          } catch (IllegalArgumentException e) {
+            assertTrue(String.valueOf(e.getMessage()).startsWith("after must be"), e.toString());
           }
         });
   }

@@ -10,9 +10,11 @@ import com.google.common.collect.Multiset;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.testbed.votes.AnswerLog;
@@ -21,6 +23,7 @@ import coop.cirrane.testbed.votes.VotePattern;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -159,5 +162,18 @@ class DelayedPatternTest {
             .toJson();
     assertEquals("submission", partial.path("latency_origin").asText());
     assertEquals(3_250, partial.at("/latency_ms/max").asDouble());
+  }
+
+  @Test
+  void readsOrRefusesAMutatedAnswerLog() {
+    var row = new AnswerLog.Row(7, START_MS, new int[] {0, AnswerLog.NO_ANSWER});
+    Fuzzer.fuzzDocument(
+        Json.toBytes(new AnswerLog(1, Digest.ZERO, List.of("a", "b"), List.of(row))),
+        new Random(1),
+        1_000,
+        input -> {
+          var times = new AnswerTimes(List.of(Json.parse(input, AnswerLog.class)));
+          assertTrue(times.listAnswers(7).size() <= input.length);
+        });
   }
 }

@@ -2,9 +2,13 @@ package coop.cirrane.testbed.devnet;
 
 import static coop.cirrane.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.testbed.votes.DevnetPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,5 +88,24 @@ class LayoutTest {
     Path file = Files.writeString(directory.resolve("notes.txt"), "text");
     runCommand("devnet", "up", "--dir", directory, "--nodes", 4).assertBadInput("must be empty");
     assertEquals("text", Files.readString(file));
+  }
+
+  @Test
+  void builtInApprovalOfAnEarlierDevnetBecomesAPolicyFile() throws IOException {
+    createLayout("h1,north\nh3,east\n").getJson();
+    Devnet devnet = Devnet.open(directory.resolve("layout"));
+    DevnetNode node = devnet.readNodes().getFirst();
+    Path policyFile = devnet.getConfigDirectory(node.nodeId()).resolve(DevnetPolicy.FILE_NAME);
+    String expectedPolicy = Files.readString(policyFile);
+    Files.delete(policyFile);
+    Path configFile = devnet.getConfigFile(node.nodeId());
+    ObjectNode config = Json.readFile(configFile, ObjectNode.class);
+    config.putObject("policy").put("devnet", true);
+    Json.writeFile(configFile, config);
+    runCommand("node", "--config", configFile).assertBadInput("devnet is refused");
+
+    PolicyUpgrade.upgradeNode(devnet, node);
+    assertTrue(devnet.hasVotePatterns(node.nodeId()));
+    assertEquals(expectedPolicy, Files.readString(policyFile));
   }
 }
