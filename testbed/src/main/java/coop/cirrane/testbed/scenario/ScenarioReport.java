@@ -161,6 +161,8 @@ final class ScenarioReport {
         .put("p99_ms", "/latency_ms/p99")
         .put("raw_p99_ms", "/raw_latency_ms/p99")
         .put("lag_ms", "/max_node_lag_ms")
+        .put("blocks_per_s", "/blocks_per_second")
+        .put("nullified", "/nullified_window_count")
         .put("ballots_per_s", "/ballots_recorded_per_second")
         .put("cpu", "/per_node/cpu_cores/median")
         .put("cpu_worst", "/per_node/cpu_cores/worst")
