@@ -36,3 +36,9 @@ padding. The node then treats A as a lost message. Signers take turns in forward
 
 A sync per write would add two syncs a second to every node for claims that almost never matter. The log is synced only when a claim is passed on
 or becomes evidence, so a power loss drops at most claims that nothing had made suspect.
+
+## Cost
+
+In profiles of two of 64 nodes at 3,000/s, the `evidence` package took 2% of the samples, and writing the log under 1%. While leaders were failing it took 8 to 10%,
+a third of it for forwarded votes, which upcoming leaders verify on the replica thread. They now check 16 forwarded nullify votes a second instead of 128, besides
+any that proves an offense. That change was not profiled again.

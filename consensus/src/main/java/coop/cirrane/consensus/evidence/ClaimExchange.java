@@ -48,6 +48,9 @@ public final class ClaimExchange {
   private static final int MAX_FORWARDED_NULLIFY_COUNT = 2;
   private static final int MAX_CHECKED_CLAIM_COUNT = Message.MAX_CLAIM_COUNT;
 
+  /** Honest nodes time out alone when leaders are slow, and the aggregators are those leaders. */
+  private static final int MAX_CHECKED_NULLIFY_COUNT = 8;
+
   private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
 
   /** Each is drawn by weight, so all are faulty in fewer than one of 3^12 epochs. */
@@ -77,6 +80,7 @@ public final class ClaimExchange {
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
   private final int[] checkedCountsBySender;
   private int checkedClaimCount;
+  private int checkedNullifyCount;
 
   /** {@code isPendingBlock} tells whether this node holds an uncommitted block with a hash. */
   public ClaimExchange(
@@ -240,7 +244,9 @@ public final class ClaimExchange {
     boolean isKept =
         (isAggregator || isProposal)
             && checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
-            && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT;
+            && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT
+            && (vote.statement().kind() != VoteKind.NULLIFY
+                || checkedNullifyCount++ < MAX_CHECKED_NULLIFY_COUNT);
     if (!isKept && !detector.provesNewOffense(signerIndex, vote)) {
       return true;
     }
@@ -281,6 +287,7 @@ public final class ClaimExchange {
   public void runMaintenance() {
     Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
+    checkedNullifyCount = 0;
     releaseEarlyVotes();
     detector.prune(certificates.getCurrentWindow());
     List<SignedClaim> votes = takeDueVotes();
