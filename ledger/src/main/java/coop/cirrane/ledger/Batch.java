@@ -3,6 +3,7 @@ package coop.cirrane.ledger;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -81,5 +82,13 @@ public interface Batch {
       position = choices.findNextBallot(position + 1);
     }
     return position >= 0;
+  }
+
+  /** Returns how many ballots of {@code choices} are on proposals without an outcome. */
+  default int countOpenBallots(SparseChoices choices) {
+    return (int)
+        choices.listPositions().stream()
+            .filter(position -> position < size() && !isDecided(position))
+            .count();
   }
 }

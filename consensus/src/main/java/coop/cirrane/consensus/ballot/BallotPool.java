@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ballot;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.LeaderTargets;
@@ -60,6 +61,9 @@ public final class BallotPool {
 
   private static final int MAX_SMALL_GROUPS_PER_BLOCK = 6;
 
+  /** A signature in a list of this size costs about a quarter of a single one. */
+  private static final int VERIFICATION_CHUNK_SIZE = 32;
+
   private final EpochContext context;
   private final BlockTree tree;
   private final SignerShares shares = new SignerShares();
@@ -75,6 +79,7 @@ public final class BallotPool {
   /** The waiting sets without shares. They gain nothing from waiting once a block is built. */
   private final Set<PooledSet> unsharedSets = new LinkedHashSet<>();
 
+  private final Set<PooledSet> unverifiedSets = new LinkedHashSet<>();
   private final Map<Digest, PooledBatch> batches = new HashMap<>();
   private final Set<PooledBatch> changedBatches = new LinkedHashSet<>();
   private final NavigableSet<PooledBatch> queuedBatches =
@@ -172,10 +177,22 @@ public final class BallotPool {
       }
     }
     // A leader checks such a set while it waits, rather than while it builds a block.
-    if (isLikelyWhole
-        && LeaderTargets.isNextBlockOwn(context, tree)
-        && !pooled.verifySignature(context)) {
-      removeSet(pooled);
+    if (isLikelyWhole && LeaderTargets.isNextBlockOwn(context, tree)) {
+      unverifiedSets.add(pooled);
+      if (unverifiedSets.size() >= VERIFICATION_CHUNK_SIZE) {
+        verifySets(List.copyOf(unverifiedSets));
+      }
+    }
+  }
+
+  /** Removes those of {@code chunk} whose signature is invalid. */
+  private void verifySets(List<PooledSet> chunk) {
+    PooledSet.verifySignatures(context, chunk);
+    for (PooledSet pooled : chunk) {
+      unverifiedSets.remove(pooled);
+      if (!pooled.verifySignature(context)) {
+        removeSet(pooled);
+      }
     }
   }
 
@@ -324,27 +341,41 @@ public final class BallotPool {
                         -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)))
             .limit(MAX_SETS_PER_BLOCK)
             .toList();
-    int[] ballotCounts = new int[context.getNodeCount()];
+    int[] openBallotCounts = new int[context.getNodeCount()];
     int byteCount = 0;
-    for (PooledSet pooled : dueSets) {
+    for (List<PooledSet> chunk : Lists.partition(dueSets, VERIFICATION_CHUNK_SIZE)) {
       if (byteCount >= MAX_SET_BYTES_PER_BLOCK) {
         break;
       }
-      if (!pooled.addsBallots(tip, false) || !pooled.verifySignature(context)) {
-        removeSet(pooled);
-      } else if (ballotCounts[pooled.signerIndex] < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK
-          && builder.addBallotSet(pooled.getSet())) {
-        byteCount += pooled.getSet().getByteCount();
-        removeSet(pooled);
-        for (BallotLeaf leaf : pooled.getSet().leaves()) {
-          ballotCounts[pooled.signerIndex] += leaf.choices().countBallots();
-          markChanged(leaf.openingHash());
+      chunk.stream().filter(pooled -> !pooled.addsBallots(tip, false)).forEach(this::removeSet);
+      verifySets(chunk.stream().filter(sets::contains).toList());
+      for (PooledSet pooled : chunk) {
+        if (byteCount < MAX_SET_BYTES_PER_BLOCK
+            && sets.contains(pooled)
+            && takeSet(builder, tip, pooled, openBallotCounts)) {
+          byteCount += pooled.getSet().getByteCount();
         }
-      } else {
-        pooled.retryMs = nowMs + RETRY_MS;
       }
     }
     return byteCount > 0;
+  }
+
+  private boolean takeSet(
+      BlockBuilder builder, LedgerState tip, PooledSet pooled, int[] openBallotCounts) {
+    if (openBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK
+        || !builder.addBallotSet(pooled.getSet())) {
+      pooled.retryMs = context.getNowMs() + RETRY_MS;
+      return false;
+    }
+    removeSet(pooled);
+    for (BallotLeaf leaf : pooled.getSet().leaves()) {
+      openBallotCounts[pooled.signerIndex] +=
+          tip.findBatch(leaf.openingHash())
+              .map(batch -> batch.countOpenBallots(leaf.choices()))
+              .orElse(0);
+      markChanged(leaf.openingHash());
+    }
+    return true;
   }
 
   /** A record that the block refuses is resent by its signer. */
@@ -428,6 +459,7 @@ public final class BallotPool {
     sets.remove(pooled);
     earlySets.remove(pooled);
     wholeSets.remove(pooled);
+    unverifiedSets.remove(pooled);
     shares.removeSet(pooled);
   }
 

@@ -19,14 +19,14 @@ final class BallotTuning {
   /** Spreads the decisions on a backlog over many blocks, which then stay quick to execute. */
   static final int MAX_BACKLOG_BALLOTS_PER_BLOCK = 2_048;
 
-  /** Ballots on a batch of this age count as backlog. */
+  /** Ballots on the open proposals of a batch of this age count as backlog. */
   static final long BACKLOG_AGE_MS = 6_000;
 
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
-  /** A node whose sets are recorded whole signs at this multiple of its token interval. */
-  static final double PACE_FACTOR = 1.5;
+  /** A node signs deferred choices at this multiple of its token interval, to save bandwidth. */
+  static final double DEFERRED_PACE_FACTOR = 1.5;
 
   static final long RESEND_INTERVAL_MS = 1_500;
 

@@ -6,6 +6,8 @@ import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.ledger.LedgerState;
+import java.util.Collection;
+import java.util.List;
 
 /** A set that waits for a block. Its sender, the signer or a relay, answers for its signature. */
 final class PooledSet {
@@ -48,6 +50,23 @@ final class PooledSet {
       }
     }
     return false;
+  }
+
+  /**
+   * Checks the signatures as one list. After a failure, {@link #verifySignature} finds the cause.
+   */
+  static void verifySignatures(EpochContext context, Collection<PooledSet> sets) {
+    List<PooledSet> unverifiedSets =
+        sets.stream()
+            .filter(pooled -> !pooled.isVerified && !context.isIgnored(pooled.senderIndex))
+            .toList();
+    if (unverifiedSets.size() > 1
+        && BallotSet.verifyAll(
+            context.replica.scheme(),
+            context.epoch,
+            unverifiedSets.stream().map(PooledSet::getSet).toList())) {
+      unverifiedSets.forEach(pooled -> pooled.isVerified = true);
+    }
   }
 
   /** Checks the Ed25519 signature once, and ignores the sender of an invalid one. */

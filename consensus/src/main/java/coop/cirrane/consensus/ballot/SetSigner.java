@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -31,7 +32,7 @@ final class SetSigner {
   /**
    * Tokens would let a node of a small cluster sign, and sync its journal, several times per block.
    */
-  private static final long MIN_DEFERRED_INTERVAL_MS = 40;
+  private static final long MIN_DEFERRED_INTERVAL_MS = 60;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -141,7 +142,10 @@ final class SetSigner {
     }
     return Math.max(
         isDeferred ? MIN_DEFERRED_INTERVAL_MS : 0,
-        (long) (share * BallotTuning.PACE_FACTOR * sender.getTokenIntervalMs()));
+        (long)
+            (share
+                * (isDeferred ? BallotTuning.DEFERRED_PACE_FACTOR : 1)
+                * sender.getTokenIntervalMs()));
   }
 
   private void signSet(boolean hasShares) {
@@ -191,8 +195,9 @@ final class SetSigner {
       OwnBatch own = unsignedBatches.first();
       ChoiceVector choices = own.chosen.subtract(own.signed);
       int ballotCount = choices.countBallots();
+      Optional<Batch> batch = tip.findBatch(own.openingHash);
       byteCount += ballotCount == 0 ? 0 : SparseChoices.of(choices).getByteCount();
-      load += tip.findBatch(own.openingHash).map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
+      load += batch.map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
       if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
         break;
       }
@@ -200,8 +205,12 @@ final class SetSigner {
       if (ballotCount > 0) {
         choicesByBatch.put(own, choices);
       }
-      if (own.header.timestampMs() < tip.timestampMs() - BallotTuning.BACKLOG_AGE_MS) {
-        backlogBallotCount += ballotCount;
+      if (ballotCount > 0
+          && own.header.timestampMs() < tip.timestampMs() - BallotTuning.BACKLOG_AGE_MS) {
+        backlogBallotCount +=
+            batch
+                .map(known -> known.countOpenBallots(SparseChoices.of(choices)))
+                .orElse(ballotCount);
       }
     }
     return choicesByBatch;

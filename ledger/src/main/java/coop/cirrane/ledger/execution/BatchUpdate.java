@@ -54,7 +54,8 @@ final class BatchUpdate {
       ChoiceVector recorded = tally.getChoices(nodeIndex);
       if (record.choices().fillsBlankOf(recorded)) {
         added.signers().set(nodeIndex);
-        if (!recorded.equals(previous)) {
+        if (!recorded.equals(previous)
+            && added.positions().cardinality() < record.choices().size()) {
           added
               .positions()
               .or(SparseChoices.of(record.choices().subtract(recorded)).listPositions());

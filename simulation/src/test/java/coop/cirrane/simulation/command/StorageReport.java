@@ -41,7 +41,10 @@ final class StorageReport {
     decisionCount += block.decisions().size();
     byteCountWithHeads += ArchivedBlock.create(block, head).encode().length - proposalByteCount;
     byteCountWithoutHeads +=
-        ArchivedBlock.create(block, Optional.empty()).encode().length - proposalByteCount;
+        ArchivedBlock.create(block, head.filter(_ -> block.block().header().closesEpoch()))
+                .encode()
+                .length
+            - proposalByteCount;
   }
 
   void stopCounting() {
