@@ -46,12 +46,12 @@ public final class InputTrial {
   /** Returns whether {@code block}, a child of {@code parent}, had no space for {@code input}. */
   static boolean isCrowdedOut(
       EpochContext context, LedgerState parent, Block block, BlockBody input) {
+    // A leader with a backlog gets the input late, behind the sender's other messages.
+    if (block.getBodyByteCount() >= Tuning.LARGE_BLOCK_BYTES) {
+      return true;
+    }
     if (!input.proposals().isEmpty()) {
-      // Escalated inputs come first and in order of size, so a small proposal always has space.
-      return countProposalBytes(input)
-              > Tuning.LARGE_BLOCK_BYTES
-                  / (Tuning.MONITORED_INPUT_COUNT * context.schedule.getMonitorCount())
-          && block.getBodyByteCount() >= Tuning.LARGE_BLOCK_BYTES;
+      return false;
     }
     BlockBuilder builder = startBlock(context, parent, block.header().timestampMs());
     builder.addInputs(block.getBody().removeProposals());

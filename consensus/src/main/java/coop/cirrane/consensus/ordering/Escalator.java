@@ -11,8 +11,6 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.consensus.safety.PendingBlock;
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Sends this node's overdue inputs to the monitors. Each monitor gets one, and different monitors
@@ -35,8 +32,7 @@ public final class Escalator {
   private final Outbox outbox;
   private final BallotCaster ballotCaster;
 
-  /** Since when the leader has had this node's inputs, and space for them. */
-  private long leaderAbleMs;
+  private final LeaderThroughput throughput;
 
   private long window = -1;
   private long dueMs = ReplicaContext.NEVER_MS;
@@ -52,6 +48,7 @@ public final class Escalator {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
+    throughput = new LeaderThroughput(context, tree);
     this.pacemaker = pacemaker;
     this.voter = voter;
     this.outbox = outbox;
@@ -77,37 +74,35 @@ public final class Escalator {
    * the inputs of a third of the weight, the votes of their holders end its window.
    */
   private void nullifyIfInputsAreOmitted() {
-    long nowMs = context.getNowMs();
-    if (window != certificates.getCurrentWindow() || isLeaderBusy()) {
+    LedgerState tip = tree.getTipState();
+    if (window != certificates.getCurrentWindow()
+        || tip.hasQueuedWork()
+        || tip.view() < certificates.getNotarizedView()) {
       window = certificates.getCurrentWindow();
-      leaderAbleMs = nowMs;
+      throughput.restart();
     }
-    if (nowMs - leaderAbleMs < pacemaker.getTimeoutMs() || voter.hasNullifiedCurrentWindow()) {
+    throughput.countBlocks(tip);
+    if (voter.hasNullifiedCurrentWindow()) {
       return;
     }
-    long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs() - pacemaker.getTimeoutMs();
-    if (Stream.concat(
-            outbox.listOverdueInputs(sentBeforeMs).stream()
-                .filter(input -> !input.proposals().isEmpty())
-                .limit(1),
-            ballotCaster.listOverdueInputs(sentBeforeMs, 1).stream())
-        .anyMatch(input -> InputTrial.needsBlock(context, tree.getTipState(), input))) {
+    long limitMs = context.replica.config().viewTimeoutMs() + pacemaker.getTimeoutMs();
+    long sentBeforeMs = context.getNowMs() - limitMs;
+    List<BlockBody> inputs = new ArrayList<>();
+    if (throughput.getProposalWaitMs() >= limitMs) {
+      outbox.listOverdueInputs(sentBeforeMs).stream()
+          .filter(input -> !input.proposals().isEmpty())
+          .findFirst()
+          .ifPresent(inputs::add);
+    }
+    if (throughput.getBallotWaitMs() >= limitMs) {
+      inputs.addAll(ballotCaster.listOverdueInputs(sentBeforeMs, 1));
+    }
+    if (inputs.stream().anyMatch(input -> InputTrial.needsBlock(context, tip, input))) {
       ProgressMonitor.logNullify(
           context, certificates, voter, "its leader omits this node's inputs");
       pacemaker.onInputOmitted();
       voter.nullifyAndBroadcast();
     }
-  }
-
-  /** A leader whose blocks are half full may have a backlog. */
-  private boolean isLeaderBusy() {
-    LedgerState tip = tree.getTipState();
-    PendingBlock block = tree.find(tip.blockHash());
-    return tip.hasQueuedWork()
-        || tip.view() < certificates.getNotarizedView()
-        || (block != null
-            && (block.header().batchSize() >= Tuning.MAX_BLOCK_PROPOSAL_COUNT / 2
-                || block.block().getBodyByteCount() >= Limits.MAX_BODY_BYTES / 2));
   }
 
   private void escalateOverdueInputs() {
