@@ -7,32 +7,41 @@
  * @typedef {{index: number, epoch: number, timestamp_ms: number, previous_hash: string}} EntryFields
  * @typedef {EntryFields & {kind: "offense", node_id: string, offense_epoch: number, offense_kind: string}} OffenseEntry
  * @typedef {EntryFields & {kind: "epoch_change", next_snapshot_hash: string}} EpochChangeEntry
- * @typedef {{entry: Receipt["entry"] | OffenseEntry | EpochChangeEntry, proposal?: Proposal, evidence?: EvidenceProof["evidence"]}} ListedEntry
+ * @typedef {{entry: Receipt["entry"] | OffenseEntry | EpochChangeEntry, proposal?: Proposal, evidence?: EvidenceProof["evidence"], ballots?: {counted: string, late: string}}} ListedEntry
  * @typedef {{entries: ListedEntry[], next_index: number | null}} EntryList
  * @typedef {{node_id: string, member_id: string, weight: number, choice: string, late_choice: string | null}} Vote
  * @typedef {{yes_weight: number, no_weight: number, abstain_weight: number, required_weight: number, total_weight: number}} Weights
  * @typedef {Weights & {outcome: string | null, epoch: number, votes: Vote[]}} Tally
  * @typedef {{tally: Tally, receipt: Receipt | null, open_ballots: {proposal: Proposal} | null}} TallyResponse
  * @typedef {{ledger_size: number, ledger_root: string, epoch: number, head: Head | null}} HeadResponse
- * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot, transitions: Transition[]}} EpochResponse
- * @typedef {{proposals: {proposal_id: string, proposal: Proposal}[], next_cursor: number | null}} OpenProposalList
+ * @typedef {{name: string, threshold_percent: number}} Type
+ * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[]}, transitions: Transition[]}} EpochResponse
+ * @typedef {{value: string, version: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
+ * @typedef {{type: string, key: string, in_force: KeyVersion | null, latest: KeyVersion | null}} Key
+ * @typedef {{proposal_id: string, proposal: Proposal}} OpenProposal
+ * @typedef {{proposals: OpenProposal[], next_cursor: number | null}} OpenProposalList
  * @typedef {object} Status
  * @property {string} explanation
  * @property {number} reachable_weight
  * @property {number} total_weight
  * @property {{name: string, required_weight: number, missing_weight: number}[]} thresholds
- * @property {{node_id: string}[]} missing_nodes
- * @typedef {Record<string, string | number>} Parameters
+ * @property {number} epoch
+ * @property {{node_id: string, member_id: string, region: string, weight: number}[]} missing_nodes
+ * @typedef {Record<string, string | number | undefined>} Parameters
  */
 
 const API_URL = new URL("../../v1/", import.meta.url);
-const REQUEST_TIMEOUT_MS = 15_000;
+/** Longer than a failing read barrier takes. It ends with the headers, so a large body may take longer. */
+const ANSWER_TIMEOUT_MS = 4000;
+const BODY_TIMEOUT_MS = 60_000;
+const NEWEST = Number.MAX_SAFE_INTEGER;
+const MAX_CACHED_EPOCH_COUNT = 32;
 /** Omits every epoch transition from an answer. */
 const WITHOUT_TRANSITIONS = { known_epoch: Number.MAX_SAFE_INTEGER };
 
 /** @param {Parameters} parameters */
 export function encodeQuery(parameters) {
-  const pairs = Object.entries(parameters).map(([name, value]) => [name, String(value)]);
+  const pairs = Object.entries(parameters).map(([name, value]) => [name, String(value ?? "")]);
   return new URLSearchParams(pairs.filter(([, value]) => value !== "")).toString();
 }
 
@@ -42,12 +51,31 @@ export function encodeQuery(parameters) {
  */
 export async function fetchBlob(path, parameters = {}) {
   const url = new URL(`${path}?${encodeQuery(parameters)}`, API_URL);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch((cause) => {
-    throw new Error(`The node does not answer: ${cause.message}`, { cause });
-  });
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), ANSWER_TIMEOUT_MS);
+  const response = await fetch(url, {
+    signal: AbortSignal.any([controller.signal, AbortSignal.timeout(BODY_TIMEOUT_MS)]),
+  })
+    .catch((cause) => {
+      throw new Error("The node does not answer.", { cause });
+    })
+    .finally(() => clearTimeout(timer));
   if (response.ok) return response.blob();
   const error = await response.json().catch(() => ({ message: response.statusText }));
-  throw new Error(`The node answered ${response.status}: ${error.message}`);
+  throw new Error(`${describeRefusal(response.status, error)} It answered ${response.status}: ${error.message}`);
+}
+
+/**
+ * @param {number} status
+ * @param {{reachable_weight?: number}} error
+ */
+function describeRefusal(status, error) {
+  if (status === 404) return "The ledger holds no such item.";
+  if (status === 429) return "The node is too busy.";
+  if (status < 500) return "The node refused the request.";
+  return typeof error.reachable_weight === "number"
+    ? "The node cannot confirm with the other nodes that it is up to date."
+    : "The node is unavailable.";
 }
 
 /**
@@ -68,20 +96,51 @@ function getProposalPath(proposalId) {
 export const fetchHead = () => fetchJson("head", WITHOUT_TRANSITIONS);
 /** @type {() => Promise<Status>} */
 export const fetchStatus = () => fetchJson("status");
-/** @type {(parameters: Parameters) => Promise<EntryList>} */
-export const fetchEntries = (parameters) => fetchJson("entries", { ...parameters, ...WITHOUT_TRANSITIONS });
-/** @type {(parameters: Parameters) => Promise<OpenProposalList>} */
-export const fetchOpenProposals = (parameters) => fetchJson("proposals/open", parameters);
+/** @type {(parameters: Parameters) => Promise<{keys: Key[], next_cursor: string | null}>} */
+export const fetchKeys = (parameters) => fetchJson("keys", parameters);
+/** @type {(parameters: Parameters) => Promise<OpenProposalList>} newest first */
+export const fetchOpenProposals = (parameters) =>
+  fetchJson("proposals/open", { ...parameters, before: parameters.before ?? NEWEST });
 /** @type {(proposalId: string) => Promise<TallyResponse>} */
 export const fetchTally = (proposalId) => fetchJson(`${getProposalPath(proposalId)}/tally`, WITHOUT_TRANSITIONS);
 /** @type {(proposalId: string) => Promise<Blob>} */
 export const fetchReceipt = (proposalId) => fetchBlob(`${getProposalPath(proposalId)}/receipt`);
 
 /**
+ * @param {Parameters} parameters
+ * @returns {Promise<EntryList>} newest first
+ */
+export async function fetchEntries(parameters) {
+  const page = await fetchJson("entries", {
+    ...parameters,
+    before: parameters.before ?? NEWEST,
+    ...WITHOUT_TRANSITIONS,
+  });
+  return { ...page, entries: page.entries.reverse() };
+}
+
+/** @type {Map<string, EpochResponse>} */
+const epochCache = new Map();
+
+/**
  * @param {number | "current"} epoch
  * @param {number} knownEpoch the epoch that the transitions start in
  * @returns {Promise<EpochResponse>}
  */
-export function fetchEpoch(epoch, knownEpoch = WITHOUT_TRANSITIONS.known_epoch) {
-  return fetchJson(`epochs/${epoch}`, { known_epoch: knownEpoch });
+export async function fetchEpoch(epoch, knownEpoch = WITHOUT_TRANSITIONS.known_epoch) {
+  const cacheKey = `${epoch} ${knownEpoch}`;
+  const response = epochCache.get(cacheKey) ?? (await fetchJson(`epochs/${epoch}`, { known_epoch: knownEpoch }));
+  if (epochCache.size >= MAX_CACHED_EPOCH_COUNT) epochCache.clear();
+  if (epoch !== "current") epochCache.set(cacheKey, response);
+  return response;
+}
+
+/**
+ * The types of an epoch of rules version 1 are those of the genesis.
+ *
+ * @param {number} epoch
+ * @returns {Promise<Type[]>}
+ */
+export async function fetchTypes(epoch) {
+  return (await fetchEpoch(epoch)).snapshot.types ?? (await fetchJson("genesis")).types;
 }

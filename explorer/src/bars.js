@@ -26,14 +26,21 @@ export function createBar(weightByStatus, totalWeight, thresholdWeight, threshol
  * Yes grows from the left, and no and abstain from the right. The side that crosses the threshold decides.
  *
  * @param {import("./api.js").Weights} weights
+ * @param {number} thresholdPercent
  */
-export function createTallyChart({ yes_weight, no_weight, abstain_weight, required_weight, total_weight }) {
+export function createTallyChart(
+  { yes_weight, no_weight, abstain_weight, required_weight, total_weight },
+  thresholdPercent,
+) {
   const blankWeight = total_weight - yes_weight - no_weight - abstain_weight;
   const weightByChoice = { yes: yes_weight, blank: blankWeight, abstain: abstain_weight, no: no_weight };
   const legend = Object.entries(weightByChoice).map(([choice, weight]) =>
-    createBadge(choice, `${choice} ${formatInteger(weight)} (${formatPercent(weight, total_weight)})`),
+    createBadge(
+      choice,
+      `${choice === "blank" ? "not counted" : choice} ${formatInteger(weight)} (${formatPercent(weight, total_weight)})`,
+    ),
   );
-  const thresholdLabel = `${formatInteger(required_weight)} of ${formatInteger(total_weight)} to pass`;
+  const thresholdLabel = `${thresholdPercent}%: ${formatInteger(required_weight)} of ${formatInteger(total_weight)} to pass`;
   return createElement(
     "div",
     { className: "tally" },

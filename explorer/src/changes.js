@@ -1,22 +1,63 @@
-import { createCode, createLink } from "./dom.js";
+import { createCode, createElement, createGroup, createLink } from "./dom.js";
 import { createTable } from "./table.js";
 
+/** @import { Proposal } from "./api.js" */
 /** @typedef {{type: string, key: string, value: string, expected_version?: number}} Change */
 
+const MAX_SUMMARY_LENGTH = 80;
+
 /**
- * @param {import("./api.js").Proposal} proposal
+ * @param {Proposal} proposal
  * @returns {Change[]}
  */
 export function listChanges(proposal) {
   return "changes" in proposal ? proposal.changes : [proposal];
 }
 
+/** @param {Proposal} proposal */
+export function getTitle(proposal) {
+  return "changes" in proposal ? `${proposal.changes.length} changes` : proposal.key;
+}
+
+/** @param {{type: string, key: string}} change */
+export function createKeyLink({ type, key }) {
+  return createLink("key", { type, key }, key);
+}
+
+/**
+ * Returns JSON text on one line. A line break or tab can stand only between tokens there.
+ *
+ * @param {string} value
+ */
+export function createValueSummary(value) {
+  const characters = [...value.slice(0, 8 * MAX_SUMMARY_LENGTH).replace(/[\t\r\n]\s*/g, " ")];
+  const isCut = characters.length > MAX_SUMMARY_LENGTH || value.length > 8 * MAX_SUMMARY_LENGTH;
+  return createCode(characters.slice(0, MAX_SUMMARY_LENGTH).join("") + (isCut ? "…" : ""));
+}
+
+/**
+ * Returns JSON text with its own lines and indentation.
+ *
+ * @param {string} value
+ */
+export function createValueBlock(value) {
+  return createElement(
+    "code",
+    { className: "value" },
+    ...value.split(/\r\n?|\n/).map((line) => createGroup(line.replaceAll("\t", "  "))),
+  );
+}
+
 /** @param {Change[]} changes */
 export function createChangeTable(changes) {
-  return createTable(changes, [
-    ["Type", ({ type }) => type],
-    ["Key", ({ type, key }) => createLink("search", { type, key }, key), "wrapped"],
-    ["Value", ({ value }) => createCode(value), "wrapped"],
-    ["Expected version", ({ expected_version }) => expected_version, "numeric"],
-  ]);
+  return createTable(
+    changes,
+    [
+      ["Type", ({ type }) => type],
+      ["Key", createKeyLink, "wrapped"],
+      ["Value", ({ value }) => createValueBlock(value), "wrapped"],
+      ["Expected version", ({ expected_version }) => expected_version, "numeric"],
+    ],
+    ({ type, key }) => `${type} ${key}`,
+  );
 }

@@ -4,8 +4,13 @@ import { formatInteger } from "./format.js";
 
 /** @typedef {Node | string | number | false | null | undefined} Content */
 
+const RIGHT_TO_LEFT_LETTERS =
+  "[\\u0590-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]+";
+const RIGHT_TO_LEFT_WORDS = new RegExp(`(${RIGHT_TO_LEFT_LETTERS}(?: ${RIGHT_TO_LEFT_LETTERS})*)`, "u");
+
 /**
- * The only way in which text enters the page. Strings become text nodes with their control characters escaped.
+ * The only way in which text enters the page. Strings become text nodes with their control characters escaped. Right-to-left
+ * words are isolated, so that they cannot move the numbers around them.
  *
  * @template {keyof HTMLElementTagNameMap} T
  * @param {T} tagName
@@ -16,11 +21,24 @@ export function createElement(tagName, properties, ...children) {
   const element = document.createElement(tagName);
   Object.assign(element, properties);
   for (const child of children) {
-    if (typeof child === "string") element.append(escapeText(child));
+    if (typeof child === "string") element.append(createText(escapeText(child)));
     else if (typeof child === "number") element.append(formatInteger(child));
     else if (child) element.append(child);
   }
   return element;
+}
+
+/** @param {string} text */
+function createText(text) {
+  const parts = text.split(RIGHT_TO_LEFT_WORDS);
+  if (parts.length === 1) return text;
+  const span = document.createElement("span");
+  span.append(
+    ...parts.map((part, index) =>
+      index % 2 === 0 ? part : Object.assign(document.createElement("bdi"), { textContent: part }),
+    ),
+  );
+  return span;
 }
 
 /**
@@ -41,8 +59,11 @@ export const createControls = (...children) => createElement("div", { className:
 /** @type {(...children: Content[]) => HTMLElement} */
 export const createHeading = (...children) => createElement("h1", {}, ...children);
 /** @type {(title: string, ...children: Content[]) => HTMLElement} */
-export const createSection = (title, ...children) =>
-  createElement("section", {}, createElement("h2", {}, title), ...children);
+export const createSection = (title, ...children) => {
+  const section = createElement("section", {}, createElement("h2", {}, title), ...children);
+  section.dataset.key = title.replace(/[\d.]/g, "");
+  return section;
+};
 /** @type {(text: string) => HTMLElement} */
 export const createNote = (text) => createElement("p", { className: "note" }, text);
 /** @type {(text: string) => HTMLElement} */
@@ -79,12 +100,14 @@ export function createFields(contentByLabel, className = "fields") {
 export function createDownloadButton(label, fileName, fetchContent) {
   const button = createElement("button", {}, label);
   button.onclick = async () => {
+    const notice = /** @type {HTMLElement} */ (document.querySelector("#notice"));
+    notice.replaceChildren();
     try {
       const href = URL.createObjectURL(await fetchContent());
       createElement("a", { href, download: fileName }).click();
       URL.revokeObjectURL(href);
     } catch (error) {
-      button.after(createErrorAlert(error));
+      notice.replaceChildren(createAlert("invalid", `The download failed. ${/** @type {Error} */ (error).message}`));
     }
   };
   return button;

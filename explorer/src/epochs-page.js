@@ -1,58 +1,151 @@
-import { fetchEpoch, fetchHead } from "./api.js";
-import { createCode, createControls, createElement, createHeading, createLink, createSection } from "./dom.js";
+import { fetchEntries, fetchEpoch } from "./api.js";
+import { getTitle, listChanges } from "./changes.js";
+import { createControls, createElement, createHeading, createLink, createSection } from "./dom.js";
+import { createPager } from "./form.js";
 import { formatInteger, formatTime } from "./format.js";
 import { createTable } from "./table.js";
+import { createLiveRegion } from "./view.js";
 
-const PAGE_SIZE = 25;
+/** @import { EpochResponse, ListedEntry } from "./api.js" */
+/** @import { Content } from "./dom.js" */
+/** @import { Change, Node, Transition } from "../../verifier-js/src/formats.js" */
+
+const PAGE_SIZE = 10;
+const SHOWN_ITEM_COUNT = 8;
+const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change", "charter_change"];
+/** @type {(keyof Node)[]} */
+const NODE_KEY_FIELDS = ["bls_key", "ed25519_key", "tls_key_hash"];
 
 /** @type {import("./main.js").Page} */
-export async function createEpochsPage(query) {
-  const lastEpoch = query.has("last") ? Number(query.get("last")) : (await fetchHead()).epoch;
-  const knownEpoch = Math.max(0, lastEpoch - PAGE_SIZE);
-  const { transitions } = await fetchEpoch(lastEpoch, knownEpoch);
-  const table = createTable(
-    transitions.reverse(),
-    [
-      ["Epoch", ({ closing_head: { epoch } }) => createLink("weights", { epoch: epoch + 1 }, epoch + 1)],
-      ["Started", ({ closing_head }) => formatTime(closing_head.timestamp_ms)],
-      ["First index", ({ closing_head }) => closing_head.ledger_size, "numeric"],
-      ["Snapshot", ({ closing_head }) => createCode(closing_head.next_snapshot_hash.slice(0, 12))],
+export function createEpochsPage(query, signal) {
+  const pager = createPager("epochs", query);
+  /** @type {Map<number, Awaited<ReturnType<typeof loadRow>>>} */
+  const rowsByEpoch = new Map();
+
+  async function render() {
+    const lastEpoch = Number(pager.cursor ?? (await fetchEpoch("current")).snapshot.epoch);
+    const firstEpoch = Math.max(1, lastEpoch - PAGE_SIZE + 1);
+    const knownEpoch = Math.max(0, firstEpoch - 2);
+    const { transitions } = await fetchEpoch(lastEpoch, knownEpoch);
+    const rows = [];
+    for (let epoch = lastEpoch; epoch >= firstEpoch; epoch--) {
+      const firstIndex = transitions[epoch - 2 - knownEpoch]?.closing_head.ledger_size ?? 0;
+      const row = rowsByEpoch.get(epoch) ?? (await loadRow(transitions[epoch - 1 - knownEpoch], firstIndex));
+      rowsByEpoch.set(epoch, row);
+      rows.push(row);
+    }
+    const table = createTable(
+      rows,
       [
-        "Changes",
-        ({ changes }) =>
-          createElement("ul", {}, ...changes.map((change) => createElement("li", {}, describeChange(change)))),
+        ["Epoch", ({ epoch }) => createLink("weights", { epoch }, epoch)],
+        ["Changes", ({ descriptions }) => createList(descriptions, "No weight, key or threshold changed."), "wrapped"],
+        [
+          "Decided by",
+          ({ causes }) =>
+            createList(causes.map(createCauseLink), "No decision: an upgrade, or a node that lost its journal."),
+          "wrapped",
+        ],
+        ["Started", ({ timeMs }) => formatTime(timeMs)],
       ],
-    ],
-    "The weights and keys are those of the genesis.",
-  );
-  const earlierLink =
-    knownEpoch > 0
-      ? createLink("epochs", { last: knownEpoch }, "Earlier epochs")
-      : createLink("weights", { epoch: 0 }, "Epoch 0: the genesis");
-  return [
-    createHeading("Epochs"),
-    createSection("Changes of weights, keys and membership", table, createControls(earlierLink)),
-  ];
+      ({ epoch }) => epoch,
+      "The weights and keys are those of the genesis.",
+    );
+    return [
+      createSection(
+        "Changes of weights, membership and thresholds, newest first",
+        table,
+        pager.createControls(rows.length, firstEpoch > 1 ? firstEpoch - 1 : null),
+        createControls(createLink("weights", { epoch: 0 }, "Epoch 0: the genesis")),
+      ),
+    ];
+  }
+
+  return [createHeading("Epochs"), createLiveRegion(signal, render, { intervalMs: 5000 }).element];
 }
 
-/** @param {import("../../verifier-js/src/formats.js").Change} change */
-function describeChange(change) {
+/**
+ * @param {Transition} transition
+ * @param {number} firstIndex of the epoch that it closes
+ */
+async function loadRow({ closing_head, changes }, firstIndex) {
+  const range = { outcome: "passed", from: firstIndex, before: closing_head.ledger_size, limit: 1000 };
+  const [previous, pages] = await Promise.all([
+    fetchEpoch(closing_head.epoch),
+    Promise.all(GOVERNANCE_TYPES.map((type) => fetchEntries({ ...range, type }))),
+  ]);
+  const causes = [...new Map(pages.flatMap(({ entries }) => entries).map((item) => [item.entry.index, item])).values()];
+  const bans = causes
+    .flatMap(({ proposal }) => (proposal ? listChanges(proposal) : []))
+    .filter(({ type }) => type === "node_ban");
+  const descriptions = changes.map((change) =>
+    describeChange(change, previous, new Map(bans.map(({ key, value }) => [key, value]))),
+  );
+  return { epoch: closing_head.epoch + 1, timeMs: closing_head.timestamp_ms, causes, descriptions };
+}
+
+/** @param {ListedEntry} item */
+function createCauseLink({ entry, proposal }) {
+  return (
+    entry.kind === "decision" &&
+    proposal &&
+    createLink("proposal", { id: entry.proposal_id }, `${getTitle(proposal)}, proposed by ${proposal.member_id}`)
+  );
+}
+
+/**
+ * @param {Content[]} items
+ * @param {string} emptyText
+ */
+function createList(items, emptyText) {
+  if (items.length === 0) return emptyText;
+  const list = createElement("ul", {}, ...items.map((item) => createElement("li", {}, item)));
+  return items.length <= SHOWN_ITEM_COUNT
+    ? list
+    : createElement("details", {}, createElement("summary", {}, `Show all ${items.length}`), list);
+}
+
+/**
+ * @param {Change} change
+ * @param {EpochResponse} previous
+ * @param {Map<string, string>} banReasonByNodeId
+ */
+function describeChange(change, { snapshot }, banReasonByNodeId) {
+  const oldNode = "node_id" in change ? snapshot.nodes.find(({ node_id }) => node_id === change.node_id) : undefined;
+  const oldWeight = formatInteger(oldNode?.weight ?? 0);
   switch (change.kind) {
     case "set_weight":
-      return `${change.node_id}: weight set to ${formatInteger(change.weight)}`;
+      return `${change.node_id}: weight from ${oldWeight} to ${formatInteger(change.weight)}`;
     case "put_node":
-      return `${change.node_id}: added or replaced, with weight ${formatInteger(change.weight)}`;
-    case "remove_node":
-      return `${change.node_id}: removed`;
+      return `${change.node_id}: ${oldNode ? describeNodeUpdate(oldNode, change) : `added for ${change.member_id}, with weight ${formatInteger(change.weight)}`}`;
+    case "remove_node": {
+      const reason = banReasonByNodeId.get(change.node_id);
+      return `${change.node_id}: ${reason ? `banned for ${reason}` : "removed"}; its weight was ${oldWeight}`;
+    }
     case "put_member":
-      return `${change.member_id}: added or given a new key`;
+      return `${change.member_id}: ${snapshot.members.some(({ member_id }) => member_id === change.member_id) ? "new member key" : "joined"}`;
     case "remove_member":
-      return `${change.member_id}: removed`;
+      return `${change.member_id}: left`;
     case "set_rules_version":
-      return `Rules version ${change.rules_version}`;
-    case "put_type":
-      return `${change.name}: threshold set to ${change.threshold_percent}%`;
+      return `Rules version ${change.rules_version} took effect`;
+    case "put_type": {
+      const oldPercent = snapshot.types?.find(({ name }) => name === change.name)?.threshold_percent;
+      return `${change.name}: threshold ${oldPercent ? `from ${oldPercent}% to` : "of"} ${change.threshold_percent}%`;
+    }
     case "set_quotas":
-      return `Budget per member: ${formatInteger(change.budget_bytes)} bytes, refilled by ${formatInteger(change.refill_bytes_per_day)} a day`;
+      return `Each member's budget: ${formatInteger(change.budget_bytes)} bytes, refilled at ${formatInteger(change.refill_bytes_per_day)} a day`;
   }
+}
+
+/**
+ * @param {Node} oldNode
+ * @param {Node} newNode
+ */
+function describeNodeUpdate(oldNode, newNode) {
+  const fields = /** @type {const} */ (["member_id", "weight", "region", "address"]);
+  return [
+    ...fields
+      .filter((name) => oldNode[name] !== newNode[name])
+      .map((name) => `${name.replace("_id", "")} from ${oldNode[name]} to ${newNode[name]}`),
+    ...(NODE_KEY_FIELDS.some((name) => oldNode[name] !== newNode[name]) ? ["new keys"] : []),
+  ].join(", ");
 }

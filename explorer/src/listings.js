@@ -1,37 +1,28 @@
-import { listChanges } from "./changes.js";
+import { createKeyLink, createValueSummary, getTitle, listChanges } from "./changes.js";
 import { createBadge, createCode, createLink } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
-/** @import { ListedEntry, OpenProposalList, Proposal } from "./api.js" */
+/** @import { ListedEntry, OpenProposal, Proposal } from "./api.js" */
 /** @import { Column } from "./table.js" */
-
-const MAX_CELL_LENGTH = 80;
 
 /** @type {Column<{proposal?: Proposal}>[]} */
 const PROPOSAL_COLUMNS = [
-  ["Member", ({ proposal }) => proposal && createLink("search", { member_id: proposal.member_id }, proposal.member_id)],
+  ["Key", ({ proposal }) => proposal && ("key" in proposal ? createKeyLink(proposal) : getTitle(proposal)), "wrapped"],
+  ["Value", ({ proposal }) => proposal && "value" in proposal && createValueSummary(proposal.value), "wrapped"],
   ["Type", ({ proposal }) => proposal && [...new Set(listChanges(proposal).map(({ type }) => type))].join(", ")],
-  [
-    "Key",
-    ({ proposal }) =>
-      proposal &&
-      ("changes" in proposal
-        ? `${proposal.changes.length} changes`
-        : createLink("search", { type: proposal.type, key: proposal.key }, proposal.key)),
-  ],
-  ["Value", ({ proposal }) => proposal && "value" in proposal && createCode(proposal.value.slice(0, MAX_CELL_LENGTH))],
+  ["Member", ({ proposal }) => proposal && createLink("search", { member_id: proposal.member_id }, proposal.member_id)],
 ];
 
 /** @param {ListedEntry["entry"]} entry */
-function createEntryLink(entry) {
+export function createEntryLink(entry) {
   switch (entry.kind) {
     case "decision":
       return createLink("proposal", { id: entry.proposal_id }, entry.index);
     case "offense":
-      return createLink("evidence", { from: entry.index }, entry.index);
+      return createLink("evidence", { pages: `[${entry.index + 1}]` }, entry.index);
     case "epoch_change":
-      return createLink("epochs", { last: entry.epoch + 1 }, entry.index);
+      return createLink("epochs", { pages: `[${entry.epoch + 1}]` }, entry.index);
   }
 }
 
@@ -44,22 +35,33 @@ export function createEntryTable(entries, emptyText) {
     entries,
     [
       ["Index", ({ entry }) => createEntryLink(entry)],
-      ["Time", ({ entry }) => formatTime(entry.timestamp_ms)],
       ["Result", ({ entry }) => createBadge(entry.kind === "decision" ? entry.outcome : entry.kind)],
       ...PROPOSAL_COLUMNS,
+      ["Time", ({ entry }) => formatTime(entry.timestamp_ms)],
     ],
+    ({ entry }) => entry.index,
     emptyText,
   );
 }
 
-/** @param {OpenProposalList} list */
-export function createOpenProposalTable({ proposals }) {
-  return createTable(proposals, [
+/**
+ * @template {OpenProposal} T
+ * @param {T[]} proposals
+ * @param {Column<T>[]} furtherColumns
+ */
+export function createOpenProposalTable(proposals, furtherColumns = []) {
+  return createTable(
+    proposals,
     [
-      "Proposal",
-      ({ proposal_id }) => createLink("proposal", { id: proposal_id }, createCode(proposal_id.slice(0, 12))),
+      [
+        "Proposal",
+        ({ proposal_id }) => createLink("proposal", { id: proposal_id }, createCode(proposal_id.slice(0, 12))),
+      ],
+      ...PROPOSAL_COLUMNS,
+      ["Deadline", ({ proposal }) => formatTime(proposal.deadline_ms)],
+      ...furtherColumns,
     ],
-    ["Deadline", ({ proposal }) => formatTime(proposal.deadline_ms)],
-    ...PROPOSAL_COLUMNS,
-  ]);
+    ({ proposal_id }) => proposal_id,
+    "No proposal is open.",
+  );
 }

@@ -1,7 +1,11 @@
-import { createErrorAlert, createGroup, createNote, getPageUrl } from "./dom.js";
+import { createErrorAlert, createGroup, getPageUrl } from "./dom.js";
 import { createEpochsPage } from "./epochs-page.js";
 import { createEvidencePage } from "./evidence-page.js";
+import { createKeyPage } from "./key-page.js";
+import { createKeysPage } from "./keys-page.js";
 import { createLivePage } from "./live-page.js";
+import { createMembersPage } from "./members-page.js";
+import { createOpenPage } from "./open-page.js";
 import { createProposalPage } from "./proposal-page.js";
 import { createLookupPage, createSearchPage } from "./search-page.js";
 import { createVerifyPage } from "./verify-page.js";
@@ -10,12 +14,16 @@ import { createWeightsPage } from "./weights-page.js";
 /**
  * Returns a page's content. `signal` aborts when the user leaves the page.
  *
- * @typedef {(query: URLSearchParams, signal: AbortSignal) => Promise<import("./dom.js").Content[]>} Page
+ * @typedef {(query: URLSearchParams, signal: AbortSignal) => import("./dom.js").Content[]} Page
  */
 
 /** @type {Map<string, Page>} */
 const PAGES = new Map([
   ["live", createLivePage],
+  ["open", createOpenPage],
+  ["keys", createKeysPage],
+  ["key", createKeyPage],
+  ["members", createMembersPage],
   ["proposal", createProposalPage],
   ["lookup", createLookupPage],
   ["search", createSearchPage],
@@ -29,25 +37,38 @@ const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const lookupForm = /** @type {HTMLFormElement} */ (document.querySelector("#lookup"));
 let currentNavigation = new AbortController();
 
-async function renderPage() {
+function renderPage() {
   currentNavigation.abort();
   currentNavigation = new AbortController();
   const { signal } = currentNavigation;
   const [, pageName = "live", queryText] = /^#\/([^?]+)(.*)/.exec(location.hash) ?? [];
   for (const link of document.querySelectorAll("nav a"))
     link.ariaCurrent = String(link.getAttribute("href") === `#/${pageName}`);
-  main.replaceChildren(createNote("Loading…"));
-  const createPage = PAGES.get(pageName);
-  const content = createPage
-    ? await createPage(new URLSearchParams(queryText), signal).catch((error) => [createErrorAlert(error)])
-    : [createErrorAlert("The explorer has no such page.")];
-  if (!signal.aborted) main.replaceChildren(createGroup(...content));
+  document.querySelector("#notice")?.replaceChildren();
+  // A form's new parameters replace the page, and the user continues in the same field.
+  const focusedName = main.querySelector(":focus")?.getAttribute("name");
+  try {
+    const content = PAGES.get(pageName)?.(new URLSearchParams(queryText), signal);
+    main.replaceChildren(createGroup(...(content ?? [createErrorAlert("The explorer has no such page.")])));
+  } catch (error) {
+    main.replaceChildren(createErrorAlert(`This page's address is malformed. ${error}`));
+  }
+  if (focusedName) /** @type {HTMLElement | null} */ (main.querySelector(`[name="${focusedName}"]`))?.focus();
 }
+
+new MutationObserver(() => {
+  document.title = [main.querySelector("h1")?.textContent, "Cirrane"].filter(Boolean).join(" · ");
+}).observe(main, { childList: true, characterData: true, subtree: true });
 
 lookupForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = getPageUrl("lookup", { text: String(new FormData(lookupForm).get("text")).trim() });
+  const text = String(new FormData(lookupForm).get("text")).trim();
+  const url = /^[0-9a-f]{64}$/i.test(text)
+    ? getPageUrl("proposal", { id: text.toLowerCase() })
+    : getPageUrl("lookup", { text });
   lookupForm.reset();
+  if (url === location.hash) renderPage();
+  else location.hash = url;
 });
 addEventListener("hashchange", renderPage);
 renderPage();

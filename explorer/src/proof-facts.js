@@ -20,7 +20,6 @@ export function describeProof(result) {
       Member: result.member_id,
       Rationale: result.rationale,
       Effective: result.effective,
-      Threshold: `${result.threshold_percent}%`,
       "Ledger index": result.ledger_index,
       Epoch: result.epoch,
     };
@@ -29,7 +28,7 @@ export function describeProof(result) {
       createChangeTable(
         result.changes ?? [{ type: result.type ?? "", key: result.key ?? "", value: result.value ?? "" }],
       ),
-      createTallyChart(result),
+      createTallyChart(result, result.threshold_percent),
       createFields(fields),
     ];
   }

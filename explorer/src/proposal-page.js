@@ -1,95 +1,97 @@
-import { fetchReceipt, fetchTally } from "./api.js";
+import { fetchReceipt, fetchTally, fetchTypes } from "./api.js";
 import { createTallyChart } from "./bars.js";
-import { createChangeTable, listChanges } from "./changes.js";
+import { createChangeTable, getTitle, listChanges } from "./changes.js";
 import {
   createBadge,
   createCode,
   createControls,
   createDownloadButton,
   createFields,
-  createGroup,
   createHeading,
   createLink,
   createNote,
   createSection,
 } from "./dom.js";
 import { formatPercent, formatTime } from "./format.js";
-import { startPolling } from "./polling.js";
 import { createFilteredTable } from "./table.js";
+import { createLiveRegion } from "./view.js";
 
 /** @import { TallyResponse, Vote } from "./api.js" */
 
 /** @type {import("./main.js").Page} */
-export async function createProposalPage(query, signal) {
+export function createProposalPage(query, signal) {
   const proposalId = query.get("id") ?? "";
-  const summary = createGroup();
-  let totalWeight = 0;
   const voteTable = createFilteredTable(
-    /** @type {Vote[]} */ ([]),
-    [
+    /** @type {import("./table.js").Column<Vote & {share: string}>[]} */ ([
       ["Node", (vote) => vote.node_id],
-      ["Counted ballot", (vote) => createBadge(vote.choice)],
-      ["After the outcome", (vote) => vote.late_choice && createBadge(vote.late_choice)],
+      ["Ballot", (vote) => createBadge(getChoice(vote), describeBallot(vote))],
       ["Member", (vote) => vote.member_id],
       ["Weight", (vote) => vote.weight, "numeric"],
-      ["Share", (vote) => formatPercent(vote.weight, totalWeight), "numeric"],
-    ],
-    (vote) => [vote.node_id, vote.member_id, vote.choice],
+      ["Share", (vote) => vote.share, "numeric"],
+    ]),
+    (vote) => [vote.node_id, vote.member_id, getChoice(vote), describeBallot(vote)],
   );
   const voteSection = createSection(
     "Ballots",
     createNote(
-      "A proposal is decided as soon as enough weight has voted, so a blank does not mean that a node is absent.",
+      "A proposal is decided as soon as enough weight has voted. A later ballot is recorded, and changes nothing.",
     ),
     voteTable.element,
   );
   voteSection.hidden = true;
 
-  let previousTallyText = "";
-  const errorContainer = await startPolling(signal, async () => {
+  async function render() {
     const response = await fetchTally(proposalId);
-    const { tally } = response;
-    const tallyText = JSON.stringify(tally);
-    if (tallyText !== previousTallyText) {
-      previousTallyText = tallyText;
-      totalWeight = tally.total_weight;
-      summary.replaceChildren(...createSummary(proposalId, response));
-      voteTable.setRows(tally.votes.toSorted((a, b) => b.weight - a.weight));
-      voteSection.hidden = false;
-    }
-    return tally.outcome === null;
-  });
-  return [errorContainer, summary, voteSection];
+    const { votes, total_weight } = response.tally;
+    voteTable.setRows(
+      votes
+        .toSorted((a, b) => b.weight - a.weight)
+        .map((vote) => ({ ...vote, share: formatPercent(vote.weight, total_weight) })),
+    );
+    voteSection.hidden = false;
+    return createSummary(proposalId, response, await fetchTypes(response.tally.epoch));
+  }
+
+  return [createLiveRegion(signal, render).element, voteSection];
+}
+
+/** @param {Vote} vote */
+function getChoice({ choice, late_choice }) {
+  return choice === "blank" ? (late_choice ?? choice) : choice;
+}
+
+/** @param {Vote} vote */
+function describeBallot(vote) {
+  if (getChoice(vote) === "blank") return "not voted";
+  return vote.choice === "blank" ? `${getChoice(vote)}, after the outcome` : vote.choice;
 }
 
 /**
  * @param {string} proposalId
  * @param {TallyResponse} response
+ * @param {import("./api.js").Type[]} types
  */
-function createSummary(proposalId, { tally, receipt, open_ballots }) {
+function createSummary(proposalId, { tally, receipt, open_ballots }, types) {
   const proposal = (receipt ?? open_ballots)?.proposal;
-  if (!proposal) throw new Error("The node's tally has neither a receipt nor open ballots");
+  if (!proposal) throw new Error("The node's tally has neither a receipt nor open ballots.");
+  const ownTypes = types.filter(({ name }) => listChanges(proposal).some(({ type }) => type === name));
   return [
-    createHeading(
-      createBadge(tally.outcome ?? "open"),
-      " ",
-      "key" in proposal ? proposal.key : `${proposal.changes.length} changes`,
-    ),
+    createHeading(createBadge(tally.outcome ?? "open"), " ", getTitle(proposal)),
+    createSection("Tally", createTallyChart(tally, Math.max(...ownTypes.map((type) => type.threshold_percent)))),
     createSection("Changes", createChangeTable(listChanges(proposal))),
-    createSection("Tally", createTallyChart(tally)),
     createSection(
       "Proposal",
       createFields({
-        ID: createCode(proposalId),
-        Member: createLink("search", { member_id: proposal.member_id }, proposal.member_id),
+        Reason: receipt?.entry.reason,
         Rationale: proposal.rationale,
+        Member: createLink("search", { member_id: proposal.member_id }, proposal.member_id),
         Effective: proposal.effective_ms && formatTime(proposal.effective_ms),
         Deadline: formatTime(proposal.deadline_ms),
-        Epoch: createLink("weights", { epoch: tally.epoch }, tally.epoch),
         Decided: receipt && formatTime(receipt.entry.timestamp_ms),
+        Epoch: createLink("weights", { epoch: tally.epoch }, tally.epoch),
         "Ledger index": receipt?.entry.index,
-        "Key version": receipt?.entry.key_version,
-        Reason: receipt?.entry.reason,
+        "Key version": tally.outcome === "passed" && "key" in proposal && receipt?.entry.key_version,
+        ID: createCode(proposalId),
       }),
       receipt &&
         createControls(

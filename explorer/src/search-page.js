@@ -1,84 +1,112 @@
-import { fetchEntries, fetchEpoch, fetchOpenProposals } from "./api.js";
-import { createControls, createElement, createHeading, createLink, createSection, getPageUrl } from "./dom.js";
+import { fetchEntries, fetchEpoch, fetchKeys, fetchOpenProposals } from "./api.js";
+import { createControls, createHeading, createLink, createSection } from "./dom.js";
+import { createPager, createQueryForm, PERIOD_FIELDS, readPeriod } from "./form.js";
+import { createKeyTable } from "./keys-page.js";
 import { createEntryTable, createOpenProposalTable } from "./listings.js";
+import { createLiveRegion } from "./view.js";
 
 const PAGE_SIZE = 50;
-const OUTCOMES = ["open", "passed", "rejected", "expired", "withdrawn", "superseded"];
-const TEXT_FIELDS = { member_id: "Member", type: "Type", key: "Key (exact)", from: "From index" };
+const LOOKUP_ROW_COUNT = 15;
+const OUTCOMES = ["passed", "rejected", "expired", "withdrawn", "superseded"];
 
-/**
- * Redirects the text of the header's search box to the page that fits it.
- *
- * @type {import("./main.js").Page}
- */
-export async function createLookupPage(query, signal) {
-  const url = await findPageUrl(query.get("text") ?? "");
-  if (!signal.aborted) location.replace(url);
-  return [];
-}
-
-/** @param {string} text */
-async function findPageUrl(text) {
-  if (/^[0-9a-f]{64}$/i.test(text)) return getPageUrl("proposal", { id: text.toLowerCase() });
-  if (/^\d[\d,]*$/.test(text)) return getPageUrl("search", { from: text.replaceAll(",", "") });
-  const { members, nodes } = (await fetchEpoch("current")).snapshot;
-  if (members.some((member) => member.member_id === text)) return getPageUrl("search", { member_id: text });
-  if (nodes.some((node) => node.node_id === text)) return getPageUrl("weights", { node: text });
-  return getPageUrl("search", { key: text });
-}
+/** @type {import("./form.js").Field[]} */
+const FILTER_FIELDS = [
+  { name: "member_id", label: "Member" },
+  { name: "type", label: "Type" },
+  { name: "key", label: "Whole key" },
+  {
+    name: "outcome",
+    label: "Outcome",
+    options: { "": "any", ...Object.fromEntries(OUTCOMES.map((name) => [name, name])) },
+  },
+];
 
 /** @type {import("./main.js").Page} */
-export async function createSearchPage(query) {
-  const parameters = Object.fromEntries(
-    [...Object.keys(TEXT_FIELDS), "outcome"].map((name) => [name, query.get(name) ?? ""]),
-  );
-  const { table, nextPosition } = await fetchResults(parameters);
-  const nextLink = nextPosition !== null && createLink("search", { ...parameters, from: nextPosition }, "Next page");
+export function createSearchPage(query, signal) {
+  const filter = Object.fromEntries(FILTER_FIELDS.map(({ name }) => [name, query.get(name) ?? ""]));
+  const pager = createPager("search", query);
+
+  async function render() {
+    const { entries, next_index } = await fetchEntries({
+      ...filter,
+      ...readPeriod(query),
+      before: pager.cursor,
+      limit: PAGE_SIZE,
+    });
+    const emptyText =
+      next_index === null
+        ? "No entry matches."
+        : `No entry from index ${next_index} on matches. The next page searches further.`;
+    return [
+      createSection(
+        "Results, newest first",
+        createEntryTable(entries, emptyText),
+        pager.createControls(entries.length, next_index),
+        filter.key &&
+          createControls(createLink("lookup", { text: filter.key }, "Keys and open proposals that contain this text")),
+      ),
+    ];
+  }
+
+  const region = createLiveRegion(signal, render);
   return [
-    createHeading("Search"),
-    createSection("Filter", createForm(parameters)),
-    createSection("Results, oldest first", table, createControls(nextLink)),
+    createHeading("Search decisions"),
+    createQueryForm("search", query, [...FILTER_FIELDS, ...PERIOD_FIELDS], region.refresh),
+    region.element,
   ];
 }
 
-/** @param {Record<string, string>} parameters */
-async function fetchResults({ outcome, ...filter }) {
-  if (outcome === "open") {
-    const list = await fetchOpenProposals({ ...filter, limit: PAGE_SIZE });
-    return { table: createOpenProposalTable(list), nextPosition: list.next_cursor };
-  }
-  const { entries, next_index } = await fetchEntries({ ...filter, outcome, limit: PAGE_SIZE });
-  const emptyText =
-    next_index === null
-      ? "No entry matches."
-      : `No entry before index ${next_index} matches. The next page searches further.`;
-  return { table: createEntryTable(entries, emptyText), nextPosition: next_index };
-}
+/**
+ * Lists everything that the text of the header's search box can mean.
+ *
+ * @type {import("./main.js").Page}
+ */
+export function createLookupPage(query, signal) {
+  const text = query.get("text") ?? "";
+  const idPrefix = /^[0-9a-f]{8,64}$/i.test(text) && text.toLowerCase();
+  const index = /^\d[\d,]{0,14}$/.test(text) && Number(text.replaceAll(",", ""));
 
-/** @param {Record<string, string>} parameters */
-function createForm(parameters) {
-  const inputs = Object.keys(TEXT_FIELDS).map((name) =>
-    name === "from"
-      ? createElement("input", { name, type: "number", min: "0", placeholder: parameters[name] })
-      : createElement("input", { name, value: parameters[name] }),
-  );
-  const options = ["", ...OUTCOMES].map((value) =>
-    createElement("option", { value, selected: value === parameters.outcome }, value || "any decided"),
-  );
-  const select = createElement("select", { name: "outcome" }, ...options);
-  const form = createElement(
-    "form",
-    { className: "controls" },
-    ...Object.values(TEXT_FIELDS).map((label, index) => createElement("label", {}, label, inputs[index])),
-    createElement("label", {}, "Outcome", select),
-    createElement("button", {}, "Search"),
-  );
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    location.hash = getPageUrl(
-      "search",
-      Object.fromEntries([...inputs, select].map(({ name, value }) => [name, value])),
-    );
-  };
-  return form;
+  async function render() {
+    const [{ snapshot }, keyList, openList, openById, decidedById, atIndex] = await Promise.all([
+      fetchEpoch("current"),
+      fetchKeys({ contains: text, limit: LOOKUP_ROW_COUNT }),
+      fetchOpenProposals({ key_contains: text, limit: LOOKUP_ROW_COUNT }),
+      idPrefix && fetchOpenProposals({ id_prefix: idPrefix }),
+      idPrefix && fetchEntries({ id_prefix: idPrefix }),
+      index !== false && fetchEntries({ from: index, before: index + 1 }),
+    ]);
+    const entries = [decidedById, atIndex].flatMap((list) => (list ? list.entries : []));
+    const proposals = [openById, openList].flatMap((list) => (list ? list.proposals : []));
+    /** @param {string} id */
+    const isMatch = (id) => id.toLowerCase().includes(text.toLowerCase());
+    const links = [
+      ...snapshot.members
+        .filter(({ member_id }) => isMatch(member_id))
+        .map(({ member_id }) => createLink("search", { member_id }, `Member ${member_id}`)),
+      ...snapshot.nodes
+        .filter(({ node_id }) => isMatch(node_id))
+        .map(({ node_id }) => createLink("weights", { node: node_id }, `Node ${node_id}`)),
+    ];
+    return [
+      entries.length > 0 && createSection("Entries", createEntryTable(entries, "")),
+      links.length > 0 && createSection("Members and nodes", createControls(...links)),
+      (proposals.length > 0 || openList.next_cursor !== null) &&
+        createSection(
+          "Open proposals",
+          proposals.length > 0 && createOpenProposalTable(proposals),
+          openList.next_cursor !== null &&
+            createControls(createLink("open", { key_contains: text }, "Search further open proposals")),
+        ),
+      createSection(
+        "Keys",
+        (keyList.keys.length > 0 || keyList.next_cursor === null) && createKeyTable(keyList.keys),
+        createControls(
+          keyList.next_cursor !== null && createLink("keys", { contains: text }, "Search further keys"),
+          createLink("search", { key: text }, "Decisions on exactly this key"),
+        ),
+      ),
+    ];
+  }
+
+  return [createHeading("Look up: ", text), createLiveRegion(signal, render, { intervalMs: 10_000 }).element];
 }

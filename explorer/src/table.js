@@ -1,4 +1,5 @@
 import { createControls, createElement, createGroup, createNote } from "./dom.js";
+import { createRegion } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
 /**
@@ -9,21 +10,27 @@ import { createControls, createElement, createGroup, createNote } from "./dom.js
 const COLLAPSED_ROW_COUNT = 15;
 
 /**
+ * On a narrow screen each row becomes a list of labelled cells.
+ *
  * @template T
  * @param {T[]} rows
  * @param {Column<T>[]} columns
+ * @param {(row: T) => string | number} getKey identifies a row across updates
  * @param {string} emptyText
  */
-export function createTable(rows, columns, emptyText = "None.") {
+export function createTable(rows, columns, getKey, emptyText = "None.") {
   if (rows.length === 0) return createNote(emptyText);
   const titles = columns.map(([title, , className = ""]) => createElement("th", { className }, title));
-  const bodyRows = rows.map((row) =>
-    createElement(
-      "tr",
-      {},
-      ...columns.map(([, getContent, className = ""]) => createElement("td", { className }, getContent(row))),
-    ),
-  );
+  const bodyRows = rows.map((row) => {
+    const cells = columns.map(([title, getContent, className = ""]) => {
+      const cell = createElement("td", { className }, getContent(row));
+      cell.dataset.label = title;
+      return cell;
+    });
+    const element = createElement("tr", {}, ...cells);
+    element.dataset.key = String(getKey(row));
+    return element;
+  });
   const head = createElement("thead", {}, createElement("tr", {}, ...titles));
   return createElement(
     "div",
@@ -36,12 +43,11 @@ export function createTable(rows, columns, emptyText = "None.") {
  * A table that shows its first rows, with a filter and a button for the rest. Both keep their state across setRows.
  *
  * @template T
- * @param {T[]} rows
  * @param {Column<T>[]} columns
- * @param {(row: T) => string[]} getKeywords
+ * @param {(row: T) => string[]} getKeywords the first identifies the row
  * @param {string} filterText
  */
-export function createFilteredTable(rows, columns, getKeywords, filterText = "") {
+export function createFilteredTable(columns, getKeywords, filterText = "") {
   const filter = createElement("input", {
     type: "search",
     placeholder: "Filter",
@@ -49,7 +55,9 @@ export function createFilteredTable(rows, columns, getKeywords, filterText = "")
     value: filterText,
   });
   const expandButton = createElement("button", {});
-  const container = createGroup();
+  const region = createRegion();
+  /** @type {T[]} */
+  let rows = [];
   let maxRowCount = COLLAPSED_ROW_COUNT;
 
   function renderRows() {
@@ -60,7 +68,8 @@ export function createFilteredTable(rows, columns, getKeywords, filterText = "")
       exactRows.length > 0
         ? exactRows
         : rows.filter((row) => getKeywords(row).join(" ").toLowerCase().includes(searchText));
-    container.replaceChildren(createTable(matchingRows.slice(0, maxRowCount), columns, "No row matches."));
+    const emptyText = rows.length > 0 ? "No row matches." : "";
+    region.update(createTable(matchingRows.slice(0, maxRowCount), columns, (row) => getKeywords(row)[0], emptyText));
     filter.hidden = rows.length <= COLLAPSED_ROW_COUNT && filter.value === "" && document.activeElement !== filter;
     expandButton.hidden = matchingRows.length <= maxRowCount;
     expandButton.textContent = `Show all ${matchingRows.length}`;
@@ -73,7 +82,7 @@ export function createFilteredTable(rows, columns, getKeywords, filterText = "")
   };
   renderRows();
   return {
-    element: createGroup(createControls(filter, expandButton), container),
+    element: createGroup(createControls(filter, expandButton), region.element),
     /** @param {T[]} newRows */
     setRows(newRows) {
       rows = newRows;

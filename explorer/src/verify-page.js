@@ -52,7 +52,7 @@ function createFileInput(multiple, onChosen) {
 }
 
 /** @type {import("./main.js").Page} */
-export async function createVerifyPage(query, signal) {
+export function createVerifyPage(query, signal) {
   const proposalId = query.get("id");
   let proofs = proposalId ? [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, fetchReceipt(proposalId))] : [];
   /** @type {LoadedFile | undefined} */

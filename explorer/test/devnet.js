@@ -6,11 +6,13 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const COMMAND_PATH = fileURLToPath(new URL("../../bin/cirrane", import.meta.url));
+/** More nodes than a table shows at first. The total weight is 1,000. */
 const WEIGHTS = `node_id,member_id,weight,region
-node-a,alder,30,north
-node-b,birch,25,north
-node-c,cedar,25,south
-node-d,cedar,20,south
+node-a,alder,300,north
+node-b,birch,250,north
+node-c,cedar,250,south
+node-d,cedar,187,south
+${Array.from({ length: 13 }, (_, index) => `small-${index},elm,1,west`).join("\n")}
 `;
 const POLICY = `version: 1
 rules:
@@ -28,7 +30,7 @@ async function runCirrane(...commandArguments) {
   return JSON.parse(stdout);
 }
 
-/** Starts four node processes. CIRRANE_BASE_PORT replaces the default, a free range of ports. */
+/** Starts 17 node processes. CIRRANE_BASE_PORT replaces the default, a free range of ports. */
 export async function startDevnet() {
   const rootDirectory = mkdtempSync(join(tmpdir(), "explorer-"));
   const directory = join(rootDirectory, "net");
@@ -80,6 +82,7 @@ export async function startDevnet() {
       });
       if (!response.ok) throw new Error(await response.text());
     },
+    pauseFirstNode: () => runCirrane("devnet", "pause", "--dir", directory, nodes[0].node_id),
     /** @type {(...nodeIds: string[]) => Promise<unknown>} */
     killNodes: (...nodeIds) => runCirrane("devnet", "kill", "--dir", directory, ...nodeIds),
     async stop() {

@@ -89,23 +89,74 @@ test("shows new decisions without a reload, and markup as text", async () => {
   assert.equal(await page.locator("main img, main script").count(), 0);
 });
 
-test("searches by key, member, outcome and index", async () => {
-  await lookUpText(MARKUP_KEY);
-  await waitForText("Results, oldest first");
-  assert.deepEqual(await page.locator("tbody td:first-child").allTextContents(), ["2"]);
+test("looks up part of a key, a member and an index, and searches newest first", async () => {
+  await lookUpText("RESERVE");
+  await findRow('{"mw":40}').waitFor();
   await lookUpText("1");
   await findRow("reject/peak-price").waitFor();
-  assert.deepEqual(await page.locator("tbody td:first-child").allTextContents(), ["1", "2"]);
   await lookUpText("birch");
+  await page.getByRole("link", { name: "Member birch" }).click();
   await findRow("north/reserve").waitFor();
+  assert.deepEqual(await page.locator("tbody td:first-child").allTextContents(), ["2", "1", "0"]);
   await page.getByLabel("Outcome").selectOption("rejected");
   await page.getByRole("button", { name: "Search" }).click();
-  await findRow("north/reserve").waitFor({ state: "detached" });
-  await findRow("reject/peak-price").waitFor();
-  assert.equal(await page.locator("tbody tr").count(), 1);
+  await waitForText("1 shown, and no more");
+  await findRow("reject/peak-price").getByRole("link", { name: "1" }).click();
+  await waitForText("Download receipt");
+  assert.equal(await page.getByText("Key version").count(), 0);
+  assert.equal(await page.title(), "rejected reject/peak-price · Cirrane");
 });
 
-test("draws a live tally against its threshold", async () => {
+test("keeps focus and selection while new decisions arrive", async () => {
+  await openPage("live");
+  await page.getByRole("link", { name: "north/reserve" }).focus();
+  await findRow("north/reserve")
+    .locator("code")
+    .evaluate((code) => getSelection()?.selectAllChildren(code));
+  await devnet.submitProposal("tariff_parameter", "peak", "100");
+  await findRow("peak").first().getByText("100").waitFor();
+  assert.deepEqual(await page.evaluate(() => [document.activeElement?.textContent, String(getSelection())]), [
+    "north/reserve",
+    '{"mw":40}',
+  ]);
+});
+
+test("shows a key's value, its coming value and a chart of its history", async () => {
+  await devnet.submitProposal("tariff_parameter", "peak", "104", "--rationale=Fuel costs");
+  await devnet.submitProposal(
+    "tariff_parameter",
+    "peak",
+    "110",
+    `--effective=${new Date().getUTCFullYear() + 2}-01-01`,
+  );
+  await openPage("keys");
+  await page.getByRole("link", { name: "peak" }).click();
+  await waitForText("Fuel costs");
+  assert.match(await page.locator(".fields").innerText(), /Value in force\s+104\s+Version\s+2\s+Coming value\s+110/);
+  assert.match((await page.locator(".chart path").getAttribute("d")) ?? "", /^M0 100 H[\d.e-]+ V60 H97 V0 H100$/);
+});
+
+test("fits a phone, and keeps numbers in order beside right-to-left text", async (context) => {
+  await devnet.submitProposal("dispatch_rule", `\u05d0\u05d1 10 20/${"long".repeat(40)}`, '{\n  "mw": 1\n}');
+  await page.setViewportSize({ width: 390, height: 800 });
+  context.after(() => page.setViewportSize({ width: 1280, height: 800 }));
+  await openPage("live");
+  const link = page.getByRole("link", { name: "10 20/long" });
+  const [firstX, secondX] = await link.evaluate((element) =>
+    [1, 4].map((offset) => {
+      const range = new Range();
+      range.setStart(element.firstChild?.lastChild ?? element, offset);
+      return range.getBoundingClientRect().x;
+    }),
+  );
+  assert.ok(firstX < secondX);
+  assert.ok(
+    await page.locator("html, .scroll").evaluateAll((all) => all.every((each) => each.scrollWidth <= each.clientWidth)),
+  );
+  await waitForText('{ "mw": 1 }');
+});
+
+test("shows who has yet to vote, and draws a live tally against its threshold", async () => {
   const { proposal_id } = await devnet.submitProposal(
     "dispatch_rule",
     "manual/ramp",
@@ -113,19 +164,28 @@ test("draws a live tally against its threshold", async () => {
     "--no-wait",
     "--deadline=1h",
   );
+  await openPage("open");
+  await waitForText("cedar (43.70%), alder (30.00%), birch (25.00%) and 1 more");
+  for (const text of ["ramp", proposal_id.slice(0, 12)]) {
+    await lookUpText(text);
+    await waitForText(`Look up: ${text}`);
+    await findRow("manual/ramp").waitFor();
+  }
   await lookUpText(proposal_id);
-  await waitForText("blank 100 (100.00%)");
+  await waitForText("not counted 1,000 (100.00%)");
   await devnet.castBallot(0, proposal_id, "yes");
-  await devnet.castBallot(3, proposal_id, "no");
-  await waitForText("blank 50 (50.00%)");
+  await devnet.castBallot(1, proposal_id, "yes");
+  await waitForText("not counted 450 (45.00%)");
   const styles = await page
     .locator(".tally .bar > div")
     .evaluateAll((elements) => elements.map((element) => element.style.cssText));
-  assert.deepEqual(styles, ["width: 30%;", "width: 50%;", "width: 0%;", "width: 20%;", "left: 67%;"]);
-  await devnet.castBallot(1, proposal_id, "yes");
+  assert.deepEqual(styles, ["width: 55%;", "width: 45%;", "width: 0%;", "width: 0%;", "left: 67%;"]);
   await devnet.castBallot(2, proposal_id, "yes");
   await waitForText("Download receipt");
   assert.equal(await page.locator("h1").textContent(), "passed manual/ramp");
+  await devnet.castBallot(3, proposal_id, "no");
+  await findRow("node-d").getByText("no, after the outcome").waitFor();
+  await findRow("small-0").getByText("not voted").waitFor();
 });
 
 test("verifies a dropped receipt only against the entered genesis hash", async () => {
@@ -143,18 +203,20 @@ test("verifies a dropped receipt only against the entered genesis hash", async (
   await dropFile("not JSON");
   await waitForText("not a complete proof");
   await dropFile(receiptText);
-  await waitForText("yes 80 (80.00%)");
+  await waitForText("yes 800 (80.00%)");
 });
 
 test("lists an epoch change, and verifies a receipt across it", async () => {
-  await devnet.submitProposal("weight_change", "node-d", "24");
+  await devnet.submitProposal("weight_change", "node-d", "227");
   const { proposal_id } = await devnet.submitProposal("dispatch_rule", "south/reserve", "1");
   await openPage(`proposal?id=${proposal_id}`);
   await page.getByRole("link", { name: "Verify in this browser" }).click();
   await waitForText("Valid receipt");
-  await waitForText("70 of 104 to pass");
+  await waitForText("67%: 697 of 1,040 to pass");
   await openPage("epochs");
-  assert.equal(await page.locator("tbody li").textContent(), "node-d: weight set to 24");
+  await waitForText("node-d: weight from 187 to 227");
+  await page.getByRole("link", { name: "node-d, proposed by birch" }).click();
+  await waitForText("Download receipt");
 });
 
 test("agrees with every test vector in the browser", async () => {
@@ -219,22 +281,33 @@ test("lists evidence, and downloads a proof that verifies", async () => {
   await waitForText("node-0003, node-0004");
 });
 
-test("shows weights, participation and a missing node", async () => {
-  await devnet.killNodes("node-d");
-  await openPage("weights");
-  await waitForText(/^\d+ of \d+$/);
-  assert.match(
-    (await page.locator("tbody tr", { has: page.getByRole("cell", { name: "node-d" }) }).innerText()) ?? "",
-    /24\s+23\.08%\s+missing/,
-  );
-  assert.match(await findRow("cedar").last().innerText(), /cedar\s+2\s+49\s+47\.12%/);
+test("counts participation and dissent by member", async () => {
+  await openPage("members");
+  assert.match(await findRow("alder").innerText(), /alder\s+100\.00%\s+9\s+1\s+0\s+0/);
+  assert.match(await findRow("elm").innerText(), /elm\s+90\.00%\s+117\s+13\s+0\s+13/);
 });
 
-test("reports a stall instead of showing old data as current", async () => {
+test("shows a light node as missing without a reload", async () => {
+  await openPage("weights");
+  await waitForText("This node reaches 100.00%");
+  await devnet.killNodes("small-9", "node-d");
+  await waitForText("Missing nodes: 2");
+  await page.locator(".badge.missing", { hasText: "small-9" }).waitFor();
+  assert.match(await findRow("cedar").last().innerText(), /cedar\s+2\s+477\s+45\.87%/);
+});
+
+test("reports a stall or a hung node instead of showing old data as current", async () => {
   await openPage("live");
   await waitForText("south/reserve");
   await devnet.killNodes("node-c");
-  await waitForText(/answered 503.*may be out of date/);
+  await waitForText(/Not current.*cannot confirm/);
+  await openPage("search");
+  await waitForText("cannot confirm");
+  await page.getByLabel("Outcome").waitFor();
   await openPage("weights");
+  await waitForText("Missing nodes: 3");
   await waitForText("Nothing can commit");
+  await findRow("birch").first().waitFor();
+  await devnet.pauseFirstNode();
+  await waitForText(/Not current.*does not answer/);
 });

@@ -1,0 +1,50 @@
+import { fetchKeys } from "./api.js";
+import { createKeyLink, createValueSummary } from "./changes.js";
+import { createGroup, createHeading, createSection } from "./dom.js";
+import { createPager, createQueryForm } from "./form.js";
+import { formatTime } from "./format.js";
+import { createTable } from "./table.js";
+import { createLiveRegion } from "./view.js";
+
+const PAGE_SIZE = 50;
+
+/** @type {import("./main.js").Page} */
+export function createKeysPage(query, signal) {
+  const pager = createPager("keys", query);
+
+  async function render() {
+    const parameters = { contains: query.get("contains") ?? "", type: query.get("type") ?? "" };
+    const { keys, next_cursor } = await fetchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
+    return [createSection("Values in force", createKeyTable(keys), pager.createControls(keys.length, next_cursor))];
+  }
+
+  const region = createLiveRegion(signal, render);
+  const fields = [
+    { name: "contains", label: "Part of the key" },
+    { name: "type", label: "Type" },
+  ];
+  return [createHeading("Keys"), createQueryForm("keys", query, fields, region.refresh), region.element];
+}
+
+/** @param {import("./api.js").Key[]} keys */
+export function createKeyTable(keys) {
+  return createTable(
+    keys,
+    [
+      ["Key", createKeyLink, "wrapped"],
+      ["Value", ({ in_force }) => (in_force ? createValueSummary(in_force.value) : "Not in force yet"), "wrapped"],
+      [
+        "Coming",
+        ({ latest }) =>
+          latest?.effective_ms &&
+          createGroup(createValueSummary(latest.value), ` from ${formatTime(latest.effective_ms)}`),
+        "wrapped",
+      ],
+      ["Type", ({ type }) => type],
+      ["Version", ({ in_force }) => in_force?.version, "numeric"],
+      ["Decided", ({ in_force }) => in_force?.changed_ms && formatTime(in_force.changed_ms)],
+    ],
+    ({ type, key }) => `${type} ${key}`,
+    "No passed proposal has set such a key.",
+  );
+}

@@ -1,0 +1,104 @@
+import { createAlert, createElement, createGroup, createNote } from "./dom.js";
+import { formatTime } from "./format.js";
+
+/** @import { Content } from "./dom.js" */
+
+const POLL_INTERVAL_MS = 2000;
+
+/**
+ * Makes the children of `current` equal to those of `next`. It keeps each node that stays, and with it the focus, the
+ * selection and the scroll position. Nodes correspond by their data-key, or else by their order.
+ *
+ * @param {Element} current
+ * @param {Element} next
+ */
+function patchChildren(current, next) {
+  /** @param {Node} node */
+  const getKey = (node) => `${node.nodeName} ${node instanceof HTMLElement ? (node.dataset.key ?? "") : ""}`;
+  /** @type {Map<string, ChildNode[]>} */
+  const unusedByKey = new Map();
+  for (const node of current.childNodes)
+    unusedByKey.set(getKey(node), [...(unusedByKey.get(getKey(node)) ?? []), node]);
+  const nodes = [...next.childNodes].map((node) => {
+    const kept = unusedByKey.get(getKey(node))?.shift();
+    if (!kept) return node;
+    if (kept instanceof Element && node instanceof Element) patchElement(kept, node);
+    else if (kept.nodeValue !== node.nodeValue) kept.nodeValue = node.nodeValue;
+    return kept;
+  });
+  for (const node of [...unusedByKey.values()].flat()) node.remove();
+  nodes.forEach(
+    (node, index) =>
+      current.childNodes[index] === node || current.insertBefore(node, current.childNodes[index] ?? null),
+  );
+}
+
+/**
+ * @param {Element} current
+ * @param {Element} next
+ */
+function patchElement(current, next) {
+  for (const name of new Set([...current.getAttributeNames(), ...next.getAttributeNames()])) {
+    const value = next.getAttribute(name);
+    // The user opens and closes details. The content security policy refuses a style attribute.
+    if (name === "open" || name === "style" || value === current.getAttribute(name)) continue;
+    if (value === null) current.removeAttribute(name);
+    else current.setAttribute(name, value);
+  }
+  if (current instanceof HTMLElement && next instanceof HTMLElement) {
+    if (current.style.cssText !== next.style.cssText) current.style.cssText = next.style.cssText;
+    current.onclick = next.onclick;
+  }
+  patchChildren(current, next);
+}
+
+/** A part of a page whose content is updated in place. */
+export function createRegion() {
+  const element = createGroup();
+  /** @param {Content[]} children */
+  const update = (...children) => patchChildren(element, createGroup(...children));
+  return { element, update };
+}
+
+/**
+ * A region that calls `render` now and then periodically, and says whether its content is current.
+ *
+ * @param {AbortSignal} signal ends the updates
+ * @param {() => Promise<Content[]>} render
+ * @param {{intervalMs?: number, isPaused?: () => boolean}} options
+ */
+export function createLiveRegion(signal, render, { intervalMs = POLL_INTERVAL_MS, isPaused = () => false } = {}) {
+  const [freshness, content] = [createRegion(), createRegion()];
+  /** @type {number | undefined} */
+  let updateTimeMs;
+  let timer = 0;
+  let runCount = 0;
+
+  /** @param {string} cause */
+  const describeStaleness = (cause) =>
+    updateTimeMs === undefined ? cause : `Not current: this is the state of ${formatTime(updateTimeMs)}. ${cause}`;
+
+  async function refresh() {
+    clearTimeout(timer);
+    const runNumber = ++runCount;
+    if (signal.aborted) return;
+    if (isPaused()) freshness.update(createAlert("open", describeStaleness("Updates are paused.")));
+    else if (!document.hidden || updateTimeMs === undefined) {
+      const startTimeMs = Date.now();
+      const result = await render().catch((error) => (error instanceof Error ? error : new Error(String(error))));
+      if (runNumber !== runCount || signal.aborted) return;
+      if (result instanceof Error) freshness.update(createAlert("invalid", describeStaleness(result.message)));
+      else if (!isPaused()) {
+        updateTimeMs = startTimeMs;
+        content.update(...result);
+        freshness.update(createElement("p", { className: "note freshness" }, `Updated ${formatTime(updateTimeMs)}`));
+      }
+    }
+    timer = window.setTimeout(refresh, intervalMs);
+  }
+
+  document.addEventListener("visibilitychange", () => document.hidden || refresh(), { signal });
+  freshness.update(createNote("Loading…"));
+  refresh();
+  return { element: createGroup(freshness.element, content.element), refresh };
+}
