@@ -113,7 +113,8 @@ export const fetchReceipt = (proposalId) => fetchBlob(`${getProposalPath(proposa
 export async function fetchEntries(parameters) {
   const page = await fetchJson("entries", {
     ...parameters,
-    before: parameters.before ?? NEWEST,
+    // A lookup by ID has no pages.
+    before: parameters.id_prefix ? undefined : (parameters.before ?? NEWEST),
     ...WITHOUT_TRANSITIONS,
   });
   return { ...page, entries: page.entries.reverse() };

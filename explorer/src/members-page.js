@@ -6,16 +6,18 @@ import { formatInteger, formatPercent } from "./format.js";
 import { createFilteredTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
 
-/** @typedef {{memberId: string, yes: number, no: number, abstain: number, absent: number}} Counts */
+/** @typedef {{memberId: string, yes: number, no: number, abstain: number, absent: number, dissent: number}} Counts */
 
-const PAGE_SIZE = 500;
+const PAGE_SIZE = 250;
 const POLL_INTERVAL_MS = 30_000;
-/** @type {Record<string, "yes" | "no" | "abstain" | "absent">} */
-const COUNT_BY_CHOICE = { y: "yes", n: "no", a: "abstain", "-": "absent" };
+/** @type {Record<string, "yes" | "no" | "abstain">} in the order that breaks a tie */
+const COUNT_BY_CHOICE = { n: "no", a: "abstain", y: "yes" };
+/** @type {Record<string, string>} */
+const DISSENT_BY_OUTCOME = { passed: "n", superseded: "n", rejected: "y" };
 
 /** @type {import("./main.js").Page} */
 export function createMembersPage(query, signal) {
-  let maxPageCount = 1;
+  let maxPageCount = 2;
   /** @param {Counts} counts */
   const getTotal = ({ yes, no, abstain, absent }) => yes + no + abstain + absent;
   const table = createFilteredTable(
@@ -27,6 +29,7 @@ export function createMembersPage(query, signal) {
       ["No", ({ no }) => no, "numeric"],
       ["Abstain", ({ abstain }) => abstain, "numeric"],
       ["Not voted", ({ absent }) => absent, "numeric"],
+      ["Against the outcome", ({ dissent }) => dissent, "numeric"],
     ]),
     ({ memberId }) => [memberId],
   );
@@ -44,7 +47,9 @@ export function createMembersPage(query, signal) {
     const scope = `${isComplete ? "all" : "the newest"} ${formatInteger(decisionCount)} decisions`;
     return [
       createControls(
-        createNote(`One ballot per node and decision, late ones too, over ${scope} of the period.`),
+        createNote(
+          `A member's choice is the one with the most weight among its nodes, late ballots too. Over ${scope} of the period.`,
+        ),
         !isComplete && moreButton,
       ),
     ];
@@ -59,6 +64,8 @@ export function createMembersPage(query, signal) {
 }
 
 /**
+ * Counts as `cirrane report` does.
+ *
  * @param {import("./api.js").Parameters} period
  * @param {number} maxPageCount
  */
@@ -72,12 +79,23 @@ async function countBallots(period, maxPageCount) {
     const page = await fetchEntries({ ...period, kind: "decision", ballots: "true", before, limit: PAGE_SIZE });
     for (const { entry, ballots } of page.entries) {
       const { nodes } = (await fetchEpoch(entry.epoch)).snapshot;
-      nodes.forEach(({ member_id: memberId }, index) => {
-        const counts = countsByMember.get(memberId) ?? { memberId, yes: 0, no: 0, abstain: 0, absent: 0 };
+      /** @type {Map<string, Record<string, number>>} */
+      const weightsByMember = new Map();
+      nodes.forEach(({ member_id: memberId, weight }, index) => {
         const counted = ballots?.counted[index] ?? "-";
-        counts[COUNT_BY_CHOICE[counted === "-" ? (ballots?.late[index] ?? "-") : counted]]++;
-        countsByMember.set(memberId, counts);
+        const weights = weightsByMember.get(memberId) ?? { y: 0, n: 0, a: 0, "-": 0 };
+        weights[counted === "-" ? (ballots?.late[index] ?? "-") : counted] += weight;
+        weightsByMember.set(memberId, weights);
       });
+      for (const [memberId, weights] of weightsByMember) {
+        const counts = countsByMember.get(memberId) ?? { memberId, yes: 0, no: 0, abstain: 0, absent: 0, dissent: 0 };
+        const choice = Object.keys(COUNT_BY_CHOICE).reduce((best, next) =>
+          weights[next] > weights[best] ? next : best,
+        );
+        counts[weights[choice] > 0 ? COUNT_BY_CHOICE[choice] : "absent"]++;
+        if (entry.kind === "decision" && weights[DISSENT_BY_OUTCOME[entry.outcome]] > 0) counts.dissent++;
+        countsByMember.set(memberId, counts);
+      }
       decisionCount++;
     }
     before = page.next_index;

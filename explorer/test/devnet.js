@@ -14,7 +14,7 @@ node-c,cedar,250,south
 node-d,cedar,187,south
 ${Array.from({ length: 13 }, (_, index) => `small-${index},elm,1,west`).join("\n")}
 `;
-const POLICY = `version: 1
+const POLICY = `version: 2
 rules:
   - { when: 'key.startsWith("manual/")', vote: manual }
   - { when: 'key.startsWith("reject/")', vote: no }
@@ -53,20 +53,27 @@ export async function startDevnet() {
   const nodes = JSON.parse(readFileSync(join(directory, "nodes.json"), "utf8"));
   const url = nodes[0].api_url;
 
+  /** @type {(...options: string[]) => Promise<{proposal_id: string}>} */
+  const propose = (...options) =>
+    runCirrane(
+      "propose",
+      `--node=${url}`,
+      `--genesis=${join(directory, "genesis.json")}`,
+      `--member-key=${join(directory, "members", "birch.key")}`,
+      ...options,
+    );
+
   return {
     url,
     /** @type {(type: string, key: string, value: string, ...options: string[]) => Promise<{proposal_id: string}>} */
     submitProposal: (type, key, value, ...options) =>
-      runCirrane(
-        "propose",
-        `--node=${url}`,
-        `--genesis=${join(directory, "genesis.json")}`,
-        `--member-key=${join(directory, "members", "birch.key")}`,
-        `--type=${type}`,
-        `--key=${key}`,
-        `--value=${value}`,
-        ...options,
-      ),
+      propose(`--type=${type}`, `--key=${key}`, `--value=${value}`, ...options),
+    /** @param {{type: string, key: string, value: unknown}[]} changes */
+    submitChanges(changes) {
+      const path = join(rootDirectory, "changes.json");
+      writeFileSync(path, JSON.stringify(changes));
+      return propose(`--file=${path}`, "--atomic");
+    },
     /**
      * @param {number} nodeIndex
      * @param {string} proposalId

@@ -137,11 +137,11 @@ test("shows a key's value, its coming value and a chart of its history", async (
 });
 
 test("fits a phone, and keeps numbers in order beside right-to-left text", async (context) => {
-  await devnet.submitProposal("dispatch_rule", `\u05d0\u05d1 10 20/${"long".repeat(40)}`, '{\n  "mw": 1\n}');
+  await devnet.submitProposal("dispatch_rule", `\u05d0\u05d1 10 20 ${"long".repeat(40)}`, '{\n  "mw": 1\n}');
   await page.setViewportSize({ width: 390, height: 800 });
   context.after(() => page.setViewportSize({ width: 1280, height: 800 }));
   await openPage("live");
-  const link = page.getByRole("link", { name: "10 20/long" });
+  const link = page.getByRole("link", { name: "10 20 long" });
   const [firstX, secondX] = await link.evaluate((element) =>
     [1, 4].map((offset) => {
       const range = new Range();
@@ -283,8 +283,43 @@ test("lists evidence, and downloads a proof that verifies", async () => {
 
 test("counts participation and dissent by member", async () => {
   await openPage("members");
-  assert.match(await findRow("alder").innerText(), /alder\s+100\.00%\s+9\s+1\s+0\s+0/);
-  assert.match(await findRow("elm").innerText(), /elm\s+90\.00%\s+117\s+13\s+0\s+13/);
+  assert.match(await findRow("alder").innerText(), /alder\s+100\.00%\s+9\s+1\s+0\s+0\s+0/);
+  assert.match(await findRow("elm").innerText(), /elm\s+90\.00%\s+8\s+1\s+0\s+1\s+0/);
+  // The heavier of cedar's nodes voted yes on manual/ramp, and the other no.
+  assert.match(await findRow("cedar").innerText(), /cedar\s+100\.00%\s+9\s+1\s+0\s+0\s+1/);
+});
+
+test("shows each change of an atomic proposal, and what it did to the next epoch", async () => {
+  const { proposal_id } = await devnet.submitChanges([
+    { type: "node_ban", key: "small-0", value: "signed twice" },
+    { type: "weight_change", key: "small-1", value: 2 },
+    { type: "membership_change", key: "small-2", value: { action: "update_node", node: { region: "east" } } },
+    { type: "charter_change", key: "dispatch_rule", value: { threshold_percent: 70 } },
+  ]);
+  await openPage("epochs");
+  for (const text of [
+    'small-0: banned for "signed twice"; its weight was 1',
+    "small-1: weight from 1 to 2",
+    "small-2: region from west to east",
+    "dispatch_rule: threshold from 67% to 70%",
+  ])
+    await waitForText(text);
+  await page.getByRole("link", { name: "4 changes, proposed by birch" }).click();
+  await waitForText(proposal_id);
+  await waitForText("80%: 832 of 1,040 to pass");
+  await findRow("charter_change").waitFor();
+});
+
+test("explains a malformed hash and another ledger's receipt, and removes a genesis file", async () => {
+  await openPage("verify");
+  await page.getByLabel("Genesis hash").fill("abc");
+  await waitForText("has 3 digits, and needs 64");
+  await page.getByLabel("Genesis hash").fill(ledgerId);
+  await page.getByLabel("Genesis file").setInputFiles(getVectorPath("genesis.json"));
+  await dropFile(readFileSync(getVectorPath("valid/receipt-unanimous.json"), "utf8"));
+  await waitForText("the genesis does not have the hash that you entered");
+  await page.getByRole("button", { name: "Remove genesis.json" }).click();
+  await waitForText(/^Invalid.*another ledger/);
 });
 
 test("shows a light node as missing without a reload", async () => {
