@@ -58,4 +58,4 @@ a scheduled key, and keys by prefix. All were within a factor of about ten of th
 
 A backup holds blocks and no index. A second implementation of receipts over one scan would be faster, but would repeat the rules for ballots,
 carried proposals and Merkle paths. `extract` executes the blocks into a scratch ledger without checking signatures, uses the node's own archive
-code, and verifies the proof before it writes it. The first run takes time and disk in proportion to the backup; `--cache-dir` makes later ones incremental.
+code, and verifies the proof before it writes it. The first run takes time and disk in proportion to the backup; `--cache-dir` makes later ones incremental. On the ledger of 20 million entries, the first run took minutes and the second about a second.

@@ -50,14 +50,13 @@ export function createValueBlock(value) {
 
 /** @param {Change[]} changes */
 export function createChangeTable(changes) {
-  return createTable(
-    changes,
-    [
-      ["Type", ({ type }) => type],
-      ["Key", createKeyLink, "wrapped"],
-      ["Value", ({ value }) => createValueBlock(value), "wrapped"],
-      ["Expected version", ({ expected_version }) => expected_version, "numeric"],
-    ],
-    ({ type, key }) => `${type} ${key}`,
-  );
+  /** @type {import("./table.js").Column<Change>[]} */
+  const columns = [
+    ["Type", ({ type }) => type],
+    ["Key", createKeyLink, "wrapped"],
+    ["Value", ({ value }) => createValueBlock(value), "wrapped"],
+  ];
+  if (changes.some(({ expected_version }) => expected_version !== undefined))
+    columns.push(["If version", ({ expected_version }) => expected_version, "numeric"]);
+  return createTable(changes, columns, ({ type, key }) => `${type} ${key}`);
 }

@@ -29,7 +29,7 @@ export function createMembersPage(query, signal) {
       ["No", ({ no }) => no, "numeric"],
       ["Abstain", ({ abstain }) => abstain, "numeric"],
       ["Not voted", ({ absent }) => absent, "numeric"],
-      ["Against the outcome", ({ dissent }) => dissent, "numeric"],
+      ["Dissent", ({ dissent }) => dissent, "numeric"],
     ]),
     ({ memberId }) => [memberId],
   );

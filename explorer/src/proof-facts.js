@@ -1,6 +1,7 @@
 import { createTallyChart } from "./bars.js";
 import { createBadge, createCode, createFields } from "./dom.js";
 import { createChangeTable } from "./changes.js";
+import { formatTime } from "./format.js";
 
 /** @typedef {ReturnType<typeof import("../../verifier-js/src/index.js").verifyProof>} Result */
 
@@ -14,12 +15,12 @@ export function describeProof(result) {
   if (result.kind === "receipt") {
     const fields = {
       Outcome: createBadge(result.outcome),
-      Decided: result.time,
+      Decided: formatTime(Date.parse(result.time)),
       Reason: result.reason,
       "Proposal ID": createCode(result.proposal_id),
       Member: result.member_id,
       Rationale: result.rationale,
-      Effective: result.effective,
+      Effective: result.effective && formatTime(Date.parse(result.effective)),
       "Ledger index": result.ledger_index,
       Epoch: result.epoch,
     };
