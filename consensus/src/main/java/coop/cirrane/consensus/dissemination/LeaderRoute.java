@@ -2,6 +2,7 @@ package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.BlockBody;
@@ -22,8 +23,6 @@ import java.util.stream.IntStream;
  */
 public final class LeaderRoute {
 
-  private static final long PROPOSAL_LINGER_MS = 20;
-
   /** A larger submission amortizes its own message. */
   private static final int MAX_RELAYED_PROPOSAL_COUNT = 2;
 
@@ -31,11 +30,6 @@ public final class LeaderRoute {
   private static final int MIN_BUSY_BATCH_SIZE = 16;
 
   private static final int MAX_BUFFERED_PROPOSAL_COUNT = 64;
-
-  /** A node uses a relay only while blocks keep coming through it. The relay serves for longer. */
-  private static final long RELAY_FRESHNESS_MS = 350;
-
-  private static final long RELAY_SERVICE_MS = 1_000;
 
   /** A node with this fraction of the total weight sends directly, since decisions wait for it. */
   private static final int DIRECT_WEIGHT_DIVISOR = 200;
@@ -72,14 +66,14 @@ public final class LeaderRoute {
   /** Returns the relay through which this node sends a new ballot set, if it should use one. */
   public OptionalInt findBallotRelay() {
     return !isDirectSender(context.selfIndex)
-            && context.getNowMs() - lastReceivedMs <= RELAY_FRESHNESS_MS
+            && context.getNowMs() - lastReceivedMs <= Tuning.RELAY_FRESHNESS_MS
         ? OptionalInt.of(lastRelayIndex)
         : OptionalInt.empty();
   }
 
   /** Notes that this node relayed a block to {@code targets}. */
   void onBlockRelayed(Digest blockHash, IntStream targets) {
-    if (context.getNowMs() - lastRelayedMs > RELAY_SERVICE_MS) {
+    if (context.getNowMs() - lastRelayedMs > Tuning.RELAY_SERVICE_MS) {
       servedNodes.clear();
     }
     if (!blockHash.equals(lastRelayedHash)) {
@@ -92,7 +86,8 @@ public final class LeaderRoute {
   }
 
   public boolean isRelayFor(int nodeIndex) {
-    return servedNodes.get(nodeIndex) && context.getNowMs() - lastRelayedMs <= RELAY_SERVICE_MS;
+    return servedNodes.get(nodeIndex)
+        && context.getNowMs() - lastRelayedMs <= Tuning.RELAY_SERVICE_MS;
   }
 
   /** Returns the number of nodes that answer a block through this relay. */
@@ -108,7 +103,7 @@ public final class LeaderRoute {
     boolean isUseful =
         isLeaderBusy
             && proposalCount <= MAX_RELAYED_PROPOSAL_COUNT
-            && context.getNowMs() - lastReceivedMs <= RELAY_FRESHNESS_MS;
+            && context.getNowMs() - lastReceivedMs <= Tuning.RELAY_FRESHNESS_MS;
     return isUseful ? OptionalInt.of(lastRelayIndex) : OptionalInt.empty();
   }
 
@@ -119,7 +114,7 @@ public final class LeaderRoute {
   public void onProposals(int senderIndex, List<SignedProposal> proposals) {
     if (proposals.isEmpty()
         || proposals.size() > MAX_RELAYED_PROPOSAL_COUNT
-        || context.getNowMs() - lastRelayedMs > RELAY_SERVICE_MS
+        || context.getNowMs() - lastRelayedMs > Tuning.RELAY_SERVICE_MS
         || bufferedProposals.size() >= MAX_BUFFERED_PROPOSAL_COUNT) {
       return;
     }
@@ -130,7 +125,7 @@ public final class LeaderRoute {
     }
     if (bufferedProposals.isEmpty()) {
       context.runLater(
-          PROPOSAL_LINGER_MS,
+          Tuning.RELAY_LINGER_MS,
           () -> {
             context.send(
                 getTargets.get().streamLeadersAfter(-1, context.schedule),

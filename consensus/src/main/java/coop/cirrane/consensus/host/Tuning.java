@@ -203,7 +203,21 @@ public final class Tuning {
    */
   public static final long MAX_COMPARISON_PAUSE_MS = 1_000;
 
+  // Inputs on their way through a relay.
+
+  /** A relay sends the leader one message for the proposals that it receives within this time. */
+  public static final long RELAY_LINGER_MS = 20;
+
+  /** A node uses a relay only for this long after a block has come through it. */
+  public static final long RELAY_FRESHNESS_MS = 350;
+
+  /** A relay passes on proposals for this long after it has relayed a block. */
+  public static final long RELAY_SERVICE_MS = 1_000;
+
   static {
+    checkState(
+        RELAY_SERVICE_MS > 2 * RELAY_FRESHNESS_MS,
+        "a relay must serve for longer than nodes use it");
     checkState(
         MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest view must allow several requests");
     checkState(SYNC_EPOCH_HINT_DELAY_MS > TICK_INTERVAL_MS, "ticks start the catch-up");
