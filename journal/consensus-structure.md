@@ -57,6 +57,15 @@ Each has a unit test in `VotingRulesTest` and a scenario in `SigningGuardTest`. 
 The last guard is redundant today: ballots are cast only for batches of the tip state, and the tip never lies in a later
 window. It stays, because the rejoin rule depends on it and the choice of the tip is a matter of speed.
 
+## Logic that existed more than once
+
+The API's queue and the leader's pool now share `FairQueue`, and the leader schedule and the load generator share
+`WeightedSampler`. The generator's distribution is the same, but a seed draws other members and keys than before. The node's
+own backlog in `PendingProposals` is not such a queue: it is indexed by deadline and by send time, and members take no turns in it.
+
+The leader's queue first used a set of signed proposals. That would have let a sender queue one proposal under thousands of
+signatures, all in one hash bucket, so its items compare by proposal ID.
+
 ## Log framing
 
 The block log, the ledger's segments and the signing journal each frame records with a CRC-32C, in three layouts that
