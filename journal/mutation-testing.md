@@ -24,9 +24,9 @@ survivor behind a new kill. The list therefore names the file, the mutator and t
 
 | Code | Mutants | Survived the existing tests | Survive now |
 | --- | --- | --- | --- |
-| Receipt verifier, heads, certificates, statements | 270 | 105 | CORE |
-| Tally, outcomes and the admission of ballots | 347 | 77 | LEDGER |
-| `safety` and `signing`, after the rules had their first unit tests | 527 | 40 | CONSENSUS |
+| Receipt verifier, heads, certificates, statements | 270 | 105 | 6 |
+| Tally, outcomes and the admission of ballots | 347 | 77 | 23 |
+| `safety` and `signing`, after the rules had their first unit tests | 527 | 40 | 1 |
 
 No survivor showed a wrong result in the code. These showed that a wrong edit would have passed the module's tests:
 

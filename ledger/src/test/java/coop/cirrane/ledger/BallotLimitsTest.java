@@ -20,6 +20,8 @@ import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.tally.SignerBudgets;
+import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.tally.TallyRows;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -232,6 +234,12 @@ class BallotLimitsTest {
     assertEquals(
         "yn", block.state().findBatch(batch).orElseThrow().getRecordedChoices(0).toString());
     assertEquals("{1}", block.addedBallots().getFirst().positions().toString());
+    Tally secondRow = new Tally(block.epoch().snapshot(), 2);
+    TallyRows.applyRow(
+        secondRow,
+        StateTable.openActive(chain.store()).getState(StateKeys.forBallotRecords(1, 1)),
+        false);
+    assertEquals("-n", secondRow.getChoices(0).toString());
   }
 
   @Test
