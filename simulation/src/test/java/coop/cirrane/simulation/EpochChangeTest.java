@@ -72,6 +72,28 @@ class EpochChangeTest extends ClusterTest {
   }
 
   @Test
+  void aCarriedBacklogDelaysNoNewProposal() {
+    deferringIndexes.addAll(List.of(0, 1, 2));
+    start(createOptions(1, 7).setVotePattern(this::decide));
+    for (int step = 0; step < 400; step++) {
+      for (int count = 0; count < 5; count++) {
+        submitProposal();
+      }
+      cluster.advanceTime(Duration.ofMillis(30));
+    }
+    advanceSeconds(2);
+    assertEquals(2_000, cluster.getInvariants().countOpenProposals());
+
+    client.submitWeightChange(cluster.getNode(3), 11, LIFETIME);
+    for (int count = 0; count < 20; count++) {
+      SignedProposal proposal = client.submit(ProposalType.TARIFF_PARAMETER, LIFETIME);
+      assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(1)));
+    }
+    assertEquals(1, getEpoch().number());
+    assertEquals(2_000, cluster.getInvariants().countOpenProposals());
+  }
+
+  @Test
   void aBannedNodesBallotStopsCounting() {
     deferringIndexes.addAll(List.of(2, 3, 4, 5));
     start(new ClusterOptions(1, List.of(30, 20, 20, 10, 10, 10)).setVotePattern(this::decide));
