@@ -104,8 +104,4 @@ public interface LedgerState {
 
   /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
   boolean hasDueExpiry(long timestampMs);
-
-  default boolean advancesExpiry(int leaderIndex, long timestampMs) {
-    return hasDueExpiry(timestampMs);
-  }
 }

@@ -75,8 +75,8 @@ class EpochChangeTest extends ClusterTest {
   void aCarriedBacklogDelaysNoNewProposal() {
     deferringIndexes.addAll(List.of(0, 1, 2));
     start(createOptions(1, 7).setVotePattern(this::decide));
-    for (int step = 0; step < 400; step++) {
-      for (int count = 0; count < 5; count++) {
+    for (int step = 0; step < 200; step++) {
+      for (int count = 0; count < 10; count++) {
         submitProposal();
       }
       cluster.advanceTime(Duration.ofMillis(30));
