@@ -54,6 +54,9 @@ public final class BallotPool {
    */
   private static final int MAX_SET_BYTES_PER_BLOCK = 384 << 10;
 
+  /** Proposals, votes and messages wait while the leader executes sets. */
+  private static final long MAX_SET_TIME_MS_PER_BLOCK = 40;
+
   private static final int MAX_LATE_RECORDS_PER_BLOCK = 4;
 
   /** From this size on, an aggregate is smaller than its sets, although it is slower to check. */
@@ -344,7 +347,8 @@ public final class BallotPool {
     int[] openBallotCounts = new int[context.getNodeCount()];
     int byteCount = 0;
     for (List<PooledSet> chunk : Lists.partition(dueSets, VERIFICATION_CHUNK_SIZE)) {
-      if (byteCount >= MAX_SET_BYTES_PER_BLOCK) {
+      if (byteCount >= MAX_SET_BYTES_PER_BLOCK
+          || (byteCount > 0 && context.getNowMs() - nowMs >= MAX_SET_TIME_MS_PER_BLOCK)) {
         break;
       }
       chunk.stream().filter(pooled -> !pooled.addsBallots(tip, false)).forEach(this::removeSet);

@@ -1,10 +1,12 @@
 package coop.cirrane.consensus.ballot;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,10 +59,7 @@ public final class BallotRelay {
         return;
       }
       byteCountsBySender[senderIndex] += shared.estimateByteCount();
-      if (!shared.set().verify(context.replica.scheme(), context.epoch)) {
-        context.ignoreNode(senderIndex, "invalid signature on a ballot set");
-        return;
-      }
+
       addSet(senderIndex, shared);
     }
   }
@@ -84,12 +83,30 @@ public final class BallotRelay {
   }
 
   private void flushSets() {
-    context.send(
-        getTargets.get().streamLeadersAfter(-1, context.schedule),
-        new Message.Ballots(context.getEpochNumber(), false, List.copyOf(bufferedSets)));
+    if (!BallotSet.verifyAll(
+        context.replica.scheme(), context.epoch, Lists.transform(bufferedSets, SharedSet::set))) {
+      bufferedSets.removeIf(shared -> !verifySet(shared.set()));
+    }
+    if (!bufferedSets.isEmpty()) {
+      context.send(
+          getTargets.get().streamLeadersAfter(-1, context.schedule),
+          new Message.Ballots(context.getEpochNumber(), false, List.copyOf(bufferedSets)));
+    }
     bufferedSets.clear();
     bufferedSenders.clear();
     flushCount++;
+  }
+
+  /** Ignores the signer of an invalid set, which is also its sender. */
+  private boolean verifySet(BallotSet set) {
+    if (context.isIgnored(set.signerIndex())) {
+      return false;
+    }
+    boolean isValid = set.verify(context.replica.scheme(), context.epoch);
+    if (!isValid) {
+      context.ignoreNode(set.signerIndex(), "invalid signature on a ballot set");
+    }
+    return isValid;
   }
 
   public void runMaintenance() {

@@ -72,6 +72,10 @@ final class SetSender {
     return wholeShare;
   }
 
+  int countUnrecordedSets() {
+    return sets.size();
+  }
+
   int getTokenIntervalMs() {
     return BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex);
   }

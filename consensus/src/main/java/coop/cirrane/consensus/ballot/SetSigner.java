@@ -29,10 +29,11 @@ final class SetSigner {
   /** Choices that arrive one by one are worth a short wait, even if they aggregate. */
   private static final double MIN_DEFERRED_PACE_SHARE = 0.25;
 
-  /**
-   * Tokens would let a node of a small cluster sign, and sync its journal, several times per block.
-   */
-  private static final long MIN_DEFERRED_INTERVAL_MS = 60;
+  /** Tokens would let a node of a small cluster sign several sets per block. */
+  private static final long MIN_INTERVAL_MS = 60;
+
+  /** A slow leader gets fewer and larger sets, which cost it less for the same ballots. */
+  private static final long INTERVAL_MS_PER_UNRECORDED_SET = 25;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -122,13 +123,17 @@ final class SetSigner {
 
   /** Returns whether enough other nodes are likely to sign the same sheets. */
   private boolean isAggregatable() {
-    return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
+    return usesShares()
         && unsignedBatches.size() <= SharedSet.MAX_SHARE_COUNT
         && unsignedBatches.stream()
             .allMatch(
                 own ->
                     own.signed.countBallots() == 0
                         || own.header.batchSize() <= BallotTuning.MAX_SMALL_BATCH_SIZE);
+  }
+
+  private boolean usesShares() {
+    return context.getNodeCount() >= context.replica.config().minBallotGroupSize();
   }
 
   private long getIntervalMs(boolean hasShares) {
@@ -140,12 +145,16 @@ final class SetSigner {
     if (hasShares) {
       share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
     }
-    return Math.max(
-        isDeferred ? MIN_DEFERRED_INTERVAL_MS : 0,
-        (long)
-            (share
-                * (isDeferred ? BallotTuning.DEFERRED_PACE_FACTOR : 1)
-                * sender.getTokenIntervalMs()));
+    long minIntervalMs =
+        Math.max(MIN_INTERVAL_MS, INTERVAL_MS_PER_UNRECORDED_SET * sender.countUnrecordedSets());
+    int tokenIntervalMs = sender.getTokenIntervalMs();
+    if (isDeferred) {
+      return Math.max(
+          minIntervalMs, (long) (share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs));
+    }
+    return usesShares()
+        ? (long) (share * Math.max(minIntervalMs, tokenIntervalMs))
+        : tokenIntervalMs;
   }
 
   private void signSet(boolean hasShares) {
