@@ -1,5 +1,7 @@
 # Ballot certificates
 
+Under rules version 2, [ballot sets](ballot-sets.md) replace the single sheets described here. Aggregates are unchanged.
+
 ## Problem
 
 Every node must check 600 sheets per batch, whether they are identical or all different.
