@@ -111,7 +111,9 @@ record ChainCheck(History history, FinalLedger ledger, Violations violations) {
       case Answer.CurrentValue(String type, String key, long index, String value) ->
           index < 0
               || (ledger.getNextWriteIndex(type, key, index - 1) == index
-                  && requireNonNull(ledger.getItem(index).proposal()).value().equals(value));
+                  && requireNonNull(ledger.getItem(index).proposal()).changes().stream()
+                      .anyMatch(
+                          change -> change.matches(type, key) && change.value().equals(value)));
       case Answer.CurrentEpoch(long number, Digest hash) ->
           ledger
               .findEpoch(number)

@@ -7,6 +7,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.faults.history.Event;
@@ -69,9 +70,11 @@ final class FinalLedger {
           decision.proposalId());
       Proposal proposal = item.proposal();
       if (decision.outcome() == Outcome.PASSED && proposal != null) {
-        writeIndexes
-            .computeIfAbsent(new TypedKey(proposal.type(), proposal.key()), _ -> new TreeSet<>())
-            .add(index);
+        for (KeyChange change : proposal.changes()) {
+          writeIndexes
+              .computeIfAbsent(new TypedKey(change.type(), change.key()), _ -> new TreeSet<>())
+              .add(index);
+        }
       }
     }
   }

@@ -12,11 +12,13 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.testbed.votes.VotePattern;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   private void checkEpochs() {
     long epochNumber = 0;
     Map<String, Integer> weights = getWeights(ledger.genesis.snapshot());
+    Map<String, Integer> thresholds = getThresholds(ledger.epochs.getFirst());
     for (Event.FinalEntry item : ledger.items) {
       Entry entry = item.entry();
       violations.check(
@@ -67,9 +70,10 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
       if (entry.content() instanceof Entry.Decision decision
           && decision.outcome() == Outcome.PASSED
           && item.proposal() != null) {
-        applyDecision(item.proposal(), weights);
+        item.proposal().changes().forEach(change -> applyChange(change, weights, thresholds));
       } else if (entry.content() instanceof Entry.EpochChange(Digest nextHash)) {
         epochNumber++;
+        checkThresholds(epochNumber, thresholds);
         violations.check(
             ledger
                 .findEpoch(epochNumber)
@@ -88,21 +92,53 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
         "the last epoch's weights are not those that the decisions give");
   }
 
+  private void checkThresholds(long epochNumber, Map<String, Integer> thresholds) {
+    ledger
+        .findEpoch(epochNumber)
+        .ifPresent(
+            epoch -> {
+              if (!epoch.isVersion1()) {
+                // The upgrade to rules version 2 adds this type.
+                thresholds.putIfAbsent(
+                    ProposalType.CHARTER_CHANGE, Collections.max(thresholds.values()));
+              }
+              violations.check(
+                  getThresholds(epoch).equals(thresholds),
+                  Promise.WEIGHTS_BY_DECISION,
+                  "the thresholds of epoch %s are not those that the decisions give",
+                  epochNumber);
+            });
+  }
+
+  private static Map<String, Integer> getThresholds(Epoch epoch) {
+    return new HashMap<>(
+        epoch.types().stream()
+            .collect(Collectors.toMap(ProposalType::name, ProposalType::thresholdPercent)));
+  }
+
   private static Map<String, Integer> getWeights(Snapshot snapshot) {
     return new HashMap<>(
         snapshot.nodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::weight)));
   }
 
-  private static void applyDecision(Proposal proposal, Map<String, Integer> weights) {
-    switch (proposal.type()) {
+  private static void applyChange(
+      KeyChange change, Map<String, Integer> weights, Map<String, Integer> thresholds) {
+    switch (change.type()) {
       case ProposalType.WEIGHT_CHANGE ->
-          weights.put(proposal.key(), Json.parse(proposal.value(), Integer.class));
-      case ProposalType.NODE_BAN -> weights.remove(proposal.key());
+          weights.put(change.key(), Json.parse(change.value(), Integer.class));
+      case ProposalType.CHARTER_CHANGE -> {
+        JsonNode percent = Json.parse(change.value(), JsonNode.class).path("threshold_percent");
+        if (percent.isInt()) {
+          thresholds.put(change.key(), percent.intValue());
+          thresholds.put(ProposalType.CHARTER_CHANGE, Collections.max(thresholds.values()));
+        }
+      }
+      case ProposalType.NODE_BAN -> weights.remove(change.key());
       case ProposalType.MEMBERSHIP_CHANGE -> {
-        JsonNode value = Json.parse(proposal.value(), JsonNode.class);
+        JsonNode value = Json.parse(change.value(), JsonNode.class);
         switch (value.path("action").asText()) {
-          case "add_node" -> weights.put(proposal.key(), value.at("/node/weight").intValue());
-          case "remove_node" -> weights.remove(proposal.key());
+          case "add_node" -> weights.put(change.key(), value.at("/node/weight").intValue());
+          case "remove_node" -> weights.remove(change.key());
           default -> {}
         }
       }
@@ -119,7 +155,13 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
       return;
     }
     long totalWeight = epoch.get().snapshot().totalWeight();
-    long scaledThreshold = totalWeight * epoch.get().getStrictestType(proposal).thresholdPercent();
+    long scaledThreshold =
+        totalWeight
+            * proposal.changes().stream()
+                .mapToInt(
+                    change -> epoch.get().findType(change.type()).orElseThrow().thresholdPercent())
+                .max()
+                .orElseThrow();
     boolean isJustified =
         switch (decision.outcome()) {
           case PASSED, SUPERSEDED -> 100 * decision.yesWeight() >= scaledThreshold;
@@ -150,7 +192,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
         || snapshot == null) {
       return;
     }
-    VotePattern pattern = VotePattern.fromKey(item.proposal().key());
+    VotePattern pattern = VotePattern.fromKey(item.proposal().changes().getFirst().key());
     long yesWeight = 0;
     long noWeight = 0;
     for (int index = 0;

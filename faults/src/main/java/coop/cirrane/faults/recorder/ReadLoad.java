@@ -3,7 +3,7 @@ package coop.cirrane.faults.recorder;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.testbed.devnet.DevnetNode;
@@ -114,18 +114,18 @@ final class ReadLoad {
       return;
     }
     RandomGenerator random = ThreadLocalRandom.current();
-    Proposal proposal = receipt.proposal().proposal();
+    KeyChange change = receipt.proposal().proposal().changes().getLast();
     long size = receipt.head().header().ledgerSize();
     switch (random.nextInt(13)) {
       case 0 -> reader.readReceipt(node, receipt.proposalId());
-      case 1 -> reader.readValue(node, proposal.type(), proposal.key());
+      case 1 -> reader.readValue(node, change.type(), change.key());
       case 2 -> reader.readEpoch(node);
       case 3 -> reader.readInclusion(node, random.nextLong(size), size);
       case 4 -> reader.readPage(node, size - 1, PAGE_SIZE, _ -> {});
       case 5 -> reader.readPage(node, random.nextLong(size), PAGE_SIZE, _ -> {});
       case 6 -> reader.readReceipt(node, drawSampledId());
       case 7 -> reader.readTally(node, receipt.proposalId());
-      case 8 -> reader.readOpenProposals(node, proposal.type(), proposal.key());
+      case 8 -> reader.readOpenProposals(node, change.type(), change.key());
       case 9 -> reader.readConsistency(node, 1 + random.nextLong(size), size);
       default -> reader.readHead(node);
     }

@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -118,11 +119,22 @@ public final class Recorder implements AutoCloseable {
                 patternDraw == 0
                     ? VotePattern.REJECT
                     : patternDraw < 3 ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS;
-            submitter.submitProposal(
-                submitter.signProposal(
+            List<KeyChange> changes = new ArrayList<>();
+            changes.add(
+                new KeyChange(
                     type.name(),
                     pattern.getKeyPrefix() + Submitter.drawSkewed(KEY_COUNT, source),
-                    Long.toString(source.nextLong()),
+                    Long.toString(source.nextLong())));
+            if (patternDraw == 3 && !getLatestEpoch().isVersion1()) {
+              changes.add(
+                  new KeyChange(
+                      ProposalType.DISPATCH_RULE,
+                      "second/" + Submitter.drawSkewed(KEY_COUNT, source),
+                      Long.toString(source.nextLong())));
+            }
+            submitter.submitProposal(
+                submitter.signProposal(
+                    changes,
                     pattern == VotePattern.INDEPENDENT ? CONTESTED_DEADLINE : Submitter.DEADLINE,
                     source));
           }
@@ -148,7 +160,10 @@ public final class Recorder implements AutoCloseable {
         });
   }
 
-  /** Sets a random node's weight to within 10% of its genesis weight, about once per interval. */
+  /**
+   * Sets a random node's weight to within 10% of its genesis weight, about once per interval. Half
+   * of these proposals also change another weight, or a threshold.
+   */
   public void startWeightChanges(Duration meanInterval) {
     RandomGenerator source = random.split();
 
@@ -156,19 +171,32 @@ public final class Recorder implements AutoCloseable {
         () -> {
           while (true) {
             Thread.sleep((long) (meanInterval.toMillis() * source.nextDouble(0.5, 1.5)));
-            submitWeightChange(source);
+            submitter.submitProposal(
+                submitter.signProposal(drawSnapshotChanges(source), Submitter.DEADLINE, source));
           }
         });
   }
 
-  private void submitWeightChange(RandomGenerator source) {
+  private List<KeyChange> drawSnapshotChanges(RandomGenerator source) {
+    KeyChange first = drawWeightChange(source);
+    KeyChange second =
+        source.nextBoolean()
+            ? drawWeightChange(source)
+            : new KeyChange(
+                ProposalType.CHARTER_CHANGE,
+                ProposalType.TARIFF_PARAMETER,
+                "{\"threshold_percent\":%d}".formatted(source.nextInt(70, 81)));
+    return source.nextBoolean() || getLatestEpoch().isVersion1() || first.key().equals(second.key())
+        ? List.of(first)
+        : List.of(first, second);
+  }
+
+  private KeyChange drawWeightChange(RandomGenerator source) {
     Snapshot snapshot = context.getVerifier().genesis().snapshot();
     NodeInfo node = snapshot.getNode(source.nextInt(snapshot.nodeCount()));
     int weight =
         Math.clamp(Math.round(node.weight() * source.nextDouble(0.9, 1.1)), 1, Limits.MAX_WEIGHT);
-    submitter.submitProposal(
-        submitter.signProposal(
-            ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(weight), source));
+    return new KeyChange(ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(weight));
   }
 
   /**
@@ -177,7 +205,8 @@ public final class Recorder implements AutoCloseable {
    * deadlines.
    */
   public void reopenProposals() {
-    submitWeightChange(random);
+    submitter.submitProposal(
+        submitter.signProposal(List.of(drawWeightChange(random)), Submitter.DEADLINE, random));
   }
 
   /** Connects to the network with the keys of {@code nodeId}, whose own process must not run. */

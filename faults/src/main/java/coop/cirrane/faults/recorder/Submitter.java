@@ -11,6 +11,7 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -28,6 +29,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -90,17 +92,20 @@ public final class Submitter implements AutoCloseable {
   /** Returns a proposal of a random member. A few members are far busier than the rest. */
   SignedProposal signProposal(
       String type, String key, String value, Duration deadline, RandomGenerator random) {
+    return signProposal(List.of(new KeyChange(type, key, value)), deadline, random);
+  }
+
+  SignedProposal signProposal(List<KeyChange> changes, Duration deadline, RandomGenerator random) {
     MemberKey member = keys.get(drawSkewed(keys.size(), random));
     return SignedProposal.sign(
         ledgerId,
         new Proposal(
             member.memberId(),
             member.toMemberInfo().key(),
-            type,
-            key,
-            value,
+            changes,
+            changes.size() == 1 ? "" : "These changes belong together.",
+            OptionalLong.empty(),
             System.currentTimeMillis() + deadline.toMillis(),
-            Proposal.ANY_VERSION,
             random.nextLong(Limits.MAX_JSON_INTEGER)),
         member.toPrivateKey());
   }
@@ -114,7 +119,9 @@ public final class Submitter implements AutoCloseable {
   public CompletableFuture<VerifiedReceipt> submitProposal(SignedProposal signed) {
     Proposal proposal = signed.proposal();
     long startNs = history.getTimeNs();
-    history.append(new Event.Submission(startNs, signed.id(), proposal.type(), proposal.key()));
+    history.append(
+        new Event.Submission(
+            startNs, signed.id(), proposal.firstType(), proposal.changes().getFirst().key()));
     pendingIds.add(signed.id());
     return requireNonNull(clientsByMemberId.get(proposal.memberId()))
         .propose(signed, DEADLINE)

@@ -42,7 +42,7 @@ final class AvailabilityScenarios {
         .addListener(
             (submitTimeNs, receipt) -> {
               if (submitTimeNs > startNs && receipt.outcome() == Outcome.PASSED) {
-                passedTypes.add(receipt.proposal().proposal().type());
+                passedTypes.add(receipt.proposal().proposal().firstType());
               }
             });
     for (long index = 0; index < HEAVY_PAUSE.dividedBy(PROGRESS_INTERVAL); index++) {

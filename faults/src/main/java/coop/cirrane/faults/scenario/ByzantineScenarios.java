@@ -76,7 +76,7 @@ final class ByzantineScenarios {
         .addListener(
             (submitTimeNs, receipt) -> {
               if (submitTimeNs > startNs
-                  && VotePattern.fromKey(receipt.proposal().proposal().key())
+                  && VotePattern.fromKey(receipt.proposal().proposal().changes().getFirst().key())
                       == VotePattern.UNANIMOUS) {
                 maxLatencyNs.accumulateAndGet(run.history.getTimeNs() - submitTimeNs, Math::max);
               }
