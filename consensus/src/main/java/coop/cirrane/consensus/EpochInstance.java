@@ -151,7 +151,7 @@ final class EpochInstance {
     queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions);
     escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
-    heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
+    heartbeats = new Heartbeats(context, certificates, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
             context,
@@ -387,7 +387,6 @@ final class EpochInstance {
     inputMonitor.update();
     monitor.nullifyIfDue();
 
-    mempool.proposals.verifyNextChunk();
     proposer.propose();
   }
 
@@ -448,6 +447,7 @@ final class EpochInstance {
 
   void tick() {
     monitor.tick();
+    availability.tick();
     heartbeats.sendIfDue();
     gossip.tick();
     outbox.tick();

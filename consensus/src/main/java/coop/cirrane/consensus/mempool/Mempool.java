@@ -49,7 +49,7 @@ public final class Mempool {
     this.context = context;
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
-    proposals = new ProposalPool(context, tree, onWork);
+    proposals = new ProposalPool(context, onWork);
     rejoinLimiter = new RejoinLimiter(context, tree);
     escalatedInputs = new EscalatedInputs(context, rejoinLimiter);
   }

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
   private static final int MAX_OTHER_ITEM_COUNT = 4_096;
 
+  private static final int MIN_BUSY_BATCH_SIZE = 16;
+  private static final int BUSY_LINGER_FACTOR = 4;
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
   private record Accepted<T>(T item, long acceptedMs) {}
@@ -54,6 +56,7 @@ public final class Outbox {
   private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable SubmissionRouter router;
   private boolean isSendScheduled;
+  private long lingerMs = Tuning.SUBMISSION_LINGER_MS;
   private long lastSendMs = ReplicaContext.NEVER_MS;
 
   public Outbox(ReplicaContext replica) {
@@ -128,6 +131,10 @@ public final class Outbox {
 
   public void onCommitted(ExecutedBlock block) {
     BlockBody body = block.block().getBody();
+    // Each message costs a busy leader as much as several proposals.
+    lingerMs =
+        Tuning.SUBMISSION_LINGER_MS
+            * (body.proposals().size() >= MIN_BUSY_BATCH_SIZE ? BUSY_LINGER_FACTOR : 1);
     if (proposals.size() > 0) {
       body.proposals().forEach(proposals::onOpened);
       proposals.listDeadlinesBefore(block.state().timestampMs()).forEach(this::dropIfRefused);
@@ -281,7 +288,7 @@ public final class Outbox {
     if (!isSendScheduled && proposals.hasWaiting()) {
       isSendScheduled = true;
       // The first proposal after a pause leaves at once, and those that follow it share a message.
-      long delayMs = lastSendMs + Tuning.SUBMISSION_LINGER_MS - replica.getNowMs();
+      long delayMs = lastSendMs + lingerMs - replica.getNowMs();
       replica.host().schedule(Math.max(0, delayMs), this::sendNewProposals);
     }
   }

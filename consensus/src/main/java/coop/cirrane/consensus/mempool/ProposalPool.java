@@ -1,12 +1,8 @@
 package coop.cirrane.consensus.mempool;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
+import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.pacing.LeaderTargets;
-import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.BlockBuilder;
@@ -18,50 +14,66 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The proposals that wait for this node's blocks. Members take turns at the signature check and in
- * each block, so one that floods delays only its own proposals. A dropped proposal is resent by the
- * node that accepted it. See journal/fair-admission.md.
+ * The proposals that wait for this node's blocks. Members take turns in each block, so one that
+ * floods delays only its own proposals. A dropped proposal is resent by the node that accepted it.
+ * See journal/fair-admission.md.
  */
 public final class ProposalPool {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
-  private static final int VERIFICATION_CHUNK_SIZE = 256;
 
-  /** A result waits for the replica thread, so the worker needs another chunk meanwhile. */
-  private static final int MAX_PENDING_CHUNK_COUNT = 3;
+  /** Leaves the other half of a body to ballots. */
+  private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
+
+  /** A proposal whose signature is unchecked, so its member is only the sender's claim. */
+  private record Received(int senderIndex, SignedProposal proposal) {
+    /** Ignores the signature, so that a sender cannot queue one proposal under many. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Received received
+          && senderIndex == received.senderIndex
+          && proposal.id().equals(received.proposal.id());
+    }
+
+    @Override
+    public int hashCode() {
+      return proposal.id().hashCode();
+    }
+  }
 
   private final EpochContext context;
-  private final BlockTree tree;
+
   private final Runnable onWork;
-  private final Map<String, MemberQueue> queuesByMember = new HashMap<>();
-  private final SequencedSet<MemberQueue> verificationTurns = new LinkedHashSet<>();
-  private final SequencedSet<MemberQueue> blockTurns = new LinkedHashSet<>();
+
+  /**
+   * In the order of the members' turns. The nodes that sent one member's proposals take turns too.
+   */
+  private final SequencedMap<String, FairQueue<Integer, Received>> queuesByMember =
+      new LinkedHashMap<>();
+
   private final long[] receivedByteCounts;
 
   /** By sender, the latest deadline among its proposals that were late on arrival. */
   private final long[] lateDeadlinesMs;
 
   private long receivedByteCount;
-  private long verifiedByteCount;
-  private int pendingChunkCount;
 
-  /** Counts the calls of {@link #clear}, after which a worker's result is void. */
-  private int generation;
-
-  public ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
+  public ProposalPool(EpochContext context, Runnable onWork) {
     this.context = context;
-    this.tree = tree;
+
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
     lateDeadlinesMs = new long[context.getNodeCount()];
   }
 
   public boolean hasProposals() {
-    return !blockTurns.isEmpty();
+    return !queuesByMember.isEmpty();
   }
 
   void addProposals(int senderIndex, List<SignedProposal> proposals) {
@@ -81,55 +93,77 @@ public final class ProposalPool {
           receivedByteCount < MAX_QUEUED_BYTES && senderByteCount < MAX_QUEUED_BYTES / 4;
       if ((isWithinShare || hasSpace)
           && context.epoch.snapshot().findMember(memberId).isPresent()) {
-        MemberQueue queue = queuesByMember.computeIfAbsent(memberId, _ -> new MemberQueue());
-        if (queue.addReceived(senderIndex, signed)) {
-          addReceivedBytes(senderIndex, estimateByteCount(signed));
-          verificationTurns.add(queue);
-        }
+        enqueue(new Received(senderIndex, signed));
       }
     }
-    verifyNextChunk();
+    if (hasProposals()) {
+      onWork.run();
+    }
+  }
+
+  private void enqueue(Received received) {
+    if (queuesByMember
+        .computeIfAbsent(
+            received.proposal().proposal().memberId(), _ -> new FairQueue<>(LinkedHashSet::new))
+        .add(received.senderIndex(), received)) {
+      addReceivedBytes(received.senderIndex(), estimateByteCount(received.proposal()));
+    }
   }
 
   /**
    * Moves proposals into a block, and returns whether they need it: it opens one, or its time makes
-   * the refusal of a late one final.
+   * the refusal of a late one final. It checks their signatures here, as one list, since a worker's
+   * result would wait behind the leader's other work.
    */
   public boolean takeProposals(BlockBuilder builder, LedgerState parent, long timestampMs) {
-    Map<MemberQueue, Integer> countsByMember = new HashMap<>();
-    List<MemberQueue> servedQueues = new ArrayList<>();
-    int count = 0;
-    long byteCount = 0;
+    if (builder.isBatchFull()) {
+      return false;
+    }
+    List<Received> selected = selectProposals(parent);
+    ignoreInvalidSenders(selected);
     boolean needsBlock = false;
-    while (!blockTurns.isEmpty()
-        && !builder.isBatchFull()
-        && count < Tuning.MAX_BLOCK_PROPOSAL_COUNT) {
-      MemberQueue queue = blockTurns.removeFirst();
-      int share = countsByMember.getOrDefault(queue, 0);
-      if (share >= Math.max(Tuning.MEMBER_PROPOSALS_PER_BLOCK, (count - share) / 2)) {
-        servedQueues.add(queue);
-        continue;
-      }
-      SignedProposal signed = queue.removeVerified();
-      byteCount += estimateByteCount(signed);
-      if (builder.addProposal(signed)) {
-        count++;
-        countsByMember.put(queue, share + computeShareCost(signed));
-        needsBlock = true;
-      } else {
-        needsBlock |= isNewlyLate(signed, parent, timestampMs);
-      }
-      if (queue.hasVerified()) {
-        blockTurns.add(queue);
-      }
-      if (queue.needsVerification()) {
-        verificationTurns.add(queue);
+    for (Received received : selected) {
+      SignedProposal signed = received.proposal();
+      if (builder.isBatchFull()) {
+        enqueue(received);
+      } else if (!context.isIgnored(received.senderIndex())) {
+        needsBlock |= builder.addProposal(signed) || isNewlyLate(signed, parent, timestampMs);
       }
     }
-    blockTurns.addAll(servedQueues);
-    verifiedByteCount -= byteCount;
-    verifyNextChunk();
     return needsBlock;
+  }
+
+  /** Removes one block's proposals from the queues, up to each member's share. */
+  private List<Received> selectProposals(LedgerState parent) {
+    List<Received> selected = new ArrayList<>();
+    Map<String, Integer> sharesByMember = new HashMap<>();
+    Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
+    long byteCount = 0;
+    while (!queuesByMember.isEmpty()
+        && selected.size() < Tuning.MAX_BLOCK_PROPOSAL_COUNT
+        && byteCount < MAX_SELECTED_BYTES) {
+      var turn = queuesByMember.pollFirstEntry();
+      int share = sharesByMember.getOrDefault(turn.getKey(), 0);
+      if (share >= Math.max(Tuning.MEMBER_PROPOSALS_PER_BLOCK, (selected.size() - share) / 2)) {
+        servedQueues.put(turn.getKey(), turn.getValue());
+        continue;
+      }
+      Received received = turn.getValue().removeTurn(1).getFirst();
+      SignedProposal signed = received.proposal();
+      addReceivedBytes(received.senderIndex(), -estimateByteCount(signed));
+      if (!context.isIgnored(received.senderIndex())
+          && signed.proposal().deadlineMs() >= parent.timestampMs()
+          && !parent.containsProposal(signed)) {
+        selected.add(received);
+        sharesByMember.put(turn.getKey(), share + computeShareCost(signed));
+        byteCount += signed.proposal().byteCount();
+      }
+      if (!turn.getValue().isEmpty()) {
+        queuesByMember.put(turn.getKey(), turn.getValue());
+      }
+    }
+    queuesByMember.putAll(servedQueues);
+    return selected;
   }
 
   /** A large proposal takes the share of several small ones. */
@@ -145,98 +179,33 @@ public final class ProposalPool {
 
   void clear() {
     queuesByMember.clear();
-    verificationTurns.clear();
-    blockTurns.clear();
+
     Arrays.fill(receivedByteCounts, 0);
     Arrays.fill(lateDeadlinesMs, 0);
     receivedByteCount = 0;
-    verifiedByteCount = 0;
-    generation++;
-  }
-
-  /**
-   * The next leader waits for the current one's last block, which opens most of what both were
-   * sent.
-   */
-  public void verifyNextChunk() {
-    if (pendingChunkCount == MAX_PENDING_CHUNK_COUNT
-        || verificationTurns.isEmpty()
-        || verifiedByteCount >= Limits.MAX_BODY_BYTES
-        || !LeaderTargets.isNextBlockOwn(context, tree)) {
-      return;
-    }
-    Map<Integer, List<SignedProposal>> chunk = removeChunk(tree.getTipState());
-    if (chunk.isEmpty()) {
-      return;
-    }
-    int chunkGeneration = generation;
-    pendingChunkCount++;
-    context.offload(
-        () -> findInvalidSenders(chunk),
-        invalidSenders -> {
-          pendingChunkCount--;
-          invalidSenders.forEach(
-              senderIndex -> context.ignoreNode(senderIndex, "invalid signature on a proposal"));
-          if (chunkGeneration == generation) {
-            chunk.forEach(
-                (senderIndex, proposals) ->
-                    proposals.forEach(
-                        signed -> onVerified(signed, !invalidSenders.contains(senderIndex))));
-          }
-          verifyNextChunk();
-          onWork.run();
-        });
-  }
-
-  private Map<Integer, List<SignedProposal>> removeChunk(LedgerState tip) {
-    Map<Integer, List<SignedProposal>> chunk = new LinkedHashMap<>();
-    for (int count = 0; count < VERIFICATION_CHUNK_SIZE && !verificationTurns.isEmpty(); ) {
-      MemberQueue queue = verificationTurns.removeFirst();
-      if (queue.needsVerification()) {
-        MemberQueue.Received received = queue.removeReceived();
-        SignedProposal signed = received.proposal();
-        addReceivedBytes(received.senderIndex(), -estimateByteCount(signed));
-        if (!queue.isVerified(signed)
-            && !context.isIgnored(received.senderIndex())
-            && signed.proposal().deadlineMs() >= tip.timestampMs()
-            && !tip.containsProposal(signed)) {
-          queue.onVerificationStarted();
-          chunk.computeIfAbsent(received.senderIndex(), _ -> new ArrayList<>()).add(signed);
-          count++;
-        }
-        verificationTurns.add(queue);
-      }
-    }
-    return chunk;
-  }
-
-  private void onVerified(SignedProposal signed, boolean isValid) {
-    MemberQueue queue = requireNonNull(queuesByMember.get(signed.proposal().memberId()));
-    boolean isNew = isValid && !queue.isVerified(signed);
-    queue.onVerificationEnded(signed, isValid);
-    if (isNew) {
-      verifiedByteCount += estimateByteCount(signed);
-      blockTurns.add(queue);
-    } else {
-      verificationTurns.add(queue);
-    }
   }
 
   /** This node verified its own submissions when it accepted them. */
-  private Set<Integer> findInvalidSenders(Map<Integer, List<SignedProposal>> chunk) {
-    Map<Integer, List<SignedProposal>> foreign =
-        Maps.filterKeys(chunk, senderIndex -> senderIndex != context.selfIndex);
-    // One long list costs far less per signature than one for each sender.
-    return verifyAll(foreign.values().stream().flatMap(List::stream).toList())
-        ? Set.of()
-        : new LinkedHashSet<>(
-            Maps.filterValues(foreign, proposals -> foreign.size() == 1 || !verifyAll(proposals))
-                .keySet());
+  private void ignoreInvalidSenders(List<Received> selected) {
+    List<Received> unverified =
+        selected.stream().filter(received -> received.senderIndex() != context.selfIndex).toList();
+    if (!verifyAll(unverified)) {
+      unverified.stream()
+          .collect(Collectors.groupingBy(Received::senderIndex, TreeMap::new, Collectors.toList()))
+          .forEach(
+              (senderIndex, sent) -> {
+                if (!verifyAll(sent)) {
+                  context.ignoreNode(senderIndex, "invalid signature on a proposal");
+                }
+              });
+    }
   }
 
-  private boolean verifyAll(List<SignedProposal> proposals) {
+  private boolean verifyAll(List<Received> proposals) {
     return SignedProposal.verifyAll(
-        context.replica.scheme(), context.epoch.genesis().ledgerId(), proposals);
+        context.replica.scheme(),
+        context.epoch.genesis().ledgerId(),
+        proposals.stream().map(Received::proposal).toList());
   }
 
   private void addReceivedBytes(int senderIndex, long byteCount) {

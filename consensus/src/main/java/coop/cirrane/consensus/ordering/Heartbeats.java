@@ -4,7 +4,6 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Availability;
-import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 
@@ -22,7 +21,6 @@ public final class Heartbeats {
   public Heartbeats(
       EpochContext context,
       CertificateStore certificates,
-      Pacemaker pacemaker,
       Availability availability,
       Voter voter,
       Proposer proposer) {

@@ -104,9 +104,7 @@ public final class Proposer {
     // prevent that notarization, void this window. See journal/bad-leaders.md.
     PendingBlock previous = findLastProposal(window);
     if (previous != null
-        || (window > lastAbandonedWindow
-            && Views.isWindowStart(certificates.getCurrentView())
-            && !certificates.isLagging())) {
+        || (window > lastAbandonedWindow && Views.isWindowStart(certificates.getCurrentView()))) {
       extendChain(window, previous);
     } else {
       voter.nullify();

@@ -9,16 +9,30 @@ public final class Availability {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final ClockProbe clockProbe;
+  private long caughtUpMs;
 
   public Availability(EpochContext context, CertificateStore certificates, ClockProbe clockProbe) {
     this.context = context;
     this.certificates = certificates;
     this.clockProbe = clockProbe;
+    caughtUpMs = context.getNowMs();
+  }
+
+  public void tick() {
+    if (!certificates.isLagging()) {
+      caughtUpMs = context.getNowMs();
+    }
+  }
+
+  /** A leader can keep its blocks from its successor, which then lags until it has fetched them. */
+  private boolean isBehind() {
+    return certificates.isLagging()
+        && context.getNowMs() - caughtUpMs >= context.replica.config().viewTimeoutMs();
   }
 
   /** Returns why this node leaves its windows to others, if it does. */
   public Optional<String> findDeclineReason() {
-    if (certificates.isLagging()) {
+    if (isBehind()) {
       return Optional.of("it is behind");
     }
     if (clockProbe.isClockWrong()) {
