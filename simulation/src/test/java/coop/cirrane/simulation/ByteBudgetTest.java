@@ -1,0 +1,62 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ByteBudgetTest extends ClusterTest {
+  private static final int BUDGET_BYTES = 1 << 20;
+
+  private SignedProposal createProposal(int memberIndex, String value) {
+    String memberId = SimulatedCluster.formatMemberId(memberIndex);
+    return Stream.generate(
+            () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", value, LIFETIME))
+        .filter(signed -> signed.proposal().memberId().equals(memberId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long countNullifiedWindows() {
+    return cluster.getNode(0).getStatus().nullifiedWindowCount();
+  }
+
+  @Test
+  void proposalsBeyondTheBudgetCostNoBytesNoWindowsAndNoOtherMember() {
+    start(createOptions(1, 4));
+    String quotas = "{\"budget_bytes\":%s,\"refill_bytes_per_day\":%<s}".formatted(BUDGET_BYTES);
+    client.submit(ProposalType.CHARTER_CHANGE, "quotas", quotas, LIFETIME);
+    runUntilEpoch(1);
+    advanceSeconds(2);
+    long nullifiedCount = countNullifiedWindows();
+
+    // Every node accepts them before any block has charged the budget.
+    for (int count = 0; count < 200; count++) {
+      SignedProposal large = createProposal(1, "1".repeat(Limits.MAX_VALUE_BYTES));
+      cluster.getNode(count % 4).execute(replica -> replica.submitProposal(large));
+    }
+    for (int count = 0; count < 10; count++) {
+      SignedProposal other = createProposal(2, "1");
+      cluster.getNode(count % 4).execute(replica -> replica.submitProposal(other));
+      assertEquals(Outcome.PASSED, client.waitForOutcome(other, Duration.ofSeconds(1)));
+    }
+    cluster.runUntilQuiescent(Duration.ofSeconds(3), TIMEOUT);
+
+    long openedCount =
+        cluster.getInvariants().getBlocks().stream()
+            .flatMap(block -> block.getBody().proposals().stream())
+            .filter(signed -> signed.byteCount() > Limits.MAX_VALUE_BYTES)
+            .count();
+    assertEquals(62, openedCount);
+    assertEquals(nullifiedCount, countNullifiedWindows());
+    assertTrue(
+        cluster.getNodes().stream().allMatch(node -> node.getStatus().pendingProposalCount() == 0));
+  }
+}
