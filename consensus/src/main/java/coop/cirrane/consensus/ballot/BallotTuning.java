@@ -25,8 +25,8 @@ final class BallotTuning {
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
-  /** A node signs deferred choices at this multiple of its token interval, to save bandwidth. */
-  static final double DEFERRED_PACE_FACTOR = 1.5;
+  /** A node signs deferred choices at this multiple of its token interval, to spare the leader. */
+  static final double DEFERRED_PACE_FACTOR = 2.5;
 
   static final long RESEND_INTERVAL_MS = 1_500;
 

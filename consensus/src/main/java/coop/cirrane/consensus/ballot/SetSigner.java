@@ -32,8 +32,11 @@ final class SetSigner {
   /** Tokens would let a node of a small cluster sign several sets per block. */
   private static final long MIN_INTERVAL_MS = 60;
 
-  /** A slow leader gets fewer and larger sets, which cost it less for the same ballots. */
-  private static final long INTERVAL_MS_PER_UNRECORDED_SET = 25;
+  /**
+   * With more unrecorded sets than this, the interval grows in proportion. A slow leader then gets
+   * fewer and larger sets, which cost it less for the same ballots.
+   */
+  private static final double MAX_PACED_SET_COUNT = 2;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -145,16 +148,17 @@ final class SetSigner {
     if (hasShares) {
       share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
     }
-    long minIntervalMs =
-        Math.max(MIN_INTERVAL_MS, INTERVAL_MS_PER_UNRECORDED_SET * sender.countUnrecordedSets());
     int tokenIntervalMs = sender.getTokenIntervalMs();
-    if (isDeferred) {
-      return Math.max(
-          minIntervalMs, (long) (share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs));
+
+    if (!isDeferred && !usesShares()) {
+      return tokenIntervalMs;
     }
-    return usesShares()
-        ? (long) (share * Math.max(minIntervalMs, tokenIntervalMs))
-        : tokenIntervalMs;
+    double slowdown = Math.max(1, sender.countUnrecordedSets() / MAX_PACED_SET_COUNT);
+    double intervalMs =
+        isDeferred
+            ? Math.max(MIN_INTERVAL_MS, share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs)
+            : share * Math.max(MIN_INTERVAL_MS, tokenIntervalMs);
+    return (long) (slowdown * intervalMs);
   }
 
   private void signSet(boolean hasShares) {

@@ -5,6 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
@@ -216,10 +217,13 @@ final class BallotClaims {
       if (budgetsBySigner.containsKey(set.signerIndex())) {
         for (int index = 0; index < set.leaves().size(); index++) {
           int leafIndex = index;
-          compareWithRecord(
-              set.signerIndex(),
-              HeldBallots.toSheet(set.leaves().get(index)),
-              () -> SignedClaim.OfLeaf.fromSet(set, leafIndex));
+          BallotLeaf leaf = set.leaves().get(index);
+          if (!listParts(leaf.openingHash(), set.signerIndex()).isEmpty()) {
+            compareWithRecord(
+                set.signerIndex(),
+                HeldBallots.toSheet(leaf),
+                () -> SignedClaim.OfLeaf.fromSet(set, leafIndex));
+          }
         }
       }
     }
