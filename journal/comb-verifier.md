@@ -33,6 +33,12 @@ Microseconds per signature, as the median of one JVM's rounds. The library took 
 One field multiplication took about 45 ns in scalar code, 6 ns per lane with the Vector API, and 32 ns per lane with doubles in
 loops left to the auto-vectorizer. A key's table takes 0.6 ms to build.
 
+The verifier agreed with the library on Wycheproof, on the edge cases, and on 100.8 million signatures, half of them mutated: 78.4
+million with AVX-512 and 22.4 million with AVX2.
+
+On 64 nodes of one core each, at 3,000 unanimous proposals/s, the median node's CPU fell from 0.73 to 0.63 core (one run each, a few
+other commits apart).
+
 ## What failed
 
 - **Scalar code** gained a factor of 1.5 to 2, because Java has no 128-bit product and C2 spills the limbs. Keeping spills out of
