@@ -58,7 +58,9 @@ final class ExpiryCheck {
                   TimeUnit.NANOSECONDS.toSeconds(
                       requireNonNull(receiptTimesNs.get(decided.proposalId()))));
           if (isExpired(ledger.getItem(decided.ledgerIndex()))) {
-            if (lifetime.lastSecond - lifetime.firstSecond >= MIN_LIFETIME_SECONDS) {
+            long tallyStartSecond =
+                Math.max(lifetime.firstSecond, getEpochStartSecond(history, ledger, decided));
+            if (lifetime.lastSecond - tallyStartSecond >= MIN_LIFETIME_SECONDS) {
               expiries.putIfAbsent(decided, lifetime);
             }
           } else if (lifetime.lastSecond <= lifetime.firstSecond + 1) {
@@ -84,6 +86,18 @@ final class ExpiryCheck {
               decided,
               missingIds);
         });
+  }
+
+  /** A boundary voids the ballots so far, so the margin starts again there. */
+  private static long getEpochStartSecond(
+      History history, FinalLedger ledger, Answer.Decided decided) {
+    long epoch = ledger.getItem(decided.ledgerIndex()).entry().epoch();
+    long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
+    return ledger.contains(boundaryIndex)
+        ? TimeUnit.MILLISECONDS.toSeconds(
+            ledger.getItem(boundaryIndex).entry().timestampMs()
+                - ((Event.Start) history.events().getFirst()).wallTimeMs())
+        : 0;
   }
 
   private static Set<String> selectNodeIds(

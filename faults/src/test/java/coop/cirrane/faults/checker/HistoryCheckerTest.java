@@ -291,6 +291,35 @@ class HistoryCheckerTest {
     }
   }
 
+  @ParameterizedTest(name = "boundarySecond={0}")
+  @ValueSource(ints = {5, 6})
+  void expectsABallotFiveSecondsAfterABoundary(int boundarySecond) {
+    Proposal proposal = fixture.createProposal(TYPE, "expiring", "1");
+    for (int second = 1; second <= 10; second++) {
+      fixture.advanceSecond();
+      if (second == 3) {
+        fixture.events.add(
+            new Event.Submission(
+                fixture.advanceTime(), proposal.computeId(), TYPE, proposal.key()));
+      }
+      if (second == boundarySecond) {
+        fixture.decideProposal(
+            fixture.createProposal(ProposalType.WEIGHT_CHANGE, "node-3", "26"),
+            Outcome.PASSED,
+            "yyyy",
+            105);
+        fixture.changeEpoch("node-3", 26);
+      }
+      fixture.passProposal(TYPE, "other", "1");
+    }
+    fixture.decideProposal(proposal, Outcome.EXPIRED, "-yy-", 50);
+    if (boundarySecond == 5) {
+      assertBroken(Promise.NO_LOST_BALLOTS);
+    } else {
+      assertBroken();
+    }
+  }
+
   @Test
   void catchesWeightFromAStoppedNode() {
     fixture.events.add(new Event.Outage(0, fixture.advanceTime(), "node-1"));
