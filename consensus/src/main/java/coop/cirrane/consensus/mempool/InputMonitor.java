@@ -39,6 +39,10 @@ public final class InputMonitor {
   private Digest checkedBlockHash = Digest.ZERO;
   private long sentWindow = -1;
   private long waitStartMs;
+
+  /** Whether a block of this wait was not small. Such a leader may read its messages late. */
+  private boolean isLeaderLoaded;
+
   private long selectedMs = ReplicaContext.NEVER_MS;
 
   public InputMonitor(
@@ -72,7 +76,7 @@ public final class InputMonitor {
   public boolean isInputOmitted() {
     return !inputs.isEmpty()
         && sentWindow == certificates.getCurrentWindow()
-        && context.getNowMs() - waitStartMs >= pacemaker.getTimeoutMs();
+        && context.getNowMs() - waitStartMs >= pacemaker.getTimeoutMs() * (isLeaderLoaded ? 2 : 1);
   }
 
   /** Starts the wait again, after a time in which this node could not observe the leader. */
@@ -93,6 +97,9 @@ public final class InputMonitor {
       return;
     }
     if (!tip.blockHash().equals(checkedBlockHash)) {
+      PendingBlock block = tree.find(tip.blockHash());
+      isLeaderLoaded |=
+          block != null && block.block().getBodyByteCount() >= Tuning.SMALL_BLOCK_BYTES;
       inputs.removeIf(input -> !needsBlock(tip, input));
       if (inputs.stream().anyMatch(input -> isCrowdedOut(tip, input))) {
         waitStartMs = context.getNowMs();
@@ -105,6 +112,7 @@ public final class InputMonitor {
     }
     if (!inputs.isEmpty() && sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
+      isLeaderLoaded = false;
       waitStartMs = context.getNowMs();
       for (BlockBody input : inputs) {
         context.send(

@@ -34,6 +34,7 @@ public final class Escalator {
 
   private final LeaderThroughput throughput;
 
+  private boolean isInputDelayed;
   private long window = -1;
   private long dueMs = ReplicaContext.NEVER_MS;
 
@@ -66,6 +67,9 @@ public final class Escalator {
       ballotCaster.resendBallots(LeaderTargets.create(certificates, tree));
       escalateOverdueInputs();
       nullifyIfInputsAreOmitted();
+      if (isInputDelayed) {
+        pacemaker.onOwnInputDelayed();
+      }
     }
   }
 
@@ -111,11 +115,17 @@ public final class Escalator {
       return;
     }
     long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
+    isInputDelayed = false;
     List<BlockBody> inputs = new ArrayList<>(outbox.listOverdueInputs(sentBeforeMs));
     inputs.addAll(ballotCaster.listOverdueInputs(sentBeforeMs, Tuning.MAX_ESCALATED_BALLOT_COUNT));
     if (inputs.isEmpty()) {
       return;
     }
+    // One timeout can be a withholding relay's, which must not keep the timeout raised.
+    long delayedBeforeMs = sentBeforeMs - context.replica.config().viewTimeoutMs();
+    isInputDelayed =
+        !outbox.listOverdueInputs(delayedBeforeMs).isEmpty()
+            || !ballotCaster.listOverdueInputs(delayedBeforeMs, 1).isEmpty();
     Collections.shuffle(inputs, context.replica.host().getRandom());
     int[] monitors = context.schedule.streamMonitors().toArray();
     long byteCount = 0;

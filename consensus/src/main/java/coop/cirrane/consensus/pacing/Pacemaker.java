@@ -97,6 +97,11 @@ public final class Pacemaker {
     }
   }
 
+  /** Views that leave this node's inputs waiting do not restore the timeout. */
+  public void onOwnInputDelayed() {
+    timeout.resetGoodViews();
+  }
+
   /** Counts the current view as timed out, because its leader omits an input. */
   public void onInputOmitted() {
     hasTimedOut = true;

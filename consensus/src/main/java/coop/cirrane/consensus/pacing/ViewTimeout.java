@@ -62,7 +62,7 @@ public final class ViewTimeout {
     resetGoodViews();
   }
 
-  private void resetGoodViews() {
+  void resetGoodViews() {
     goodViewCount = 0;
     goodViewsWaitMs = 0;
     longestWaitMs = 0;
