@@ -13,14 +13,15 @@ export function createKeysPage(query, signal) {
   const pager = createPager("keys", query);
 
   async function render() {
-    const parameters = { contains: query.get("contains") ?? "", type: query.get("type") ?? "" };
+    const parameters = { contains: query.get("part") ?? "", type: query.get("type") ?? "" };
     const { keys, next_cursor } = await fetchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
     return [createSection("Values in force", createKeyTable(keys), pager.createControls(keys.length, next_cursor))];
   }
 
   const region = createLiveRegion(signal, render);
   const fields = [
-    { name: "contains", label: "Part of the key" },
+    // A field named "contains" would hide the form element's method of that name.
+    { name: "part", label: "Part of the key" },
     { name: "type", label: "Type" },
   ];
   return [createHeading("Keys"), createQueryForm("keys", query, fields, region.refresh), region.element];

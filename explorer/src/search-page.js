@@ -101,7 +101,7 @@ export function createLookupPage(query, signal) {
         "Keys",
         (keyList.keys.length > 0 || keyList.next_cursor === null) && createKeyTable(keyList.keys),
         createControls(
-          keyList.next_cursor !== null && createLink("keys", { contains: text }, "Search further keys"),
+          keyList.next_cursor !== null && createLink("keys", { part: text }, "Search further keys"),
           createLink("search", { key: text }, "Decisions on exactly this key"),
         ),
       ),

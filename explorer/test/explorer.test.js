@@ -310,6 +310,26 @@ test("shows each change of an atomic proposal, and what it did to the next epoch
   await findRow("charter_change").waitFor();
 });
 
+test("pages forward and back, and shows one error for repeated failed downloads", async (context) => {
+  const { proposal_id } = await devnet.submitChanges(
+    Array.from({ length: 51 }, (_, index) => ({ type: "dispatch_rule", key: `zone/${100 + index}`, value: index })),
+  );
+  await openPage("keys?part=zone");
+  await page.getByRole("link", { name: "Next page" }).click();
+  await findRow("zone/150").waitFor();
+  await page.getByRole("link", { name: "Previous page" }).click();
+  await waitForText("Page 1: 50 shown");
+
+  await openPage(`proposal?id=${proposal_id}`);
+  await page.route("**/receipt?*", (route) => route.abort());
+  context.after(() => page.unroute("**/receipt?*"));
+  for (let attempt = 0; attempt < 2; attempt++) {
+    await page.getByRole("button", { name: "Download receipt" }).click();
+    await page.getByText("The download failed.").waitFor();
+  }
+  assert.equal(await page.getByText("The download failed.").count(), 1);
+});
+
 test("explains a malformed hash and another ledger's receipt, and removes a genesis file", async () => {
   await openPage("verify");
   await page.getByLabel("Genesis hash").fill("abc");
