@@ -36,11 +36,20 @@ clock before it verifies and stores the block, not after. It gained 0.2 s of cor
 
 Proposals that need no returning node kept a p99 of 0.53 to 0.58 s in every run.
 
+With the later rule that a block's limit on backlog ballots counts only those on open proposals, the last two backlogs take 4.0 and 5.3 s. That build also had
+other changes to ballots and ordering, and a p99 of 0.65 s for the proposals that need no returning node.
+
+## On real processes
+
+One of four nodes was paused for 30 s at 1,500/s, on a machine loaded by other work, in one run. Its process then used 5.3 s of CPU time, in all threads, for 51,125 entries
+in 1,481 blocks: 103 us per entry, against 478 us while it followed the chain. That is over three times the model's 30 us. Its blocks held 35 entries, where those of 600 nodes
+hold about 250, so the cost per block weighs more here; the two were not separated. If 103 us held at peak load, the catch-up would take 13 s on one core.
+
 ## Wrong guesses
 
 - Signature checks looked like the cost, but catch-up never checked the signatures inside finalized blocks. The checks that it did make were those of 660
   queued certificates.
 - Skipping those certificates first made the catch-up slower, 5.6 s against 4.1 s. All three nodes then fetched in bulk, found each other, and stayed with a peer
   that answered only between two segments of its own.
-- In the last two cases the node casts its ballots only after it has caught up, and a block takes 2,048 of them per signer, although nine in ten are on decided
+- In the last two cases the node casts its ballots only after it has caught up, and a block took 2,048 of them per signer, although nine in ten are on decided
   proposals. Counting only the open ones gave 5.3 s instead of 8.3 s.
