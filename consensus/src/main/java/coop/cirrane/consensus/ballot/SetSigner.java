@@ -36,7 +36,10 @@ final class SetSigner {
    * With more unrecorded sets than this, the interval grows in proportion. A slow leader then gets
    * fewer and larger sets, which cost it less for the same ballots.
    */
-  private static final double MAX_PACED_SET_COUNT = 2;
+  private static final double MAX_UNRECORDED_DEFERRED_SET_COUNT = 2;
+
+  /** Likewise for choices made at once, whose sets are small. */
+  private static final double MAX_UNRECORDED_SET_COUNT = 4;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -153,7 +156,8 @@ final class SetSigner {
     if (!isDeferred && !usesShares()) {
       return tokenIntervalMs;
     }
-    double slowdown = Math.max(1, sender.countUnrecordedSets() / MAX_PACED_SET_COUNT);
+    double maxSetCount = isDeferred ? MAX_UNRECORDED_DEFERRED_SET_COUNT : MAX_UNRECORDED_SET_COUNT;
+    double slowdown = Math.max(1, sender.countUnrecordedSets() / maxSetCount);
     double intervalMs =
         isDeferred
             ? Math.max(MIN_INTERVAL_MS, share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs)
