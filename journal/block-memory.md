@@ -40,3 +40,18 @@ A block that the node has written to disk in order to vote stays until a commit 
 node has not seen may depend on that copy. A faulty leader can therefore leave 16 MiB of valid blocks per window that it
 leads, until the next commit. Notarized blocks also accumulate while no finalization forms. Both need a cluster that
 changes views without committing.
+
+## Decoded bodies
+
+The limits count encoded bytes, but a block kept its decoded body, even an invalid one. A ballot leaf takes 3 bytes in a body and three
+objects on the heap, so a block of 0.85 MB held 32 MB by the simulator's estimate (`ExtremeFieldTest`). The memory invariant had missed
+it, because it counts only the bytes of a body of 1 MiB or more.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the decoded body of an invalid block | Misses blocks that execute, whose forged signatures are checked later |
+| Never keep a large decoded body | A commit reads the body many times, so memory would become processor time |
+| A rule that limits the leaves of a block | Honest blocks need 77,000, which still is megabytes for each of 24 pending blocks |
+| **A soft reference from 128 KiB on** | Costs nothing until memory is short, and covers every kind of input |
+
+Only the last was built.

@@ -42,3 +42,22 @@ or becomes evidence, so a power loss drops at most claims that nothing had made 
 In profiles of two of 64 nodes at 3,000/s, the `evidence` package took 2% of the samples, and writing the log under 1%. While leaders were failing it took 8 to 10%,
 a third of it for forwarded votes, which upcoming leaders verify on the replica thread. They now check 16 forwarded nullify votes a second instead of 128, besides
 any that proves an offense. That change was not profiled again.
+
+## Sets in the names of other nodes
+
+A reading of every message field found that the budgets were per signer, while anyone could fill them: a held set was not verified
+until something depended on it. `ExtremeFieldTest` confirmed three effects of one faulty node.
+
+| Effect | Before | Change |
+| --- | --- | --- |
+| One forged set per signer exceeds that signer's 48 KiB, since the newest item may | 2.2 MB for 15 sets | A set that does not fit is verified on arrival |
+| A leaf with one ballot at position 4,095 takes 3 bytes to send and 1 KiB to hold | 411 KB for one set | Such a part builds its sheet on demand |
+| Forged sets take the turns in forwarding until a real one has expired | **A split offense among 70 nodes was not proved in 40 s** | A relayed set is verified before it is forwarded, and one forgery discards all that its sender has relayed |
+
+Verifying every relayed set on arrival would be simpler, but would double a leader's signature checks on its busiest path. Verifying
+only before forwarding, without naming the sender, would let one node put 100,000 checks into one maintenance run at 600 nodes. Naming
+the sender opened a new way to hide: relay a real set first, then forge, and the real set goes too, since its second copy was dropped
+as a duplicate. A copy from a second sender therefore causes a check. Neither alternative was built or measured.
+
+Forged sets that fit still fill every signer's budgets for up to the retention period when they come in `Claims`, and the heap use of a
+part on an unknown batch is about three times its charge. Hundreds of faulty signers can still take many turns with valid sets.

@@ -260,7 +260,7 @@ final class EpochInstance {
   }
 
   private void onBallots(int senderIndex, Message.Ballots ballots) {
-    claimExchange.onBallots(ballots);
+    claimExchange.onBallots(senderIndex, ballots);
     if (ballots.isForRelay()) {
       ballotRelay.forwardSets(senderIndex, ballots.sets());
     } else {

@@ -18,6 +18,10 @@ final class BallotBudget {
     return byteCount >= maxByteCount;
   }
 
+  boolean hasSpaceFor(HeldBallots held) {
+    return byteCount + held.byteCount <= maxByteCount;
+  }
+
   SequencedSet<HeldBallots> getItems() {
     return items;
   }

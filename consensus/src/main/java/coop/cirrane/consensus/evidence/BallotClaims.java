@@ -80,6 +80,9 @@ final class BallotClaims {
   /** When each batch left the state, within the retention period, oldest first. */
   private final SequencedMap<Digest, Long> closedTimesMs = new LinkedHashMap<>();
 
+  /** The nodes that have sent a forged set as its relay. An honest relay verifies each. */
+  private final BitSet forgingSenders = new BitSet();
+
   private boolean isReading;
 
   private final Map<Integer, SignerBudgets> budgetsBySigner = new LinkedHashMap<>();
@@ -101,21 +104,24 @@ final class BallotClaims {
   }
 
   /** The signature is checked only when something depends on it. */
-  void addBallots(BallotSet ballots, Source source) {
+  void addBallots(BallotSet ballots, int senderIndex, Source source) {
     int signerIndex = ballots.signerIndex();
     if (signerIndex >= context.getNodeCount()) {
       return;
     }
-    HeldBallots held = new HeldBallots(ballots, clock.getTimeMs());
+    HeldBallots held = new HeldBallots(ballots, senderIndex, clock.getTimeMs());
+    if (isFromForgingSender(held)) {
+      return;
+    }
     held.isLogged = source == Source.CLAIM_LOG;
 
     for (Part part : held.parts) {
-      for (Part earlier : listParts(part.sheet.openingHash(), signerIndex)) {
+      for (Part earlier : listParts(part.openingHash, signerIndex)) {
         if (earlier.getOwner().ballots.equals(ballots)) {
-          scheduleForwarding(earlier.getOwner(), source);
+          onCopyReceived(earlier.getOwner(), senderIndex, source);
           return;
         }
-        if (earlier.sheet.conflictsWith(part.sheet)
+        if (earlier.getSheet().conflictsWith(part.getSheet())
             && (!held.verify(context) || reportConflict(earlier, part::toClaim))) {
           return;
         }
@@ -129,12 +135,36 @@ final class BallotClaims {
       for (Part part : held.parts) {
         partsByBatch
             .computeIfAbsent(
-                part.sheet.openingHash(),
-                _ -> MultimapBuilder.linkedHashKeys().arrayListValues(1).build())
+                part.openingHash, _ -> MultimapBuilder.linkedHashKeys().arrayListValues(1).build())
             .put(signerIndex, part);
       }
       scheduleForwarding(held, source);
     }
+  }
+
+  /** Ballots with two senders are verified, so that they do not share the fate of the first. */
+  private void onCopyReceived(HeldBallots held, int senderIndex, Source source) {
+    if (senderIndex != held.senderIndex && held.mayBeForged() && !held.verify(context)) {
+      release(held);
+    } else {
+      scheduleForwarding(held, source);
+    }
+  }
+
+  private boolean isFromForgingSender(HeldBallots held) {
+    return held.mayBeForged() && held.senderIndex >= 0 && forgingSenders.get(held.senderIndex);
+  }
+
+  /** One failed check discards all that a sender has relayed, so forgeries delay no forwarding. */
+  private boolean releaseIfForged(HeldBallots held) {
+    if (!held.mayBeForged() || (!isFromForgingSender(held) && held.verify(context))) {
+      return false;
+    }
+    if (held.senderIndex >= 0) {
+      forgingSenders.set(held.senderIndex);
+    }
+    release(held);
+    return true;
   }
 
   private SignerBudgets createBudgets(int signerIndex) {
@@ -148,12 +178,12 @@ final class BallotClaims {
 
   /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
   private boolean isCountable(Part part) {
-    Digest openingHash = part.sheet.openingHash();
+    Digest openingHash = part.openingHash;
     if (!isPendingBlock.test(openingHash) && !isKnownBatch(openingHash)) {
       return false;
     }
     int signerIndex = part.getOwner().ballots.signerIndex();
-    ChoiceVector choices = part.sheet.choices();
+    ChoiceVector choices = part.getSheet().choices();
     return choices.countBallots() > 0
         && findBatch(openingHash)
             .filter(
@@ -164,12 +194,13 @@ final class BallotClaims {
         && listParts(openingHash, signerIndex).stream()
             .noneMatch(
                 earlier ->
-                    covers(earlier.sheet.choices(), choices) && earlier.getOwner().verify(context));
+                    covers(earlier.getSheet().choices(), choices)
+                        && earlier.getOwner().verify(context));
   }
 
   /** Forged ballots give way first, since anyone can send them in the signer's name. */
   private boolean makeRoom(BallotBudget budget, HeldBallots arrival) {
-    if (!budget.isFull()) {
+    if (budget.hasSpaceFor(arrival)) {
       return true;
     }
     if (!arrival.verify(context)) {
@@ -245,10 +276,10 @@ final class BallotClaims {
   /** Drops the parts that final ballots cover or contradict, and reports the latter. */
   private void compareWithRecord(int signerIndex, Sheet recorded, Supplier<SignedClaim> getProof) {
     for (Part part : listParts(recorded.openingHash(), signerIndex)) {
-      if (part.sheet.conflictsWith(recorded)) {
+      if (part.getSheet().conflictsWith(recorded)) {
         reportConflict(part, getProof);
         release(part.getOwner());
-      } else if (covers(recorded.choices(), part.sheet.choices())
+      } else if (covers(recorded.choices(), part.getSheet().choices())
           // A block can record a set or sheet that contradicts an earlier one, and counts the rest.
           && (part.isCompared || compareWithState(part))) {
         releasePart(part);
@@ -284,7 +315,7 @@ final class BallotClaims {
   private void readRecordedBallots(List<List<Part>> partsBySigner) {
     List<Part> parts =
         RoundRobin.interleave(partsBySigner).stream()
-            .sorted(Comparator.comparing(part -> findBatch(part.sheet.openingHash()).isEmpty()))
+            .sorted(Comparator.comparing(part -> findBatch(part.openingHash).isEmpty()))
             .limit(isReading ? 0 : MAX_READ_PART_COUNT)
             .toList();
     if (parts.isEmpty()) {
@@ -306,7 +337,7 @@ final class BallotClaims {
                                 .ledger()
                                 .readBallots(
                                     context.getEpochNumber(),
-                                    part.sheet.openingHash(),
+                                    part.openingHash,
                                     part.getOwner().ballots.signerIndex(),
                                     partPositions))
                     .toList(),
@@ -327,9 +358,9 @@ final class BallotClaims {
    * Returns one position at which the part contradicts the tally, or all of them if there is none.
    */
   private BitSet selectPositions(Part part) {
-    ChoiceVector choices = part.sheet.choices();
+    ChoiceVector choices = part.getSheet().choices();
     BitSet positions = SparseChoices.of(choices).listPositions();
-    return findBatch(part.sheet.openingHash())
+    return findBatch(part.openingHash)
         .map(batch -> batch.getRecordedChoices(part.getOwner().ballots.signerIndex()))
         .map(
             recorded ->
@@ -360,14 +391,14 @@ final class BallotClaims {
 
   /** Returns false if the comparison needs the batch's records, which are costlier to read. */
   private boolean compareWithState(Part part) {
-    Digest openingHash = part.sheet.openingHash();
+    Digest openingHash = part.openingHash;
     Batch batch = findBatch(openingHash).orElse(null);
     if (batch == null) {
       part.isCompared = context.isOpen() && !isKnownBatch(openingHash);
     } else {
       ChoiceVector recorded = batch.getRecordedChoices(part.getOwner().ballots.signerIndex());
-      part.isCompared = !recorded.conflictsWith(part.sheet.choices());
-      if (covers(recorded, part.sheet.choices())) {
+      part.isCompared = !recorded.conflictsWith(part.getSheet().choices());
+      if (covers(recorded, part.getSheet().choices())) {
         releasePart(part);
       }
     }
@@ -394,7 +425,10 @@ final class BallotClaims {
       if (byteCount >= MAX_FORWARDED_BYTES) {
         break;
       }
-      byteCount += held.byteCount;
+      if (releaseIfForged(held)) {
+        continue;
+      }
+      byteCount += held.countForwardedBytes();
       held.forwardDueMs = dueMs + forwardIntervalMs;
       taken.add(held.ballots);
     }
@@ -435,13 +469,13 @@ final class BallotClaims {
   private void releasePart(Part part) {
     HeldBallots held = part.getOwner();
     int signerIndex = held.ballots.signerIndex();
-    ListMultimap<Integer, Part> parts = partsByBatch.get(part.sheet.openingHash());
+    ListMultimap<Integer, Part> parts = partsByBatch.get(part.openingHash);
     part.isCompared = true;
     if (parts == null || !parts.remove(signerIndex, part)) {
       return;
     }
     if (parts.isEmpty()) {
-      partsByBatch.remove(part.sheet.openingHash());
+      partsByBatch.remove(part.openingHash);
     }
     SignerBudgets budgets = budgetsBySigner.get(signerIndex);
     if (--held.unrecordedPartCount == 0 && budgets != null) {

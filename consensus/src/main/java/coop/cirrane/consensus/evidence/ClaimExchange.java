@@ -96,7 +96,10 @@ public final class ClaimExchange {
     ballotClaims =
         new BallotClaims(context, reporter, services.clock, services.log, isPendingBlock);
     recentSets =
-        new RecentSets(context, set -> ballotClaims.addBallots(set, Source.SIGNER_OR_RELAY));
+        new RecentSets(
+            context,
+            (set, senderIndex) ->
+                ballotClaims.addBallots(set, senderIndex, Source.SIGNER_OR_RELAY));
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
@@ -118,7 +121,8 @@ public final class ClaimExchange {
           }
         }
         case ClaimRecord.Commit commit -> detector.onCommitted(commit);
-        case ClaimRecord.Ballots held -> ballotClaims.addBallots(held.ballots(), Source.CLAIM_LOG);
+        case ClaimRecord.Ballots held ->
+            ballotClaims.addBallots(held.ballots(), HeldBallots.UNKNOWN_SENDER, Source.CLAIM_LOG);
         case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
       }
     }
@@ -181,8 +185,8 @@ public final class ClaimExchange {
     earlyVotesBySender.values().removeIf(Deque::isEmpty);
   }
 
-  public void onBallots(Message.Ballots ballots) {
-    ballots.sets().forEach(shared -> recentSets.addSet(shared.set()));
+  public void onBallots(int senderIndex, Message.Ballots ballots) {
+    ballots.sets().forEach(shared -> recentSets.addSet(shared.set(), senderIndex));
   }
 
   public void onCommitted(ExecutedBlock executed) {
@@ -200,7 +204,7 @@ public final class ClaimExchange {
   public void onLateMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.Ballots ballots -> onBallots(ballots);
+      case Message.Ballots ballots -> onBallots(senderIndex, ballots);
       case Message.Claims claims -> onClaims(senderIndex, claims);
       default -> {}
     }
@@ -209,7 +213,9 @@ public final class ClaimExchange {
   public void onClaims(int senderIndex, Message.Claims claims) {
     for (BallotSet set : claims.sets()) {
       ballotClaims.addBallots(
-          set, senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
+          set,
+          senderIndex,
+          senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
     }
     onForwardedVotes(senderIndex, claims.claims());
   }

@@ -4,9 +4,11 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Signed ballots that {@link BallotClaims} holds. Their signature is verified at most once. */
 final class HeldBallots {
@@ -15,17 +17,36 @@ final class HeldBallots {
 
   private static final int PART_OVERHEAD_BYTES = 192;
 
+  /** A part keeps its sheet if that exceeds twice its encoded choices by at most this much. */
+  private static final int MAX_SHEET_EXCESS_BYTES = 32;
+
+  static final int UNKNOWN_SENDER = -1;
+
   /** The ballots on one batch. */
   final class Part {
-    final Sheet sheet;
+    final Digest openingHash;
     private final int index;
+
+    /** Absent for a few ballots at high positions, whose sheet is 300 times their encoding. */
+    private final @Nullable Sheet keptSheet;
 
     /** Whether it has been compared with the records that were final when it arrived. */
     boolean isCompared;
 
-    private Part(Sheet sheet, int index) {
-      this.sheet = sheet;
+    private Part(int index) {
       this.index = index;
+      BallotLeaf leaf = ballots.leaves().get(index);
+      openingHash = leaf.openingHash();
+      int maxSheetBytes = MAX_SHEET_EXCESS_BYTES + 2 * leaf.choices().getByteCount();
+      keptSheet = leaf.choices().getEndPosition() / 4 <= maxSheetBytes ? toSheet(leaf) : null;
+    }
+
+    Sheet getSheet() {
+      return keptSheet != null ? keptSheet : toSheet(ballots.leaves().get(index));
+    }
+
+    private int countBytes() {
+      return PART_OVERHEAD_BYTES + (keptSheet == null ? 0 : keptSheet.choices().size() / 4);
     }
 
     HeldBallots getOwner() {
@@ -39,6 +60,7 @@ final class HeldBallots {
 
   final BallotSet ballots;
   final List<Part> parts;
+  final int senderIndex;
   final int byteCount;
   final long retentionStartMs;
 
@@ -50,21 +72,25 @@ final class HeldBallots {
   private boolean isChecked;
   private boolean isValid;
 
-  HeldBallots(BallotSet ballots, long retentionStartMs) {
+  HeldBallots(BallotSet ballots, int senderIndex, long retentionStartMs) {
+    this.senderIndex = senderIndex;
     this.ballots = ballots;
     this.retentionStartMs = retentionStartMs;
-    List<Sheet> sheets = ballots.leaves().stream().map(HeldBallots::toSheet).toList();
-    parts =
-        IntStream.range(0, sheets.size())
-            .mapToObj(index -> new Part(sheets.get(index), index))
-            .toList();
+
+    parts = IntStream.range(0, ballots.leaves().size()).mapToObj(Part::new).toList();
     unrecordedPartCount = parts.size();
     byteCount =
-        OVERHEAD_BYTES
-            + ballots.getByteCount()
-            + sheets.stream()
-                .mapToInt(sheet -> PART_OVERHEAD_BYTES + sheet.choices().size() / 4)
-                .sum();
+        OVERHEAD_BYTES + ballots.getByteCount() + parts.stream().mapToInt(Part::countBytes).sum();
+  }
+
+  /** Returns the encoded size, plus a fixed cost for the receiver's work on a set. */
+  int countForwardedBytes() {
+    return OVERHEAD_BYTES + ballots.getByteCount() + Digest.LENGTH * parts.size();
+  }
+
+  /** Returns whether another node than the signer sent them, and no check has passed. */
+  boolean mayBeForged() {
+    return senderIndex != ballots.signerIndex() && !isValid;
   }
 
   /** Returns a sheet that ends at the leaf's last ballot. */

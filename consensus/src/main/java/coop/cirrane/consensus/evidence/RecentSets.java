@@ -14,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -26,31 +26,37 @@ final class RecentSets {
   private static final long MAX_AGE_MS = 1_000;
   private static final int MAX_BYTES_PER_SIGNER = 32 << 10;
 
-  private record Arrival(BallotSet set, int byteCount, long timeMs) {}
+  private record Arrival(BallotSet set, int senderIndex, int byteCount, long timeMs) {}
 
   private final EpochContext context;
-  private final Consumer<BallotSet> holdSet;
+  private final ObjIntConsumer<BallotSet> holdSet;
   private final ListMultimap<Integer, Arrival> arrivalsBySigner =
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
-  /** {@code holdSet} takes each set that no block has recorded without contradiction in time. */
-  RecentSets(EpochContext context, Consumer<BallotSet> holdSet) {
+  /**
+   * {@code holdSet} takes, with its sender, each set that no block has recorded without
+   * contradiction in time.
+   */
+  RecentSets(EpochContext context, ObjIntConsumer<BallotSet> holdSet) {
     this.context = context;
     this.holdSet = holdSet;
   }
 
-  void addSet(BallotSet set) {
+  void addSet(BallotSet set, int senderIndex) {
     if (set.leaves().size() <= SharedSet.MAX_SHARE_COUNT
         || set.signerIndex() >= context.getNodeCount()) {
-      holdSet.accept(set);
+      holdSet.accept(set, senderIndex);
       return;
     }
     List<Arrival> arrivals = arrivalsBySigner.get(set.signerIndex());
-    if (arrivals.stream().noneMatch(arrival -> isSame(arrival.set, set))) {
-      arrivals.add(new Arrival(set, SharedSet.estimateByteCount(set), context.getNowMs()));
+    if (arrivals.stream()
+        .noneMatch(arrival -> arrival.senderIndex == senderIndex && isSame(arrival.set, set))) {
+      arrivals.add(
+          new Arrival(set, senderIndex, SharedSet.estimateByteCount(set), context.getNowMs()));
     }
     while (arrivals.stream().mapToInt(Arrival::byteCount).sum() > MAX_BYTES_PER_SIGNER) {
-      holdSet.accept(arrivals.removeFirst().set);
+      Arrival oldest = arrivals.removeFirst();
+      holdSet.accept(oldest.set, oldest.senderIndex);
     }
   }
 
@@ -96,7 +102,7 @@ final class RecentSets {
       Arrival arrival = iterator.next();
       if (isDue.test(arrival)) {
         iterator.remove();
-        holdSet.accept(arrival.set);
+        holdSet.accept(arrival.set, arrival.senderIndex);
       }
     }
   }

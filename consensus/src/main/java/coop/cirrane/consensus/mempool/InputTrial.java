@@ -36,6 +36,9 @@ public final class InputTrial {
    * That block holds the input, or makes it final that a proposal is late.
    */
   public static boolean needsBlock(EpochContext context, LedgerState tip, BlockBody input) {
+    if (tip.epoch().number() != context.getEpochNumber()) {
+      return false; // Only tail blocks follow, and this node's index is not of that snapshot.
+    }
     long timestampMs = context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS;
     for (SignedProposal signed : input.proposals()) {
       timestampMs = Math.min(timestampMs, signed.proposal().deadlineMs());

@@ -8,6 +8,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
+import java.lang.ref.SoftReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,17 @@ import org.jspecify.annotations.Nullable;
  * relay forwards a block without decoding it. Instances are thread-safe.
  */
 public final class Block implements Encodable {
+  /**
+   * A decoded body can take 30 times the bytes of its encoding, and memory limits count only those.
+   * From this size on, the garbage collector may therefore take the result of decoding.
+   */
+  private static final int MIN_SOFT_BODY_BYTES = 128 << 10;
+
   private final BlockHeader header;
   private final Digest hash;
   private final byte[] bodyBytes;
   private volatile @Nullable BlockBody body;
+  private volatile @Nullable SoftReference<BlockBody> softBody;
 
   private Block(BlockHeader header, byte[] bodyBytes, @Nullable BlockBody body) {
     this.header = header;
@@ -86,10 +94,15 @@ public final class Block implements Encodable {
 
   /** Returns the body, or throws {@link DecodingException} if the leader signed malformed bytes. */
   public BlockBody getBody() {
-    BlockBody decoded = body;
+    SoftReference<BlockBody> reference = softBody;
+    BlockBody decoded = reference == null ? body : reference.get();
     if (decoded == null) {
       decoded = ByteReader.decode(bodyBytes, BlockBody::read);
-      body = decoded;
+      if (bodyBytes.length < MIN_SOFT_BODY_BYTES) {
+        body = decoded;
+      } else {
+        softBody = new SoftReference<>(decoded);
+      }
     }
     return decoded;
   }
