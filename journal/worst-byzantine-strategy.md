@@ -1,0 +1,36 @@
+# The worst Byzantine strategy
+
+## Problem
+
+The target is a p99 of 2 s with 9% of the weight faulty, and 5 s with 33%, against the worst strategy. A pacemaker's author
+tests the strategies that it was designed against, so this search read the pacemaker as a faulty node would.
+
+## Search
+
+All rows: the 64-node table, 6 proposals/s for 100 to 120 simulated seconds, threshold 67, the heaviest nodes faulty, no
+processor costs, one seed. A run has 5 to 20 faulty windows, so the p99 is close to its worst window, and varies by seconds.
+
+| Pacemaker | Strategy | Faulty window | p99 with 33% |
+| --- | --- | --- | --- |
+| Monitors test the leader with overdue inputs; a window has a limit of 4.3 s | Serve only the monitors, except the lightest 28% of the weight | 1 to 3 s | 2.3 s |
+| | The same, and faulty nodes ignore escalations; all but 15% are served | 8 to 10 s | 15 to 18 s |
+| Nodes also nullify when their own inputs are omitted | Also serve all nodes but the lightest 30% | 1 to 2.4 s | 2.8 s |
+| | The same, and faulty nodes cast no ballots meanwhile | 1 to 9 s | 8.9 s |
+| | The same with 26% | 1.5 to 9 s | 12 s (2.5 to 3.7 s with 9%) |
+| | The same with 15% | 1 to 10 s | 6.8 to 9.4 s (1.3 s with 9%) |
+
+- The limit of 4.3 s counted only the time during which a block or an input was outstanding. A leader that answered each monitor in
+  time was outstanding for under half of its window.
+- Twice the strategy looked harmless because the faulty nodes' own replicas defended the cluster: they saw their inputs omitted, and
+  stopped voting for their accomplice. A weak result of an adversary that is built on the honest replica needs a trace before it is
+  believed.
+- Omitting more weight delays more decisions, but leaves less margin below the third that ends the window. 26% was the best of
+  15, 26 and 30.
+- A pace of the timeout less 220 ms kept windows longer than 260, 280 or 320 ms did.
+
+`DELAYING_LEADER` is the row with 26%. docs/simulation.md has its figures against the current pacemaker.
+
+## Not tried
+
+Faulty relays and collectors that slow honest windows at the same time; light instead of heavy faulty nodes; blocks that are
+kept half full so that nodes take the leader for busy, which needs a member's quota.
