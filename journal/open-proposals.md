@@ -28,6 +28,10 @@ cluster would. Each change has its own row or test:
 | Reading one proposal from the block log | The block read per outcome: the first row for 16 KiB |
 | Carry-over by reference | The second to fourth rows |
 
+On six real nodes with 22% of the weight paused, five members opened a million 80% proposals (one run). The running nodes
+then had 371 to 398 MB resident. A 67% proposal and a ban of the paused node passed, and the backlog was being decided
+in the next epoch two seconds later. A million proposals of 16 KiB were not run.
+
 ## The index
 
 | Option | Why not |
