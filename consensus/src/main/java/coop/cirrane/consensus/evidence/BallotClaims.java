@@ -5,6 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
@@ -47,9 +48,6 @@ final class BallotClaims {
 
   /** Divided by weight, for ballots that can count. */
   private static final long SHARED_BUDGET_BYTES = 16 << 20;
-
-  /** An open epoch usually records a ballot sooner. */
-  private static final long FORWARD_AFTER_MS = 3_000;
 
   /** Both limits are per maintenance run. */
   private static final int MAX_FORWARDED_BYTES = 256 << 10;
@@ -218,7 +216,7 @@ final class BallotClaims {
 
   private void scheduleForwarding(HeldBallots held, Source source) {
     if (source != Source.OTHER_HOLDER && held.forwardDueMs == Long.MAX_VALUE) {
-      held.forwardDueMs = context.getNowMs() + FORWARD_AFTER_MS;
+      held.forwardDueMs = context.getNowMs() + Tuning.CLAIM_FORWARD_DELAY_MS;
     }
   }
 
@@ -409,7 +407,7 @@ final class BallotClaims {
   List<BallotSet> takeDueBallots(long forwardIntervalMs) {
     long nowMs = context.getNowMs();
     // A closed epoch records nothing more, so there is no reason to wait.
-    long dueMs = context.isOpen() ? nowMs : nowMs + FORWARD_AFTER_MS;
+    long dueMs = context.isOpen() ? nowMs : nowMs + Tuning.CLAIM_FORWARD_DELAY_MS;
     List<List<HeldBallots>> queues = new ArrayList<>();
     for (SignerBudgets budgets : budgetsBySigner.values()) {
       List<HeldBallots> due =

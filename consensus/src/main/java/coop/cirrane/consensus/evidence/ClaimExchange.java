@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.evidence.BallotClaims.Source;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.ballot.BallotSet;
@@ -40,7 +41,6 @@ import java.util.stream.IntStream;
  * aggregators.
  */
 public final class ClaimExchange {
-  private static final long FORWARD_INTERVAL_MS = 10_000;
 
   /** Each of these costs a pairing check, so all are per maintenance run. */
   private static final int MAX_FORWARDED_VOTE_COUNT = 8;
@@ -305,7 +305,7 @@ public final class ClaimExchange {
     claimsToBroadcast.clear();
     recentSets.passOnOldSets();
     ballotClaims.runMaintenance();
-    List<BallotSet> dueBallots = ballotClaims.takeDueBallots(FORWARD_INTERVAL_MS);
+    List<BallotSet> dueBallots = ballotClaims.takeDueBallots(Tuning.CLAIM_FORWARD_INTERVAL_MS);
     for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
       // A fixed aggregator serves a closed epoch only for the retention period.
       context.send(
@@ -327,7 +327,7 @@ public final class ClaimExchange {
     long nowMs = context.getNowMs();
     Map<Integer, List<HeldVote>> dueVotesBySigner =
         detector.listDissentingVotes(certificates).stream()
-            .filter(held -> nowMs - held.forwardedMs >= FORWARD_INTERVAL_MS)
+            .filter(held -> nowMs - held.forwardedMs >= Tuning.CLAIM_FORWARD_INTERVAL_MS)
             .sorted(
                 Comparator.<HeldVote>comparingLong(held -> held.forwardedMs)
                     // An honest node that timed out alone also disagrees with the chain.

@@ -214,7 +214,23 @@ public final class Tuning {
   /** A relay passes on proposals for this long after it has relayed a block. */
   public static final long RELAY_SERVICE_MS = 1_000;
 
+  // Evidence. docs/promises.md states the retention.
+
+  /** How long a node keeps a signed claim, for a conflicting one to arrive. */
+  public static final long CLAIM_RETENTION_MS = 30_000;
+
+  /**
+   * A ballot that is unrecorded after this time is forwarded. A block usually records it sooner.
+   */
+  public static final long CLAIM_FORWARD_DELAY_MS = 3_000;
+
+  /** How often a holder repeats a forwarded claim, whose first receivers may have been faulty. */
+  public static final long CLAIM_FORWARD_INTERVAL_MS = 10_000;
+
   static {
+    checkState(
+        CLAIM_FORWARD_DELAY_MS + 2 * CLAIM_FORWARD_INTERVAL_MS < CLAIM_RETENTION_MS,
+        "a claim must be forwarded three times before it expires");
     checkState(
         RELAY_SERVICE_MS > 2 * RELAY_FRESHNESS_MS,
         "a relay must serve for longer than nodes use it");
