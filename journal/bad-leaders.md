@@ -62,6 +62,23 @@ blocks, gave 0.85 s, and 1.3 s at most. The two changes were not measured apart.
   before the nullification. Any long wait in the window now counts.
 - **Charging rejoin records at their commit** let a node add three more while the first was on its way.
 
+## An overloaded leader looks like a censor
+
+On 64 one-core machines with webhook ballots, every window was nullified after about a second, 218 times by a node for its own input and 207
+times by a monitor. The leader was honest and short of CPU, and each successor started with cold code and the resent backlog. Three rules
+were wrong together:
+
+| Rule | Why it failed | Now |
+| --- | --- | --- |
+| A half-full block excuses the leader | A leader that is short of CPU builds small blocks | Its rate counts: more proposals than the monitors can send, or ballots of a quorum |
+| A monitor waits one timeout | A busy leader reads the monitor's message late | Two timeouts after a block of 16 KiB, and a block of 256 KiB restarts the wait |
+| Eight views restore the timeout | Each overloaded leader had eight quick views, so the timeout never grew | Only views in which the node's own inputs are on time count |
+
+Each change gives a faulty leader more room, and the figures above precede them. No rule can tell a leader that is overloaded from one that
+pretends to be, so such a leader is bounded only by its window's time limit.
+
+FINALTABLE
+
 ## The successor's window
 
 The next leader used to extend the last block before its notarization. A leader that sent that block to nobody else thereby made its

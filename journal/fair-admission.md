@@ -15,7 +15,7 @@ every node was saturated, and every proposal waited for the same late blocks.
 | A rate limit at the API | A member can use many nodes, and a faulty node applies none |
 | **A share of each block: 128 proposals, or half of the others'** | Chosen. It follows the block interval, which already reflects a cluster's cost |
 
-The leader checks at most two shares of a member ahead, and the accepting node keeps all but 1,024 proposals back, since each new
+The leader checks only what a block takes, and the accepting node keeps all but 1,024 proposals back, since each new
 leader gets everything in flight. A member that gets its share does not count as omitted, or its flood would reach the monitors.
 
 ## Result
@@ -31,6 +31,12 @@ Cost model, 64 nodes with relays and 85 ms blocks, 3,000/s and a flood of 12,000
 The price is a cap on one member, also when it is alone: 1,500/s at 600 nodes, three times the busiest member's peak. Voters do not
 enforce the share, so a faulty leader can still fill its own blocks. The model has no API; the accepting node checks a flood's
 signatures until its queue refuses them.
+
+## Checking on the worker failed
+
+The first version checked proposals on the worker, ahead of the block. On 64 machines a proposal then waited 164 ms for its block at the
+median, with blocks 33 ms apart: the worker has a lower priority, and a leader's core is full. Since a list now costs about 10 us per
+signature, the leader checks a block's proposals while it builds it.
 
 ## No scan of the outbox
 

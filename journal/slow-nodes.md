@@ -23,7 +23,7 @@ round, but a rejoin proves only that a node has not signed beyond its current wi
 | Cause | Signal | Rejected signal |
 | --- | --- | --- |
 | Signer, disk | The mean of 8 steps exceeds 100 ms, or one step is pending for 200 ms | |
-| Processor | The same mean for the lateness of the 40 ms tick | The time to verify a block: its leader chooses the size, and could make its successor decline |
+| Processor | The same mean for the lateness of a follower's timers and callbacks | The time to verify a block: its leader chooses the size, and could make its successor decline |
 | Link | A third of the weight answers a probe later than the view timeout | |
 | Clock | The same answers show an offset of more than 2 s | Block times: a paused node gets old blocks, and a faulty leader chooses them |
 
@@ -36,6 +36,10 @@ weight keeps faulty nodes from making an honest node unready.
   decision took 8 to 21 windows or more than 30 s. The link now counts only while no window has failed, and against the current timeout.
 - **Declining one window at a time.** A node with 500 ms of delay and two windows in a row declined the second only after the first was
   skipped, and the message arrived late (759 ms for a decision). A `Decline` now covers the next four windows.
+- **On machines, busy leaders declined.** The first run on 64 one-core machines nullified about 150 windows in 5 minutes, and 103 declines named
+  the signer or the processor. Leading is what fills a core: the signer's answer waited for the replica thread, the leader handed its backlog
+  to the next one, and that did the same. Steps are now timed by ticks, and only a follower's delays show a slow core. The cost model had
+  shown none of this, because its leader has no cold code.
 - **All nodes can be slow.** After four windows without a block, followers ignore `Decline` and silence from before the window.
 
 ## Results
@@ -48,7 +52,7 @@ weight keeps faulty nodes from making an honest node unready.
 | Signer 300 ms slow, or paused | Not simulated | Under 600 ms |
 
 A node with 40% of a core is not always detected: in the cost model it keeps up at 83% of that share, and leads. The thresholds were
-not tuned on machines, where a core costs about half as much again.
+not tuned on machines.
 
 A slow node does not acknowledge as a gateway, so the leader replaces it. It still relays and collects when the schedule draws it.
 Those roles last one view and have a second path, and dropping them would stop a cluster in which all nodes are slow.

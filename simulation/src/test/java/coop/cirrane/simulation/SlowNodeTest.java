@@ -123,6 +123,26 @@ class SlowNodeTest extends ClusterTest {
   }
 
   @Test
+  void overloadedLeadersKeepTheirWindowsAndLatencyRecoversWithinThreeSeconds() {
+    start(createOptions(1, 7).setCosts(CostModel.ONE_CORE));
+    cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 15));
+    for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 10) {
+      for (int index = 0; index < 28; index++) {
+        SignedProposal proposal = client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+        cluster.getNode(index % 7).execute(replica -> replica.submitProposal(proposal));
+      }
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+    long nullifiedCount = cluster.getNode(0).getStatus().nullifiedWindowCount();
+    assertTrue(nullifiedCount <= 4, "nullified windows: " + nullifiedCount);
+
+    cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 100));
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(3));
+    long maxLatencyMs = measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(3));
+    assertTrue(maxLatencyMs < 600, "a decision took " + maxLatencyMs + " ms");
+  }
+
+  @Test
   void aNodeLeadsAgainWhenItIsNoLongerSlow() {
     start(new ClusterOptions(1, List.of(25, 15, 15, 15, 15, 15)));
     cluster.getNode(0).setMaxStallMs(1_000);

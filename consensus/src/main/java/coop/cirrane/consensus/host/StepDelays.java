@@ -59,7 +59,10 @@ public final class StepDelays {
    * late, so only those of a follower show that it is slower than the others.
    */
   public void onTick(long elapsedMs, boolean isLeader) {
-    tickTimeMs += Tuning.TICK_INTERVAL_MS;
+    // While ticks are late, the signer and the disk may be waiting for the same core.
+if (elapsedMs <= Tuning.TICK_INTERVAL_MS * 3 / 2) {
+tickTimeMs += Tuning.TICK_INTERVAL_MS;
+}
     this.isLeader = isLeader;
     addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
   }
