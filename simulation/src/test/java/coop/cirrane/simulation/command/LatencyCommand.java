@@ -139,7 +139,8 @@ final class LatencyCommand implements Callable<Integer> {
 
   private record Request(SimulatedNode node, String type, long submitTimeUs, long deadlineMs) {}
 
-  private final Map<Digest, Request> pendingRequests = new HashMap<>();
+  private int refusedCount;
+private final Map<Digest, Request> pendingRequests = new HashMap<>();
   private final Map<SimulatedNode, List<Digest>> decidedIdsWithoutHead = new HashMap<>();
   private final Map<String, List<Double>> latenciesMsByType = new TreeMap<>();
 
@@ -197,8 +198,7 @@ final class LatencyCommand implements Callable<Integer> {
       cluster.advanceTime(Duration.ofMillis(100));
     }
     System.out.printf(
-        "missing_count %d%nwindow_count %d%nnullified_window_count %d%n",
-        pendingRequests.size(),
+        "missing_count %d%nmissing_refused_count %d%nwindow_count %d%nnullified_window_count %d%n", pendingRequests.size(), refusedCount,
         Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
         cluster.getActiveNodes().getFirst().getStatus().nullifiedWindowCount());
     pendingRequests.values().forEach(request -> addLatency(request, Double.POSITIVE_INFINITY));
@@ -379,7 +379,7 @@ final class LatencyCommand implements Callable<Integer> {
       pendingRequests.put(
           proposal.id(),
           new Request(entryNode, type, events.getTimeUs(), proposal.proposal().deadlineMs()));
-      entryNode.execute(replica -> replica.submitProposal(proposal));
+      entryNode.execute(replica -> replica.submitProposal(proposal).ifPresent(_ -> refusedCount++));
       events.schedule(
           FAILOVER_MS,
           () -> {
