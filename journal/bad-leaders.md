@@ -77,7 +77,29 @@ were wrong together:
 Each change gives a faulty leader more room, and the figures above precede them. No rule can tell a leader that is overloaded from one that
 pretends to be, so such a leader is bounded only by its window's time limit.
 
-FINALTABLE
+On those machines, one run each at 3,000/s:
+
+| Code | Unanimous p50 / p99 | Webhook ballots |
+| --- | --- | --- |
+| The first rules | 592 / 2,068 ms | Collapsed; 51 windows nullified in 40 s |
+| Faster Ed25519 | 497 / 859 ms | Collapsed; 54 windows |
+| Busy leaders no longer decline ([slow-nodes.md](slow-nodes.md)) | 391 / 1,601 ms | Collapsed, now through the rules for omitted inputs |
+| The three changes above, proposals checked in the block, and fewer ballot sets | 369 / 577 ms | 577 / 2,234 ms |
+
+## Where the targets stand
+
+`DELAYING_LEADER` was strengthened meanwhile: it serves all but the lightest 26%, whose votes cannot end its window, and proposes as slowly as the
+timeout allows. Under faulty leaders the faulty nodes cast no ballots, so with 33% only the 67% threshold is reachable, and only that is shown.
+
+| Nodes and rate | 9% (target 2 s) | 33% (target 5 s) |
+| --- | --- | --- |
+| 64 at 6/s, 150 s | p99 2.1 s: **missed** | p99 4.2 s |
+| 600 at 6/s, 45 s | p99 2.8 s: **missed**; 5 of its 18 windows were nullified | Not run |
+| 64 at 3,000/s, 25 s | 1.7% refused as `overloaded`: **missed** | 12% unanswered at all thresholds: **missed** |
+
+At the peak the omitted nodes submit more than the monitors sample, so their proposals wait until the window's time limit, and after 1.5 s their
+node refuses further ones. More samples would cost an honest leader the core that it lacks. The next step is to draw leaders less often
+whose windows had overdue inputs, or to let an omitted node hand its backlog to a monitor, which submits it as its own.
 
 ## The successor's window
 

@@ -29,9 +29,19 @@ The first step gained little, against the expectation: 7 decisions need 14 block
 ## The price
 
 A decision takes 2.5 blocks and 911 B with its heads, in place of 1.4 blocks and 576 B, or about 70 GB more a year on each node. The median
-core went from 5 to 9%. Half a block of that is the rest of a decided batch's ballots, which gets its own block as soon as it is complete.
-An operator who prefers the disk space can raise `block_interval_ms`.
+core went from 5 to 9%. Half a block of that is the rest of a decided batch's ballots, which got its own block as soon as it was complete.
+Letting that rest wait for the next block later gave 14.7 blocks/s, and 149 and 220 ms. On 64 machines, before these steps, the
+figures were 218 and 297 ms. An operator who prefers the disk space can raise `block_interval_ms`.
 
-The peak is unchanged, since its blocks are large and evenly spaced. A shorter interval there needs a cheaper block first: on machines
+At 3,000/s (64 nodes, 8 s, with Ed25519 still at 43 us in the model) the interval gives:
+
+| Block interval | p50 | p99 | Median core |
+| --- | --- | --- | --- |
+| 85 ms | 296 ms | 420 ms | 31% |
+| 60 ms | 266 ms | 354 ms | 33% |
+| 45 ms | 237 ms | 332 ms | 36% |
+
+The 85 ms row was 245 and 386 ms before ballot sets, checks inside the block and a longer linger; their shares were not measured. The default
+is unchanged, because a shorter interval at 600 nodes needs a cheaper block first: on machines
 one costs up to 18 ms of each core. Not built: light nodes that vote on ordering only when a certificate is late, one pairing product for
 a block's certificates, and proposals that travel ahead of their block.

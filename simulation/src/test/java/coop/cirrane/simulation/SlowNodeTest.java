@@ -128,7 +128,8 @@ class SlowNodeTest extends ClusterTest {
     cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 15));
     for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 10) {
       for (int index = 0; index < 28; index++) {
-        SignedProposal proposal = client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+        SignedProposal proposal =
+            client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
         cluster.getNode(index % 7).execute(replica -> replica.submitProposal(proposal));
       }
       cluster.advanceTime(Duration.ofMillis(10));

@@ -60,9 +60,9 @@ public final class StepDelays {
    */
   public void onTick(long elapsedMs, boolean isLeader) {
     // While ticks are late, the signer and the disk may be waiting for the same core.
-if (elapsedMs <= Tuning.TICK_INTERVAL_MS * 3 / 2) {
-tickTimeMs += Tuning.TICK_INTERVAL_MS;
-}
+    if (elapsedMs <= Tuning.TICK_INTERVAL_MS * 3 / 2) {
+      tickTimeMs += Tuning.TICK_INTERVAL_MS;
+    }
     this.isLeader = isLeader;
     addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
   }

@@ -140,7 +140,7 @@ final class LatencyCommand implements Callable<Integer> {
   private record Request(SimulatedNode node, String type, long submitTimeUs, long deadlineMs) {}
 
   private int refusedCount;
-private final Map<Digest, Request> pendingRequests = new HashMap<>();
+  private final Map<Digest, Request> pendingRequests = new HashMap<>();
   private final Map<SimulatedNode, List<Digest>> decidedIdsWithoutHead = new HashMap<>();
   private final Map<String, List<Double>> latenciesMsByType = new TreeMap<>();
 
@@ -198,7 +198,9 @@ private final Map<Digest, Request> pendingRequests = new HashMap<>();
       cluster.advanceTime(Duration.ofMillis(100));
     }
     System.out.printf(
-        "missing_count %d%nmissing_refused_count %d%nwindow_count %d%nnullified_window_count %d%n", pendingRequests.size(), refusedCount,
+        "missing_count %d%nmissing_refused_count %d%nwindow_count %d%nnullified_window_count %d%n",
+        pendingRequests.size(),
+        refusedCount,
         Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
         cluster.getActiveNodes().getFirst().getStatus().nullifiedWindowCount());
     pendingRequests.values().forEach(request -> addLatency(request, Double.POSITIVE_INFINITY));
