@@ -1,5 +1,6 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
@@ -25,7 +26,9 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -154,14 +157,24 @@ class ExtremeFieldTest extends ClusterTest {
         () -> sendSet(holder, signSet(0, BallotSet.MAX_LEAF_COUNT, Limits.MAX_BATCH_SIZE - 1)));
   }
 
-  /** Sets of 64 leaves fit into a budget, so a holder does not verify them on arrival. */
+  /** Sets of 200 leaves fit into a budget, so a holder does not verify them on arrival. */
   @ParameterizedTest(name = "leafCount={0}")
-  @ValueSource(ints = {64, BallotSet.MAX_LEAF_COUNT})
+  @ValueSource(ints = {200, BallotSet.MAX_LEAF_COUNT})
   void setsInTheNamesOfOtherNodesDoNotHideASplitOffense(int leafCount) {
     int nodeCount = 70;
     startCluster(nodeCount);
     Digest openingHash = adversary.drawDigest();
     List<SimulatedNode> holders = listOrdinaryHolders();
+    Set<Integer> forwardedSigners = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Claims claims) {
+                claims.sets().forEach(set -> forwardedSigners.add(set.signerIndex()));
+              }
+              return true;
+            });
     for (int index = 0; index < 2; index++) {
       SimulatedNode holder = holders.get(index);
       for (int signerIndex = 1; signerIndex < nodeCount; signerIndex++) {
@@ -179,6 +192,7 @@ class ExtremeFieldTest extends ClusterTest {
           signBallot(adversary, openingHash, index == 0 ? Choice.YES : Choice.NO));
     }
     waitUntilProved();
+    assertEquals(Set.of(0), forwardedSigners);
   }
 
   @Test
