@@ -100,7 +100,7 @@ final class SetSender {
     LeaderTargets targets = LeaderTargets.create(certificates, tree);
     if (relay.sendThroughRelay(shared)) {
       sent.sentWindow = targets.lastWindow();
-      sent.resendMs = context.getNowMs() + context.replica.config().viewTimeoutMs();
+      sent.resendMs = context.getNowMs() + context.load.getRetryDelayMs();
     } else {
       sendSets(List.of(sent), -1, targets);
     }

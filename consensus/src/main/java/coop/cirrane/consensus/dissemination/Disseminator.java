@@ -61,6 +61,7 @@ public final class Disseminator {
 
   public void disseminate(SignedBlock signed, List<Certificate> justification) {
     Message message = new Message.BlockProposal(context.getEpochNumber(), signed, justification);
+    context.load.onBlock(signed.block());
     if (!usesRelays(context)) {
       context.send(context.streamPeers(), message);
       return;
@@ -77,7 +78,9 @@ public final class Disseminator {
         superviseGateway(slot, view, 1);
       }
     }
-    gossip.onBlockAdded(signed, false);
+    if (gossip.hasMissedBlocks()) {
+      gossip.onBlockAdded(signed, false); // Otherwise a leader has no time to serve requests.
+    }
   }
 
   private int countGateways(int firstSlot) {

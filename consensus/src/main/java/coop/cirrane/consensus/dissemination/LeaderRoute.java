@@ -26,9 +26,6 @@ public final class LeaderRoute {
   /** A larger submission amortizes its own message. */
   private static final int MAX_RELAYED_PROPOSAL_COUNT = 2;
 
-  /** A leader with smaller batches has time for each message, so a relay would only add a delay. */
-  private static final int MIN_BUSY_BATCH_SIZE = 16;
-
   private static final int MAX_BUFFERED_PROPOSAL_COUNT = 64;
 
   /** A node with this fraction of the total weight sends directly, since decisions wait for it. */
@@ -45,7 +42,6 @@ public final class LeaderRoute {
   private final List<SignedProposal> bufferedProposals = new ArrayList<>();
   private Digest lastRelayedHash = Digest.ZERO;
   private int lastRelayIndex = -1;
-  private boolean isLeaderBusy;
 
   private long lastReceivedMs = ReplicaContext.NEVER_MS;
   private long lastRelayedMs = ReplicaContext.NEVER_MS;
@@ -56,8 +52,8 @@ public final class LeaderRoute {
   }
 
   /** Notes that another node relayed a block to this one. */
-  public void onBlockReceived(int relayIndex, int batchSize) {
-    isLeaderBusy = batchSize >= MIN_BUSY_BATCH_SIZE;
+  public void onBlockReceived(int relayIndex) {
+
     lastRelayIndex = relayIndex;
 
     lastReceivedMs = context.getNowMs();
@@ -100,8 +96,9 @@ public final class LeaderRoute {
    * one.
    */
   public OptionalInt findProposalRelay(int proposalCount) {
+    // An idle leader has time for each message, so a relay would only add a delay.
     boolean isUseful =
-        isLeaderBusy
+        context.load.isHigh()
             && proposalCount <= MAX_RELAYED_PROPOSAL_COUNT
             && context.getNowMs() - lastReceivedMs <= Tuning.RELAY_FRESHNESS_MS;
     return isUseful ? OptionalInt.of(lastRelayIndex) : OptionalInt.empty();

@@ -66,7 +66,10 @@ public final class Tuning {
 
   // Escalation.
 
-  /** The inputs that a monitor passes on per timeout. */
+  /** Replaces the view timeout as the delay of retries while blocks are not small. */
+  public static final long LOADED_RETRY_DELAY_MS = 2_000;
+
+  /** The inputs that a monitor passes on per timeout. Under load it is one per retry delay. */
   public static final int MONITORED_INPUT_COUNT = 4;
 
   /** The inputs that a monitor tries in one step. Most that it holds are in the chain by then. */

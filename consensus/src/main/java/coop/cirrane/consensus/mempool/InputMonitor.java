@@ -40,9 +40,6 @@ public final class InputMonitor {
   private long sentWindow = -1;
   private long waitStartMs;
 
-  /** Whether a block of this wait was not small. Such a leader may read its messages late. */
-  private boolean isLeaderLoaded;
-
   private long selectedMs = ReplicaContext.NEVER_MS;
 
   public InputMonitor(
@@ -76,7 +73,8 @@ public final class InputMonitor {
   public boolean isInputOmitted() {
     return !inputs.isEmpty()
         && sentWindow == certificates.getCurrentWindow()
-        && context.getNowMs() - waitStartMs >= pacemaker.getTimeoutMs() * (isLeaderLoaded ? 2 : 1);
+        && context.getNowMs() - waitStartMs
+            >= pacemaker.getTimeoutMs() * (context.load.isHigh() ? 2 : 1);
   }
 
   /** Starts the wait again, after a time in which this node could not observe the leader. */
@@ -97,22 +95,19 @@ public final class InputMonitor {
       return;
     }
     if (!tip.blockHash().equals(checkedBlockHash)) {
-      PendingBlock block = tree.find(tip.blockHash());
-      isLeaderLoaded |=
-          block != null && block.block().getBodyByteCount() >= Tuning.SMALL_BLOCK_BYTES;
+
       inputs.removeIf(input -> !needsBlock(tip, input));
       if (inputs.stream().anyMatch(input -> isCrowdedOut(tip, input))) {
         waitStartMs = context.getNowMs();
       }
     }
     checkedBlockHash = tip.blockHash();
-    if (inputs.isEmpty()
-        && context.getNowMs() - selectedMs >= context.replica.config().viewTimeoutMs()) {
+    if (inputs.isEmpty() && context.getNowMs() - selectedMs >= context.load.getRetryDelayMs()) {
       selectInputs(tip);
     }
     if (!inputs.isEmpty() && sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
-      isLeaderLoaded = false;
+
       waitStartMs = context.getNowMs();
       for (BlockBody input : inputs) {
         context.send(
@@ -127,7 +122,7 @@ public final class InputMonitor {
     for (int draw = 0;
         draw < Tuning.MAX_INPUT_DRAW_COUNT
             && !candidatesBySender.isEmpty()
-            && inputs.size() < Tuning.MONITORED_INPUT_COUNT;
+            && inputs.size() < (context.load.isHigh() ? 1 : Tuning.MONITORED_INPUT_COUNT);
         draw++) {
       boolean isByWeight = context.nextRandomLong() < 0;
       int senderIndex =

@@ -39,8 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
   private static final int MAX_OTHER_ITEM_COUNT = 4_096;
 
-  private static final int MIN_BUSY_BATCH_SIZE = 16;
+  /** Each message costs a busy leader as much as several proposals. */
   private static final int BUSY_LINGER_FACTOR = 4;
+
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
   private record Accepted<T>(T item, long acceptedMs) {}
@@ -56,7 +57,7 @@ public final class Outbox {
   private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable SubmissionRouter router;
   private boolean isSendScheduled;
-  private long lingerMs = Tuning.SUBMISSION_LINGER_MS;
+
   private long lastSendMs = ReplicaContext.NEVER_MS;
 
   public Outbox(ReplicaContext replica) {
@@ -131,10 +132,7 @@ public final class Outbox {
 
   public void onCommitted(ExecutedBlock block) {
     BlockBody body = block.block().getBody();
-    // Each message costs a busy leader as much as several proposals.
-    lingerMs =
-        Tuning.SUBMISSION_LINGER_MS
-            * (body.proposals().size() >= MIN_BUSY_BATCH_SIZE ? BUSY_LINGER_FACTOR : 1);
+
     if (proposals.size() > 0) {
       body.proposals().forEach(proposals::onOpened);
       proposals.listDeadlinesBefore(block.state().timestampMs()).forEach(this::dropIfRefused);
@@ -182,7 +180,7 @@ public final class Outbox {
 
   /** Sends directly what a relay may have withheld. */
   public void tick() {
-    long sentBeforeMs = replica.getNowMs() - replica.config().viewTimeoutMs() * 3L / 4;
+    long sentBeforeMs = replica.getNowMs() - getRouter().getLoad().getRetryDelayMs() * 3 / 4;
     List<Pending> overdue = new ArrayList<>();
     while (!relayedProposals.isEmpty() && relayedProposals.peek().firstSentMs <= sentBeforeMs) {
       Pending pending = relayedProposals.remove();
@@ -288,6 +286,8 @@ public final class Outbox {
     if (!isSendScheduled && proposals.hasWaiting()) {
       isSendScheduled = true;
       // The first proposal after a pause leaves at once, and those that follow it share a message.
+      long lingerMs =
+          Tuning.SUBMISSION_LINGER_MS * (getRouter().getLoad().isHigh() ? BUSY_LINGER_FACTOR : 1);
       long delayMs = lastSendMs + lingerMs - replica.getNowMs();
       replica.host().schedule(Math.max(0, delayMs), this::sendNewProposals);
     }

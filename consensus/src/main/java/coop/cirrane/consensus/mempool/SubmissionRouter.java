@@ -2,6 +2,7 @@ package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LoadSignal;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
@@ -110,6 +111,10 @@ public final class SubmissionRouter {
 
   LeaderTargets getTargets() {
     return LeaderTargets.create(certificates, tree);
+  }
+
+  LoadSignal getLoad() {
+    return context.load;
   }
 
   LedgerState getTipState() {

@@ -99,8 +99,9 @@ public final class BlockReceiver {
       relay.forwardBlock(signed, isFromLeader);
       PendingBlock pending = PendingBlock.createReceived(signed);
       if (senderIndex != header.leaderIndex() && !isRequested) {
-        leaderRoute.onBlockReceived(senderIndex, header.batchSize());
+        leaderRoute.onBlockReceived(senderIndex);
       }
+      context.load.onBlock(pending.block());
       tree.add(pending);
       budget.evictExcessBlocks();
       fetcher.onBlockReceived(senderIndex, pending);

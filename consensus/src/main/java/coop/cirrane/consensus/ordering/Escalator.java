@@ -89,7 +89,7 @@ public final class Escalator {
     if (voter.hasNullifiedCurrentWindow()) {
       return;
     }
-    long limitMs = context.replica.config().viewTimeoutMs() + pacemaker.getTimeoutMs();
+    long limitMs = context.load.getRetryDelayMs() + pacemaker.getTimeoutMs();
     long sentBeforeMs = context.getNowMs() - limitMs;
     List<BlockBody> inputs = new ArrayList<>();
     if (throughput.getProposalWaitMs() >= limitMs) {
@@ -114,7 +114,7 @@ public final class Escalator {
     if (nowMs < dueMs) {
       return;
     }
-    long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
+    long sentBeforeMs = nowMs - context.load.getRetryDelayMs();
     isInputDelayed = false;
     List<BlockBody> inputs = new ArrayList<>(outbox.listOverdueInputs(sentBeforeMs));
     inputs.addAll(ballotCaster.listOverdueInputs(sentBeforeMs, Tuning.MAX_ESCALATED_BALLOT_COUNT));
@@ -127,7 +127,9 @@ public final class Escalator {
         !outbox.listOverdueInputs(delayedBeforeMs).isEmpty()
             || !ballotCaster.listOverdueInputs(delayedBeforeMs, 1).isEmpty();
     Collections.shuffle(inputs, context.replica.host().getRandom());
-    int[] monitors = context.schedule.streamMonitors().toArray();
+    int leaderIndex = context.schedule.getLeader(certificates.getCurrentWindow());
+    int[] monitors =
+        context.schedule.streamMonitors().filter(index -> index != leaderIndex).toArray();
     long byteCount = 0;
     for (int index = 0; index < Math.min(inputs.size(), monitors.length); index++) {
       Message message = new Message.Escalation(context.getEpochNumber(), false, inputs.get(index));
@@ -138,6 +140,10 @@ public final class Escalator {
       context.send(Arrays.stream(receivers), message);
       byteCount += (long) receivers.length * message.encode().length;
     }
-    dueMs = nowMs + Math.max(pacemaker.getTimeoutMs(), byteCount / Tuning.ESCALATED_BYTES_PER_MS);
+    dueMs =
+        nowMs
+            + Math.max(
+                Math.max(pacemaker.getTimeoutMs(), context.load.getRetryDelayMs()),
+                byteCount / Tuning.ESCALATED_BYTES_PER_MS);
   }
 }

@@ -227,8 +227,9 @@ public final class Pacemaker {
   }
 
   private long getWindowLimitMs() {
-    return Views.WINDOW_LENGTH
-        * Math.max(getTimeoutMs() / Tuning.MEAN_VIEWS_PER_TIMEOUT, getBlockIntervalMs() * 3 / 2);
+    // A loaded leader takes up to three block intervals for a block.
+    long viewMs = getBlockIntervalMs() * (context.load.isHigh() ? 6 : 3) / 2;
+    return Views.WINDOW_LENGTH * Math.max(getTimeoutMs() / Tuning.MEAN_VIEWS_PER_TIMEOUT, viewMs);
   }
 
   private boolean includesHonestNode(long weight) {
