@@ -224,6 +224,8 @@ public final class BallotPool {
         if (isReady(early, tip)) {
           earlySets.remove(early);
           enqueueSet(early, tip);
+        } else if (!early.addsBallots(context.replica.getFinalizedState(), true)) {
+          removeSet(early);
         }
       }
     }

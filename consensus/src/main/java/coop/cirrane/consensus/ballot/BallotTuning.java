@@ -25,7 +25,10 @@ final class BallotTuning {
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
-  /** A node signs deferred choices at this multiple of its token interval, to spare the leader. */
+  /** A node signs whole sets at this multiple of its token interval, to spare the leader. */
+  static final double PACE_FACTOR = 2;
+
+  /** Likewise for deferred choices, whose sets have many leaves. */
   static final double DEFERRED_PACE_FACTOR = 2.5;
 
   static final long RESEND_INTERVAL_MS = 1_500;

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ballot;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.Batch;
@@ -63,23 +64,21 @@ final class PooledBatch {
    * first.
    */
   long computeDueMs(EpochContext context, Batch batch) {
-    long[] yesWeights = new long[batch.size()];
-    long[] dissentWeights = new long[batch.size()];
-    groups.forEach(
-        (choices, group) ->
-            choices.forEachBallot(
-                (position, choice) ->
-                    (choice == Choice.YES ? yesWeights : dissentWeights)[position] +=
-                        group.weight));
+    long[] weights = new long[4 * batch.size()];
+    groups.forEach((choices, group) -> choices.addWeight(weights, group.weight));
     long totalWeight = context.epoch.snapshot().totalWeight();
     isComplete = true;
     boolean isDeciding = false;
     boolean hasOpenBallot = false;
     for (int position = 0; position < batch.size() && !isDeciding; position++) {
-      if (yesWeights[position] + dissentWeights[position] > 0) {
-        long yesWeight = yesWeights[position] + batch.getRecordedWeight(position, Choice.YES);
+      long pooledYesWeight = ChoiceVector.getWeight(weights, position, Choice.YES);
+      long pooledDissentWeight =
+          ChoiceVector.getWeight(weights, position, Choice.NO)
+              + ChoiceVector.getWeight(weights, position, Choice.ABSTAIN);
+      if (pooledYesWeight + pooledDissentWeight > 0) {
+        long yesWeight = pooledYesWeight + batch.getRecordedWeight(position, Choice.YES);
         long dissentWeight =
-            dissentWeights[position]
+            pooledDissentWeight
                 + batch.getRecordedWeight(position, Choice.NO)
                 + batch.getRecordedWeight(position, Choice.ABSTAIN);
         isComplete &= yesWeight + dissentWeight >= totalWeight;

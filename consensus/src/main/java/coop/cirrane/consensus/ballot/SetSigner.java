@@ -161,7 +161,7 @@ final class SetSigner {
     double intervalMs =
         isDeferred
             ? Math.max(MIN_INTERVAL_MS, share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs)
-            : share * Math.max(MIN_INTERVAL_MS, tokenIntervalMs);
+            : share * Math.max(MIN_INTERVAL_MS, BallotTuning.PACE_FACTOR * tokenIntervalMs);
     return (long) (slowdown * intervalMs);
   }
 

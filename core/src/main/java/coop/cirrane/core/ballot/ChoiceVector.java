@@ -32,6 +32,30 @@ public final class ChoiceVector implements Encodable {
     return new ChoiceVector(size, packed);
   }
 
+  /**
+   * Returns a vector that is blank but for the choices packed in {@code source} from {@code offset}
+   * to its end. They start at {@code firstIndex}, and their ballots must fit {@code size}.
+   */
+  static ChoiceVector createFromRange(int size, int firstIndex, byte[] source, int offset) {
+    byte[] packed = new byte[Math.ceilDiv(size, 4)];
+    int shift = (firstIndex & 3) << 1;
+    int target = firstIndex >> 2;
+    if (shift == 0) {
+      System.arraycopy(source, offset, packed, target, source.length - offset);
+      return new ChoiceVector(size, packed);
+    }
+    int carry = 0;
+    for (int index = offset; index < source.length; index++) {
+      carry |= Byte.toUnsignedInt(source[index]) << shift;
+      packed[target++] = (byte) carry;
+      carry >>>= 8;
+    }
+    if (carry != 0) {
+      packed[target] = (byte) carry;
+    }
+    return new ChoiceVector(size, packed);
+  }
+
   public static ChoiceVector createBlank(int size) {
     return new ChoiceVector(size, new byte[Math.ceilDiv(size, 4)]);
   }
@@ -157,6 +181,11 @@ public final class ChoiceVector implements Encodable {
     for (int index = 0; index < size; index++) {
       weights[4 * index + ((packed[index >> 2] >> ((index & 3) << 1)) & 3)] += weight;
     }
+  }
+
+  /** Reads what {@link #addWeight} has summed for a choice that is not blank. */
+  public static long getWeight(long[] weights, int index, Choice choice) {
+    return weights[4 * index + choice.ordinal()];
   }
 
   /**

@@ -120,6 +120,11 @@ public final class SparseChoices implements Encodable {
     return endPosition;
   }
 
+  /** Returns whether the encoding is the dense one, which {@link #toVector} copies by bytes. */
+  public boolean isRange() {
+    return encoding[0] == 0;
+  }
+
   public Choice get(int position) {
     if (position >= endPosition) {
       return Choice.BLANK;
@@ -171,13 +176,24 @@ public final class SparseChoices implements Encodable {
     return ballots;
   }
 
+  /** Adds {@code weight} for each ballot, as {@link ChoiceVector#addWeight} does. */
+  public void addWeight(long[] weights, long weight) {
+    if (isRange()) {
+      toVector(endPosition).addWeight(weights, weight);
+      return;
+    }
+    for (int ballot : listBallots()) {
+      weights[ballot] += weight;
+    }
+  }
+
   private Choice getPacked(int offset, int index) {
     return CHOICES[(encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3];
   }
 
   /** Returns a mask that has at least the bit of each position, modulo 64. */
   public long foldPositions() {
-    if (encoding[0] == 0) {
+    if (isRange()) {
       return -1;
     }
     long mask = 0;
@@ -189,6 +205,10 @@ public final class SparseChoices implements Encodable {
 
   public BitSet listPositions() {
     BitSet positions = new BitSet(endPosition);
+    if (ballotCount == endPosition) {
+      positions.set(0, endPosition);
+      return positions;
+    }
     for (int ballot : listBallots()) {
       positions.set(ballot >> 2);
     }
@@ -200,6 +220,10 @@ public final class SparseChoices implements Encodable {
     if (endPosition > known.size()) {
       return false;
     }
+    if (isRange()) {
+      ChoiceVector choices = toVector(known.size());
+      return !choices.fillsBlankOf(known) && !choices.conflictsWith(known);
+    }
     for (int ballot : listBallots()) {
       if (known.get(ballot >> 2) != CHOICES[ballot & 3]) {
         return false;
@@ -210,6 +234,9 @@ public final class SparseChoices implements Encodable {
 
   /** Returns the number of these ballots at positions that are blank in {@code earlier}. */
   public int countNewBallots(ChoiceVector earlier) {
+    if (isRange()) {
+      return toVector(earlier.size()).subtract(earlier).countBallots();
+    }
     int count = 0;
     for (int ballot : listBallots()) {
       count += earlier.get(ballot >> 2) == Choice.BLANK ? 1 : 0;
@@ -220,6 +247,13 @@ public final class SparseChoices implements Encodable {
   /** Requires that {@code size} is at least {@link #getEndPosition}. */
   public ChoiceVector toVector(int size) {
     checkArgument(size >= endPosition, "size must be >= %s, got %s", endPosition, size);
+    if (isRange()) {
+      ByteReader reader = new ByteReader(encoding);
+      reader.readByte();
+      int firstPosition = reader.readCount(Limits.MAX_BATCH_SIZE);
+      reader.readCount(Limits.MAX_BATCH_SIZE);
+      return ChoiceVector.createFromRange(size, firstPosition, encoding, reader.getOffset());
+    }
     ChoiceVector.Builder builder = new ChoiceVector.Builder(size);
     forEachBallot(builder::set);
     return builder.build();

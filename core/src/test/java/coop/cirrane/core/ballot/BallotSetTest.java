@@ -14,6 +14,8 @@ import coop.cirrane.core.merkle.MerkleTree;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,5 +98,38 @@ class BallotSetTest {
             .map(openingHash -> new BallotLeaf(openingHash, choices))
             .toList(),
         values.nextEd25519Signature());
+  }
+
+  @Test
+  void rangeOperationsMatchTheBallotList() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 2_000; round++) {
+      int size = 1 + random.nextInt(70);
+      int firstPosition = random.nextInt(size);
+      int endPosition = firstPosition + 1 + random.nextInt(size - firstPosition);
+      int firstOrdinal = random.nextInt(2);
+      ChoiceVector vector =
+          ChoiceVector.create(
+              size,
+              position ->
+                  position < firstPosition || position >= endPosition
+                      ? Choice.BLANK
+                      : Choice.values()[
+                          random.nextInt(position == firstPosition ? 1 : firstOrdinal, 4)]);
+      ChoiceVector other = ChoiceVector.create(size, _ -> Choice.values()[random.nextInt(4)]);
+      SparseChoices choices = SparseChoices.of(vector);
+      int[] positions =
+          IntStream.range(0, size).filter(index -> vector.get(index) != Choice.BLANK).toArray();
+
+      assertEquals(vector, choices.toVector(size));
+      assertArrayEquals(positions, choices.listPositions().stream().toArray());
+      assertEquals(
+          IntStream.of(positions).filter(index -> other.get(index) == Choice.BLANK).count(),
+          choices.countNewBallots(other));
+      assertTrue(choices.isPartOf(vector.fillBlanks(other)));
+      assertEquals(
+          IntStream.of(positions).allMatch(index -> other.get(index) == vector.get(index)),
+          choices.isPartOf(other));
+    }
   }
 }

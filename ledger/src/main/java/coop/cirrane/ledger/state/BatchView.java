@@ -2,6 +2,7 @@ package coop.cirrane.ledger.state;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -9,6 +10,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,13 @@ public final class BatchView implements Batch {
   @Override
   public boolean isDecided(int position) {
     return !summary.open().positions().get(Objects.checkIndex(position, size()));
+  }
+
+  @Override
+  public int countOpenBallots(SparseChoices choices) {
+    BitSet positions = choices.listPositions();
+    positions.and(summary.open().positions());
+    return positions.cardinality();
   }
 
   @Override

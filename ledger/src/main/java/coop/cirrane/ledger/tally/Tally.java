@@ -75,8 +75,15 @@ public final class Tally {
   /** Counts the ballots of one node at the positions that it has left blank, and marks those. */
   public void addBallots(int nodeIndex, SparseChoices choices, BitSet newPositions) {
     ChoiceVector recorded = choicesByNode[nodeIndex];
-    ChoiceVector.Builder merged = new ChoiceVector.Builder(recorded);
     int weight = snapshot.getWeight(nodeIndex);
+    vectorCount++;
+    if (choices.isRange() && !hasSheet(nodeIndex)) {
+      choicesByNode[nodeIndex] = choices.toVector(recorded.size());
+      choicesByNode[nodeIndex].addWeight(weights, weight);
+      newPositions.or(choices.listPositions());
+      return;
+    }
+    ChoiceVector.Builder merged = new ChoiceVector.Builder(recorded);
     for (int ballot : choices.listBallots()) {
       if (recorded.get(ballot >> 2) == Choice.BLANK) {
         weights[ballot] += weight;
@@ -85,7 +92,6 @@ public final class Tally {
       }
     }
     choicesByNode[nodeIndex] = merged.build();
-    vectorCount++;
   }
 
   void addSheet(int[] signers, ChoiceVector choices) {
