@@ -539,8 +539,9 @@ final class EpochInstance {
     return context.leadsWithin(certificates.getCurrentWindow(), 1);
   }
 
+  /** Leaves out the current window, whose leader has no time for pairings and broadcasts. */
   List<String> getUpcomingLeaderIds() {
-    return IntStream.rangeClosed(0, Tuning.UPCOMING_WINDOW_COUNT)
+    return IntStream.rangeClosed(1, Tuning.UPCOMING_WINDOW_COUNT + 1)
         .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset))
         .mapToObj(context::getNodeId)
         .toList();

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
- * A holder passes votes that disagree with the chain to the current and upcoming leaders, which
+ * A holder passes votes that disagree with the chain to the next three leaders, which
  * send them to all nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of
  * the epoch's first windows, on which all holders agree whenever they send.
  *
@@ -59,7 +59,7 @@ public final class ClaimExchange {
   /**
    * What the exchanges of all epochs share.
    *
-   * @param getAggregatorIds returns the current and upcoming leaders of the newest epoch
+   * @param getAggregatorIds returns the upcoming leaders of the newest epoch
    */
   public record Services(
       RetentionClock clock,
