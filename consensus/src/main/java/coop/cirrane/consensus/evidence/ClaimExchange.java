@@ -33,9 +33,9 @@ import java.util.stream.IntStream;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
- * A holder passes votes that disagree with the chain to the next three leaders, which
- * send them to all nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of
- * the epoch's first windows, on which all holders agree whenever they send.
+ * A holder passes votes that disagree with the chain to the next three leaders, which send them to
+ * all nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of the epoch's
+ * first windows, on which all holders agree whenever they send.
  *
  * <p>It outlives its epoch by the retention period, with the leaders of later epochs as its
  * aggregators.
