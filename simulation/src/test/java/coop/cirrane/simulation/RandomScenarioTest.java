@@ -15,8 +15,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomScenarioTest {
+  /**
+   * Returns the first 100 seeds that inject crashes and partitions, and the first 33 timely ones.
+   */
   static LongStream listSeeds() {
-    return LongStream.range(0, 100);
+    return LongStream.concat(streamSeeds(false).limit(100), streamSeeds(true).limit(33));
+  }
+
+  private static LongStream streamSeeds(boolean isTimely) {
+    return LongStream.iterate(0, seed -> seed + 1)
+        .filter(seed -> new RandomScenario(seed).isTimely() == isTimely);
   }
 
   @ParameterizedTest(name = "seed={0}")

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -80,9 +81,13 @@ class WebhookTest {
 
   /** Returns when the engine has handled the response. */
   private void respond(Request request, int status, Map<String, String> votes) throws IOException {
+    respond(request, status, Json.toBytes(Map.of("votes", votes)));
+  }
+
+  private void respond(Request request, int status, byte[] body) throws IOException {
     try (HttpExchange exchange = request.exchange()) {
       exchange.sendResponseHeaders(status, 0);
-      exchange.getResponseBody().write(Json.toBytes(Map.of("votes", votes)));
+      exchange.getResponseBody().write(body);
     }
     fixture.runNextTask();
   }
@@ -116,10 +121,11 @@ class WebhookTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500,yes", "302,yes", "200,maybe", "200,webhook"})
+  @CsvSource({"500,yes", "302,yes", "200,maybe", "200,webhook", "200,\""})
   void castsNothingOnABadResponseAndRetries(int status, String vote) throws Exception {
     SignedProposal proposal = fixture.commitProposal();
-    respond(takeRequest(), status, Map.of(proposal.id().toHex(), vote));
+    String body = "{\"votes\": {\"%s\": \"%s\"}}".formatted(proposal.id().toHex(), vote);
+    respond(takeRequest(), status, body.getBytes(UTF_8));
     fixture.advanceTime(10_000);
     assertEquals(Choice.BLANK, fixture.getBallot(proposal));
     assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
