@@ -45,31 +45,44 @@ the share that was recorded whole, and waits that share of its token interval. U
 | --- | --- | --- |
 | Independent votes as sheets | 425, 547 ms | |
 | As sets, every 1.5 token intervals | 388, 529 ms | 302 sets per block |
-| **Every token interval** | 389, 494 ms | 408 sets per block |
+| Every token interval | 389, 494 ms | 408 sets per block. A real leader cannot afford them; see below. |
+| Delayed votes at 3,000/s, every 1.5 token intervals | 314, 465 ms from the deciding answer | 278 sets per block, 668 B per decision |
 | Delayed votes at 7/s, small batches held for 1,350 ms | 139, 214 ms | 1,593 B per decision |
-| **Held for 400 ms while a proposal is open** | 151, 211 ms | 2,041 B. With the longer hold, a leader that omits ballots was replaced after 2.5 s. |
+| **Held for 400 ms while a proposal is open** | 151, 211 ms | 2,041 B. The longer hold would delay the replacement of a leader that omits ballots to about 2.5 s. |
 
-Deferred choices keep the factor of 1.5, because their sets are large and bandwidth is the nearer limit. Unanimous votes
-(278 and 359 ms before, 278 and 364 after) and blocs (337 and 446, then 340 and 447) did not change. The byte counts are those
-of block records, without index rows.
+Unanimous votes (278 and 359 ms before, 278 and 364 after) and blocs (337 and 446, then 340 and 447) did not change. The byte
+counts are those of block records, without index rows.
 
 ## The model missed the leader
 
-On 64 one-core machines, the first run of the delayed pattern collapsed: 680 decisions a second, and 51 nullified windows in
-40 s, at 0.63 of a core. Checking the blocks' signatures in lists did not end it. A trace showed that followers kept up, and
-that a leader needed 97 ms (p50) to 197 ms (p90) to build a block of 144 to 514 sets. A node leads for 1.4 s in 90, so that
-code is never warm, and the model has no compiler. Proposals waited for 4.7 s, their senders nullified the window, and the
-next leader got every set in flight again.
+The model charges for signatures, messages and bytes. It has no JIT compiler, and charges almost nothing for the pool and for
+evidence. On machines, followers kept up and the leader's one thread did not. The delayed pattern at 3,000/s on 64 one-core
+nodes in three regions, one run each:
 
-Tokens had been sized for 600 nodes. With 64 nodes they allowed a set every 10 ms, and nothing slowed a node whose leader was
-behind. Four changes followed, and were not measured apart:
+| Commit | Change | Proposals with a receipt | p50, p99 from the deciding answer | Nullified windows | Median core |
+| --- | --- | --- | --- | --- | --- |
+| `e024013` | | 33% | None | 51 in 40 s | 63% |
+| `69fbb61` | Followers check signatures in lists | 34% | None | 54 in 40 s | 53% |
+| `a73d1ff` | | 67% | 3,112 ms, none | 12 in 24 s | 66% |
+| `3486ddc` | The list below, and senders no longer blame a leader with a backlog | 99.98% | 577, 2,234 ms | 3 in 24 s | 74% |
 
-- A node waits at least 60 ms between sets, and 25 ms for each of its sets that is not final. The same ballots then reach a
-  slow leader in fewer sets.
-- Leaders and relays check sets in lists, at 8 to 15 us each instead of 45.
+A set cost the leader 140 us: 50 to verify it, 47 in evidence, and 30 to admit and add it. It needed 97 ms (p50) to 197 ms (p90)
+to build and sign a block. Proposals waited for 4.7 s, their senders nullified the window, and the next leader got every set in
+flight again. Tokens had been sized for 600 nodes. With 64 they allowed a set every 10 ms, and nothing slowed a node whose
+leader was behind. These changes were not measured apart:
+
+- A node waits at least 60 ms between sets, and 2.5 token intervals for deferred choices.
+- The wait grows with the number of its sets that are not final, so the same ballots reach a slow leader in fewer sets.
+- Leaders and relays check sets in lists, at about 18 us each instead of 50.
 - A leader stops adding sets after 40 ms, so that each block can take proposals.
-- Only ballots on open proposals count toward a signer's limit per block. In the model, the backlog of a 30 s pause cleared in
-  5.3 s instead of 8.3.
+- Only ballots on open proposals count toward a signer's limit per block. In the model, the backlog of a 30 s pause then
+  cleared in 5.3 s instead of 8.3.
+
+With 600 nodes, `d854cc1` had a p50 of 1.4 s under unanimous votes, made 1,750 decisions a second under independent votes, and
+collapsed under delayed ones. The median node used 0.4 of a core. Slow blocks held 1,000 proposals and 500 to 900 sets, and loops
+over the single ballots of such leaves took about a quarter of the leader's thread. The sparse form had been written for leaves of
+2 or 3 ballots, and dense leaves shared its code. They are now copied and compared by bytes, and whole sets come every 2 token
+intervals. Resent copies of recorded sets had also been checked again at each block for 5 s.
 
 ## Other wrong guesses
 
@@ -86,4 +99,6 @@ behind. Four changes followed, and were not measured apart:
 - Execution takes 12.5 to 14.2 ms per block of 10,300 leaves. One flat array per tally should cut it.
 - A faulty leader can record two conflicting sets of a faulty node that no honest node held. The first ballot counts and the
   chain has both signatures, but no offense entry follows.
-- The delayed pattern has not run on 600 machines.
+- The leader handles every set on its one thread, beside the proposals. Relays could merge the shares of their groups.
+- The cost model needs a charge per set and per ballot in the pool before it can predict the leader.
+- The model has not run 600 nodes with a backlog or an epoch change under delayed votes. Without either, it needs over 12 GB.
