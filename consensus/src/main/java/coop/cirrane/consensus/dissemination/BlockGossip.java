@@ -133,6 +133,8 @@ public final class BlockGossip {
         || view <= certificates.getCommittedView()
         || Math.abs(view - certificates.getCurrentView()) > Views.WINDOW_LENGTH
         || certificates.isLagging()
+        // A loaded leader has no time to serve requests.
+        || (context.load.isHigh() && senderIndex == context.schedule.getLeader(proposal.window()))
         || tree.hasBlockAt(view)
         || !graph.get().isSource(senderIndex)) {
       return;

@@ -44,9 +44,10 @@ public final class Proposer {
   private @Nullable PendingBlock lastProposal;
   private long lastAbandonedWindow = -1;
   private boolean isSigning;
-  private boolean isLastBlockSmall;
+
   private boolean isWakeUpScheduled;
   private long lastBlockMs = ReplicaContext.NEVER_MS;
+  private long lastSignedMs = ReplicaContext.NEVER_MS;
 
   /** When the blocks so far would have ended at one per block interval. */
   private long paidUntilMs = ReplicaContext.NEVER_MS;
@@ -176,11 +177,13 @@ public final class Proposer {
         Math.max(
             lastBlockMs + blockIntervalMs / Tuning.BURST_BLOCK_COUNT,
             paidUntilMs - (Tuning.BURST_BLOCK_COUNT - 1) * blockIntervalMs);
-    if (!isLastBlockSmall) {
-      // Late notarizations mean busy cores, which fewer and larger blocks relieve.
+    if (context.load.isHigh()) {
+      // Late notarizations mean busy cores, which fewer and larger blocks relieve. A leader whose
+      // last block took long must first read the inputs that arrived meanwhile.
       allowedMs =
           Math.max(
-              allowedMs, lastBlockMs + (view - certificates.getCurrentView()) * blockIntervalMs);
+              lastBlockMs + Math.max(1, view - certificates.getCurrentView()) * blockIntervalMs,
+              lastSignedMs + blockIntervalMs / 2);
     }
     long dueMs = Math.max(allowedMs, workDueMs);
     if (nowMs < dueMs) {
@@ -214,9 +217,9 @@ public final class Proposer {
       lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
       // Without the work of a large block, nodes have the time for twice as many.
-      isLastBlockSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
+      boolean isSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
       paidUntilMs =
-          Math.max(paidUntilMs, nowMs) + (isLastBlockSmall ? blockIntervalMs / 2 : blockIntervalMs);
+          Math.max(paidUntilMs, nowMs) + (isSmall ? blockIntervalMs / 2 : blockIntervalMs);
       sign(executed.block(), executed);
     }
   }
@@ -254,6 +257,7 @@ public final class Proposer {
               PendingBlock.createOwn(
                   new SignedBlock(block, result.ed25519().orElseThrow()), executed);
           lastProposal = pending;
+          lastSignedMs = context.getNowMs();
           onProposed.accept(pending);
         },
         () -> {

@@ -218,7 +218,9 @@ public final class Pacemaker {
     if (includesHonestNode(nullifyingWeight)) {
       return Optional.of("a third of the weight nullified");
     }
-    if (presence.getSilenceMs(window) >= getTimeoutMs() + Tuning.HEARTBEAT_INTERVAL_MS) {
+    // A loaded node's heartbeats leave late, and a leader that stops under load times out anyway.
+    if (presence.getSilenceMs(window)
+        >= getTimeoutMs() * (context.load.isHigh() ? 2 : 1) + Tuning.HEARTBEAT_INTERVAL_MS) {
       return Optional.of("its leader is silent");
     }
     return windowWaitMs >= getWindowLimitMs()

@@ -140,14 +140,19 @@ public final class BlockFetcher {
   }
 
   private int selectHolder(MissingBlock missing) {
-    if (missing.attempt % 4 == 3) {
-      return context.schedule.getLeader(Views.getWindow(missing.view));
+    int leaderIndex = context.schedule.getLeader(Views.getWindow(missing.view));
+    // A loaded leader has little time to serve requests.
+    int leaderPeriod = context.load.isHigh() ? 8 : 4;
+    if (missing.attempt % leaderPeriod == leaderPeriod - 1) {
+      return leaderIndex;
     }
     // Most near nodes may be faulty, so only the first attempt ignores weight.
     int samplingAttempt = Math.min(missing.attempt, 1);
     int peer = context.samplePeer(samplingAttempt);
     for (int draw = 0;
-        draw < 8 && missing.holders.isPresent() && !missing.holders.get().contains(peer);
+        draw < 8
+            && ((context.load.isHigh() && peer == leaderIndex)
+                || (missing.holders.isPresent() && !missing.holders.get().contains(peer)));
         draw++) {
       peer = context.samplePeer(samplingAttempt);
     }
