@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,14 @@ final class ManualVoteStore implements AutoCloseable {
   private static final long CACHE_BYTES = 1 << 20;
   private static final RocksDatabase.Table TABLE = RocksDatabase.Table.STATE;
 
+  /** Follows the key of every vote, and the end of their scans. */
+  private static final byte[] WRITE_COUNT_KEY =
+      HexFormat.of().parseHex("ff".repeat(Digest.LENGTH + 2));
+
+  private static final String WRITE_COUNT_FILE_NAME = "write-count";
+
   private final Path directory;
+  private long writeCount;
   private volatile @Nullable RocksDatabase database;
 
   /** {@code isRecorded} is set once the ledger holds a ballot of this node and the outcome. */
@@ -42,9 +50,7 @@ final class ManualVoteStore implements AutoCloseable {
       return ByteReader.decode(
           row,
           reader -> {
-            int version = reader.readByte();
-            checkArgument(
-                version == ROW_VERSION, "version must be %s, got %s", ROW_VERSION, version);
+            checkVersion(reader);
             return new Vote(
                 ByteReader.decode(key, Digest::read),
                 reader.readEnum(Choice.values()),
@@ -85,16 +91,54 @@ final class ManualVoteStore implements AutoCloseable {
         DurableFiles.createDirectories(directory);
         opened = new RocksDatabase(directory, CACHE_BYTES, _ -> {});
       } catch (RocksDBException e) {
-        throw new IOException(
-            directory
-                + " is unreadable ("
-                + e.getMessage()
-                + "); delete it, start the node and cast the open votes again",
-            e);
+        throw createUnreadableError(String.valueOf(e.getMessage()), e);
+      }
+      try {
+        checkWriteCount(opened);
+      } catch (IOException | RuntimeException e) {
+        opened.close();
+        throw createUnreadableError(String.valueOf(e.getMessage()), e);
       }
       database = opened;
     }
     return opened;
+  }
+
+  /**
+   * RocksDB takes some damage to its manifest or log for an interrupted write, and opens an earlier
+   * state. A file beside its own therefore repeats the count of acknowledged writes.
+   */
+  private void checkWriteCount(RocksDatabase opened) throws IOException {
+    byte[] row = opened.getReader(TABLE).getState(WRITE_COUNT_KEY);
+    writeCount = row == null ? 0 : decodeWriteCount(row);
+    Path file = directory.resolve(WRITE_COUNT_FILE_NAME);
+    long acknowledgedCount = Files.exists(file) ? decodeWriteCount(Files.readAllBytes(file)) : 0;
+    if (writeCount < acknowledgedCount) {
+      throw new IOException("it holds " + writeCount + " of " + acknowledgedCount + " writes");
+    }
+  }
+
+  private static long decodeWriteCount(byte[] row) {
+    return ByteReader.decode(
+        row,
+        reader -> {
+          checkVersion(reader);
+          return reader.readLong();
+        });
+  }
+
+  private static void checkVersion(ByteReader reader) {
+    int version = reader.readByte();
+    checkArgument(version == ROW_VERSION, "version must be %s, got %s", ROW_VERSION, version);
+  }
+
+  private IOException createUnreadableError(String reason, Exception cause) {
+    return new IOException(
+        directory
+            + " is unreadable ("
+            + reason
+            + "); delete it, start the node and cast the open votes again",
+        cause);
   }
 
   private static byte[] toKey(Digest proposalId) {
@@ -114,7 +158,12 @@ final class ManualVoteStore implements AutoCloseable {
   /** Returns when the votes are durable. */
   void writeVotes(List<Vote> votes) throws IOException {
     if (!votes.isEmpty()) {
-      openDatabase().writeChanges(TABLE, Lists.transform(votes, Vote::toPut), true);
+      RocksDatabase opened = openDatabase();
+      byte[] countRow = new ByteWriter().writeByte(ROW_VERSION).writeLong(++writeCount).toBytes();
+      List<StateChange> changes = new ArrayList<>(Lists.transform(votes, Vote::toPut));
+      changes.add(new StateChange.Put(WRITE_COUNT_KEY, countRow));
+      opened.writeChanges(TABLE, changes, true);
+      DurableFiles.replace(directory.resolve(WRITE_COUNT_FILE_NAME), countRow);
     }
   }
 
