@@ -76,6 +76,12 @@ the old manual allowed 13 s a window.
 - `WORK` first forgot an unused allowance at once, and failed honest nodes that verify a queue later or forward a block that they
   already hold.
 - The history checker took a receipt that was read again later as the proposal's lifetime, and reported a lost ballot.
+- It also expected ballots on a proposal whose deadline came half a second after a boundary, which voids them all. The manual's
+  margin had the same gap. The margin now starts again at a boundary.
+- A limit of 32 records per signer and batch found the fragmented ballots, but the fix bounds their rate and not their number.
+  `BALLOT_RATE` replaced it. No check measures what one receipt costs to build.
+- The new checks and behaviors cost speed: 600 seeds took 64 thread-seconds before and 110 after, JIT warm-up included, on a
+  shared machine.
 
 ## Faults that they found in the new code
 
@@ -84,4 +90,5 @@ the old manual allowed 13 s a window.
 | A node whose rejoin record was final never resumed, although the window could not end without it | `LIVENESS`, 8 of 3,000 seeds |
 | A relay that acknowledged and withheld cost an honest leader its window | `LOST_WINDOW`, 1 of 1,500 |
 | A node asked a peer that it ignored for the closing head, and missed its window | `LOST_WINDOW`, 1 of 1,500 |
+| A ballot that was signed just before a boundary, on a proposal decided meanwhile, was never recorded | `LOST_BALLOT`, 29 of 1,000 |
 | A leader that served only its monitors kept a window for 10 s | `PROPOSAL_DELAY` |
