@@ -46,11 +46,12 @@ the share that was recorded whole, and waits that share of its token interval. U
 | Independent votes as sheets | 425, 547 ms | |
 | As sets, every 1.5 token intervals | 388, 529 ms | 302 sets per block |
 | Every token interval | 389, 494 ms | 408 sets per block. A real leader cannot afford them; see below. |
+| **Every 2 token intervals**, with the other changes for the leader | 438, 597 ms | 253 sets per block |
 | Delayed votes at 3,000/s, every 1.5 token intervals | 314, 465 ms from the deciding answer | 278 sets per block, 668 B per decision |
 | Delayed votes at 7/s, small batches held for 1,350 ms | 139, 214 ms | 1,593 B per decision |
 | **Held for 400 ms while a proposal is open** | 151, 211 ms | 2,041 B. The longer hold would delay the replacement of a leader that omits ballots to about 2.5 s. |
 
-Unanimous votes (278 and 359 ms before, 278 and 364 after) and blocs (337 and 446, then 340 and 447) did not change. The byte
+Unanimous votes (278 and 359 ms before, 278 and 364 after) and blocs (337 and 446, then 340 and 447) did not change with sets. The byte
 counts are those of block records, without index rows.
 
 ## The model missed the leader
@@ -83,6 +84,10 @@ collapsed under delayed ones. The median node used 0.4 of a core. Slow blocks he
 over the single ballots of such leaves took about a quarter of the leader's thread. The sparse form had been written for leaves of
 2 or 3 ballots, and dense leaves shared its code. They are now copied and compared by bytes, and whole sets come every 2 token
 intervals. Resent copies of recorded sets had also been checked again at each block for 5 s.
+
+With these changes and others to ordering and evidence, `4293754` had a p50 and p99 of 476 and 780 ms under unanimous votes, 571
+and 1,672 ms under blocs, and 707 and 1,186 ms under independent votes (600 nodes, one run of 30 s each). The model, which had no
+such bottleneck, got slower meanwhile: 343 and 436 ms under unanimous votes. Which change caused that is not known.
 
 ## Other wrong guesses
 
