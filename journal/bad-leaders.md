@@ -86,7 +86,20 @@ On those machines, one run each at 3,000/s:
 | Busy leaders no longer decline ([slow-nodes.md](slow-nodes.md)) | 391 / 1,601 ms | Collapsed, now through the rules for omitted inputs |
 | The three changes above, proposals checked in the block, and fewer ballot sets | 369 / 577 ms | 577 / 2,234 ms |
 
+### At 600 nodes, retries loaded the leader
+
+The first run on 600 machines was worse than the previous release: about 1.5 s for unanimous votes, with the median node at 0.38 core and the leader
+full. Its build and signature took 105 ms even for tiny blocks, and 1,187 votes ended a window at its time limit. The suspected loop: once inputs took
+400 ms, every light node resent them directly and escalated them, and monitors forwarded up to 692 per 400 ms, all to the leader. That repeats a lesson
+of [leader-load.md](leader-load.md), "retries made overload worse". The profile showed only part of it: escalated inputs were 2 to 4% of the leader,
+serving and announcing blocks 6%, and evidence handling 23%, partly for the lone nullify votes of nodes that took late heartbeats for silence.
+
+Under load, retries now wait 2 s, a monitor forwards one input, nobody fetches from the leader, and it proposes no burst of small blocks. These were
+changed together with the cost of ballot sets and evidence, so none has a figure of its own.
+
 ## Where the targets stand
+
+These runs precede the rules for load, which give a faulty leader more time at the peak, and at any rate if it proposes large blocks.
 
 `DELAYING_LEADER` was strengthened meanwhile: it serves all but the lightest 26%, whose votes cannot end its window, and proposes as slowly as the
 timeout allows. Under faulty leaders the faulty nodes cast no ballots, so with 33% only the 67% threshold is reachable, and only that is shown.
@@ -94,7 +107,7 @@ timeout allows. Under faulty leaders the faulty nodes cast no ballots, so with 3
 | Nodes and rate | 9% (target 2 s) | 33% (target 5 s) |
 | --- | --- | --- |
 | 64 at 6/s, 150 s | p99 2.1 s: **missed** | p99 4.2 s |
-| 600 at 6/s, 45 s | p99 2.8 s: **missed**; 5 of its 18 windows were nullified | Not run |
+| 600 at 6/s, 45 s | p99 2.8 s: **missed**; 5 of its 18 windows were nullified | p99 6.1 s: **missed**; 8 of its 21 windows were nullified |
 | 64 at 3,000/s, 25 s | 1.7% refused as `overloaded`: **missed** | 12% unanswered at all thresholds: **missed** |
 
 At the peak the omitted nodes submit more than the monitors sample, so their proposals wait until the window's time limit, and after 1.5 s their
