@@ -95,7 +95,11 @@ of [leader-load.md](leader-load.md), "retries made overload worse". The profile 
 serving and announcing blocks 6%, and evidence handling 23%, partly for the lone nullify votes of nodes that took late heartbeats for silence.
 
 Under load, retries now wait 2 s, a monitor forwards one input, nobody fetches from the leader, and it proposes no burst of small blocks. These were
-changed together with the cost of ballot sets and evidence, so none has a figure of its own.
+changed together with the cost of ballot sets and evidence, so none has a figure of its own. One run on 600 machines then gave 476 / 780 ms.
+
+The rules cost the Byzantine case. At 3,000/s with 33% stalling and withholding (64 nodes, 15 s), 8% of the proposals were refused as `overloaded`,
+where the p99 had been 1.4 s: a stalling leader inherits 2 s of "load" from its predecessor. A trial that ends the load after two small blocks in a row
+gave 0.7% refused and a p99 of 1.9 s. It is not in the code, since it has not run on machines.
 
 ## Where the targets stand
 
