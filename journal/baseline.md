@@ -57,7 +57,7 @@ The target of a 250 ms p99 at 3,000/s is missed; [cpu-cost.md](cpu-cost.md) has 
 
 ## `af3457b`
 
-docs/performance.md has the results and the options. Each step had 3 s of warm-up and a 5 s timeout. The steps were
+performance-0.1.0.md has the results and the options. Each step had 3 s of warm-up and a 5 s timeout. The steps were
 500/s for 5 s, 1,000/s with independent votes for 12 s, 1,500/s for 15 s, 3,000/s for 15 s per pattern (the baseline: 8
 s), 3,800/s for 9 s, and sets of 100 at 6,000 and 8,500/s for 8 s. The baseline skipped 3,800/s and 8,500/s. Runs waited
 1 to 20 s for the host's CPUs.

@@ -31,7 +31,7 @@ bounds.
 
 | System | Settings | Load |
 | --- | --- | --- |
-| Cirrane `af3457b` | The shared-core options of docs/performance.md; 300 ms blocks, pipeline depth 2, 5 s view timeout; not tuned further | Open loop, unanimous, 10 s timeout; 42 s of warm-up, then the steps above for 15, 15 and 12 s |
+| Cirrane `af3457b` | The shared-core options of performance-0.1.0.md; 300 ms blocks, pipeline depth 2, 5 s view timeout; not tuned further | Open loop, unanimous, 10 s timeout; 42 s of warm-up, then the steps above for 15, 15 and 12 s |
 | bft-smart/library `681cec8c` | JDK 25, serial collector, a trained AOT cache, P-256 by Corretto with one shared key pair; batches of 1,024 with a 200 ms batch timeout; no disk; an empty service | 4 clients with 512 pending signed requests of 256 B each; 70 s of warm-up, 25 s measured |
 | hot-stuff/libhotstuff `34aa507` | Release build, a fixed leader, blocks of 3,200, one worker per pool; no disk | 4 clients with 4,000 pending requests of 256 B each; 6 s of warm-up, 12 s measured |
 

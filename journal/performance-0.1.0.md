@@ -1,11 +1,11 @@
-# Performance
+# Performance of release 0.1.0
 
 The target is a p99 of 1 s from submission to verified receipt, at 3,000 decisions/s on 600 one-core nodes, and the goal
 is 500 ms. The p99 is 584 ms with unanimous votes and 973 ms when all nodes vote differently. The target is missed for
 the 80% threshold under independent votes (1,017 ms), and while the heaviest nodes fail (1,144 ms).
 
 Apart from those of the cost model, all figures are measured, with TLS, fsync and all signature checks on, every receipt verified, and no wrong
-outcome. [Simulation](simulation.md) has the cost model's estimates.
+outcome. [Simulation](../docs/simulation.md) has the cost model's estimates.
 
 ## 600 nodes
 
@@ -36,7 +36,7 @@ A relay sends 240 Mbit/s or more during its window of about 3 s.
 
 ### Faults and overload
 
-![Latency in two steady runs, two fault runs and the overload run](latency.svg)
+![Latency in two steady runs, two fault runs and the overload run](latency-0.1.0.svg)
 
 These runs offered 3,000/s with unanimous votes, and every one of those proposals was decided. The latencies leave out
 80% proposals while only 78% of the weight ran. The required longest gap between receipts is 2 s, and the goal 750 ms.
@@ -58,7 +58,7 @@ clients, gives a p99 of 360 ms for unanimous votes and 540 ms for independent on
 At 3,000/s every node spends about 17% of its core on member signatures,
 and independent votes add about 20% for 600 sheets every 170 ms. Checking such a block takes 80 ms, and the nodes with
 the busiest clients then miss votes. Member signatures also limit the rate to about 6,000/s.
-[journal/leader-load.md](../journal/leader-load.md) has the profiles and each change's gain.
+[leader-load.md](leader-load.md) has the profiles and each change's gain.
 
 ### Method
 
@@ -103,7 +103,7 @@ with steps of 8 to 15 s. No outcome was wrong. Latencies are in milliseconds.
 
 With a longer warm-up and its default options, the baseline decided 1,734 to 2,083/s of a unanimous 3,000/s. `af3457b`
 ran with the options below, which suit shared cores, and the baseline with only the first.
-[journal/baseline.md](../journal/baseline.md) has the steps.
+[baseline.md](baseline.md) has the steps.
 
 ```sh
 cirrane devnet up --dir net --weights cooperative-64.csv --java-option=-XX:ActiveProcessorCount=1 \
@@ -128,7 +128,7 @@ Other work shared some of the cores during run 1 and Cirrane's part of run 2. Ci
 lower bounds, since it kept up with the offered load. In its other three figures, 0.4 to 11% of the proposals failed.
 
 Only Cirrane syncs to disk, records ballots, maintains a key-value state and returns verifiable receipts. libhotstuff
-orders only hashes. [journal/peer-comparison.md](../journal/peer-comparison.md) has the settings and patches.
+orders only hashes. [peer-comparison.md](peer-comparison.md) has the settings and patches.
 
 ## Not measured
 
