@@ -34,6 +34,12 @@ class RandomScenarioTest {
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
   }
 
+  /** In this run, the lagging node and a withholding one sign the last finalization. */
+  @Test
+  void aNodeFetchesBlocksFromPeersOutsideTheirCertificate() {
+    assertDoesNotThrow(() -> new RandomScenario(5_005_434).run());
+  }
+
   @ParameterizedTest
   @EnumSource
   void eachBehaviorBreaksNoInvariant(BehaviorKind kind) {

@@ -148,11 +148,13 @@ public final class BlockFetcher {
     }
     // Most near nodes may be faulty, so only the first attempt ignores weight.
     int samplingAttempt = Math.min(missing.attempt, 1);
+    // A node can sign a finalization without the block, so the heavy signers may all be faulty.
+    boolean prefersHolders = missing.holders.isPresent() && missing.attempt % 4 != 2;
     int peer = context.samplePeer(samplingAttempt);
     for (int draw = 0;
         draw < 8
             && ((context.load.isHigh() && peer == leaderIndex)
-                || (missing.holders.isPresent() && !missing.holders.get().contains(peer)));
+                || (prefersHolders && !missing.holders.get().contains(peer)));
         draw++) {
       peer = context.samplePeer(samplingAttempt);
     }

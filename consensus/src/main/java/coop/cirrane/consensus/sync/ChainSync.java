@@ -138,10 +138,12 @@ public final class ChainSync {
       return bootstrapPeerIds.get(replica.host().getRandom().nextInt(bootstrapPeerIds.size()));
     }
 
-    // The signers of a recent finalization are not catching up themselves.
+    // The signers of a recent finalization are rarely catching up themselves. Some draws ignore
+    // them, because the heavy ones besides this node may all be faulty.
+    int drawCount = failureCount % 4 == 3 ? 0 : MAX_DRAW_COUNT;
     int peerIndex = context.samplePeer(failureCount);
     for (int draw = 0;
-        draw < MAX_DRAW_COUNT && recentSigners != null && !recentSigners.contains(peerIndex);
+        draw < drawCount && recentSigners != null && !recentSigners.contains(peerIndex);
         draw++) {
       peerIndex = context.samplePeer(failureCount);
     }
