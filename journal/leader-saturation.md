@@ -59,10 +59,10 @@ The cost model showed none of these. Its leader has no cold code, no compiler an
 ## What failed
 
 - **`-XX:+AOTCompileEagerly`**, to compile before the first load. It ran on half of the hosts, together with a `CompileCommand`
-  that inlined one method. C1 used about twice the CPU time there and the replica thread about 1.5 to 2 times, and the network's p50
+  that inlined one method. C1 used about 2.5 times the CPU time there and the replica thread 1.6 times, and the network's p50
   was 21 s.
 - **Eight nodes on eight vCPUs.** The machines' network tunnels took about one vCPU. In one run, two nodes of one machine fell seconds
-  behind and stayed there.
+  behind and stayed there. That machine was also the slowest with six nodes, so the packing may not have been the cause.
 
 ## Next
 
@@ -70,5 +70,7 @@ The cost model showed none of these. Its leader has no cold code, no compiler an
   aggregate the identical ones. In the last unanimous run its threads' profile was: member signatures 8%, ballot aggregates 11%,
   arriving sets 8%, certificates 8%, execution 7%, commits 8%.
 - `isLoadHigh` is a special case that the defenses consult. Spreading proposals ahead of the block would remove its cause.
+- A faulty leader inherits the longer waits of a loaded predecessor. Clearing the signal after two small blocks cut the refusals
+  under 33% stalling leaders from 8% to 0.7% in the cost model. It has not run on machines, and is not applied.
 - The node's JIT options double the cost of the comb verifier. Their gain in compiler time has not been weighed against that.
 - A faster interval than 85 ms was not tried at 600 nodes.
