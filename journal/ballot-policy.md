@@ -69,3 +69,10 @@ open manual vote, and votes arrive at human rates.
 JSON cannot hold multi-line conditions or comments. YAML has two traps, both tested. Jackson reads `yes` and `no` as
 booleans by default. And in `when: ! (key in offenders)` the `!` is a tag, which would drop the negation without any
 error, so tags are refused.
+
+## Damage to the manual vote database
+
+We assumed that RocksDB reports any damage. With one stored vote, a change to either of 2 of the 342 bytes of its manifest opened
+without an error and without that vote, so the policy could have voted instead. Each synced write now stores a count in the database
+and in a file beside it, and a database with the lower count is refused. That costs a durable file replacement per write, which was
+not timed. `ManualVoteStoreTest` changes each byte of the manifest in turn.

@@ -53,3 +53,9 @@ hold about 250, so the cost per block weighs more here; the two were not separat
   that answered only between two segments of its own.
 - In the last two cases the node casts its ballots only after it has caught up, and a block took 2,048 of them per signer, although nine in ten are on decided
   proposals. Counting only the open ones gave 5.3 s instead of 8.3 s.
+
+## Signers are not always holders
+
+Requests for missing blocks preferred a certificate's signers, with up to eight redraws. But a node signs a finalization without its
+block. In one of 100,050 seeds (5005434), the only other heavy signer withheld the blocks. The lagging node sent it 287 of 288 requests
+and was still behind after 120 s. Every fourth attempt now ignores the signers. Dropping the preference altogether was not tried.

@@ -69,7 +69,7 @@ The cost model showed none of these. Its leader has no cold code, no compiler an
 - The two waits for a block are 90 ms apart, and the leader is the reason. It handles 600 sets per batch, of which relays could
   aggregate the identical ones. In the last unanimous run its threads' profile was: member signatures 8%, ballot aggregates 11%,
   arriving sets 8%, certificates 8%, execution 7%, commits 8%.
-- `isLoadHigh` is a special case that the defenses consult. Spreading proposals ahead of the block would remove its cause.
+- `LoadSignal` is a special case that the defenses consult. Spreading proposals ahead of the block would remove its cause.
 - A faulty leader inherits the longer waits of a loaded predecessor. Clearing the signal after two small blocks cut the refusals
   under 33% stalling leaders from 8% to 0.7% in the cost model. It has not run on machines, and is not applied.
 - The node's JIT options double the cost of the comb verifier. Their gain in compiler time has not been weighed against that.
