@@ -69,7 +69,11 @@ public interface LedgerState {
   /** Returns whether the evidence names an offender, epoch and kind that the ledger lacks. */
   boolean isNewEvidence(Evidence evidence);
 
-  /** Returns whether the ledger holds evidence against the node, of any epoch and kind. */
+  /**
+   * Returns whether the ledger holds evidence, of any epoch and kind, against the node that has or
+   * last had this ID. Evidence against a removed node does not count for a successor with other
+   * keys.
+   */
   boolean hasOffense(String nodeId);
 
   Optional<Batch> findBatch(Digest openingHash);

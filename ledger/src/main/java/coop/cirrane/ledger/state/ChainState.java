@@ -294,7 +294,7 @@ public final class ChainState implements LedgerState {
 
   @Override
   public boolean hasOffense(String nodeId) {
-    return overlay.getState(StateKeys.forOffender(nodeId)) != null;
+    return context.offenders.hasOffense(this, nodeId);
   }
 
   @Override

@@ -27,6 +27,7 @@ public final class StateContext {
   public final EpochHistory epochs;
   public final OpenedIndex openedIndex;
   final VersionCache versionCache;
+  final Offenders offenders = new Offenders();
   public final BatchCache batchCache = new BatchCache();
 
   /** The height up to which {@link #table} holds the overlays' rows. */

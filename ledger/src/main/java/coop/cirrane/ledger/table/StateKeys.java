@@ -120,6 +120,10 @@ public final class StateKeys {
     return startKey(OFFENSE, nodeId).writeLong(epoch).writeEnum(kind).toBytes();
   }
 
+  public static long readOffenseEpoch(byte[] offenseKey) {
+    return ByteBuffer.wrap(offenseKey).getLong(offenseKey.length - 1 - Long.BYTES);
+  }
+
   public static byte[] forOffender(String nodeId) {
     return startKey(OFFENDER, nodeId).toBytes();
   }
