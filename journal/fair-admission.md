@@ -42,3 +42,10 @@ signature, the leader checks a block's proposals while it builds it.
 
 Each commit rechecked every waiting withdrawal, and a passed deadline or a resend walked all proposals. The outbox now indexes them by
 member, deadline and time of sending, and removes withdrawals by the decisions of each block. This was not timed.
+
+## A quota is not an overload
+
+The API reports an exhausted quota as `overloaded`, and remembered every such refusal for 250 ms per member, to save signature checks.
+A member that kept submitting one exhausted type therefore had all its types refused, governance included. Only a full queue is
+remembered now. The outbox had the same fault: proposals that it had accepted before the quota ran out kept their member's 1,024
+positions in flight until their resend, 2 s later. Each commit now drops a member's oldest proposals while the ledger refuses them.

@@ -27,3 +27,16 @@ chain has no such block.
 | Forward the proposal; a leader that finds it late writes an empty block | Chosen. It costs one block, less than a valid proposal does, and a repeat costs none. |
 
 `DeadlineRefusalTest` and `RefusalTest` hold these cases.
+
+## A rate for the empty block
+
+"Less than a valid proposal" was wrong: a late proposal is charged to no quota, and each new deadline is a new request. One node
+made an idle cluster write a block for every proposal that it sent, 400 in 20 s in `DeadlineRefusalTest`.
+
+| Option | Result |
+| --- | --- |
+| No block at all | Rejected: `deadline_passed` would then rest on a clock again, or never come on an idle chain. |
+| A budget per sender at the leader | Rejected: it starts anew with each leader, and grows with the number of faulty nodes. |
+| An empty block may follow an empty block only after 5 s | Chosen. The rule reads only the chain, and one block answers all senders. The same test gives 5 blocks. |
+
+The first late proposal after a block with inputs is still refused within one block. Another one waits for up to 5 s.

@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,5 +61,30 @@ class ByteBudgetTest extends ClusterTest {
     assertEquals(nullifiedCount, countNullifiedWindows());
     assertTrue(
         cluster.getNodes().stream().allMatch(node -> node.getStatus().pendingProposalCount() == 0));
+  }
+
+  @Test
+  void aBacklogBeyondTheBudgetDoesNotDelayTheMembersGovernanceProposal() {
+    start(createOptions(1, 4));
+    String quotas = "{\"budget_bytes\":%s,\"refill_bytes_per_day\":%<s}".formatted(BUDGET_BYTES);
+    client.submit(ProposalType.CHARTER_CHANGE, "quotas", quotas, LIFETIME);
+    runUntilEpoch(1);
+    advanceSeconds(2);
+    List<KeyChange> changes =
+        List.of(new KeyChange(ProposalType.DISPATCH_RULE, "key", "1".repeat(1_000)));
+    List<SignedProposal> proposals = new ArrayList<>();
+    for (int count = 0; count < 3_000; count++) {
+      proposals.add(client.createProposal(1, changes, "", LIFETIME));
+    }
+    SignedProposal governance =
+        client.createProposal(
+            1,
+            List.of(new KeyChange(ProposalType.WEIGHT_CHANGE, cluster.getNode(0).getId(), "11")),
+            "",
+            LIFETIME);
+    proposals.add(governance);
+    cluster.getNode(0).execute(replica -> proposals.forEach(replica::submitProposal));
+
+    assertEquals(Outcome.PASSED, client.waitForOutcome(governance, Duration.ofMillis(1_500)));
   }
 }

@@ -63,4 +63,27 @@ class DeadlineRefusalTest extends ClusterTest {
     assertEquals(leader, cluster.getLeader());
     assertFalse(cluster.getInvariants().isOpened(proposal.id()));
   }
+
+  @Test
+  void aStreamOfLateProposalsCausesOneEmptyBlockInFiveSecondsAndEachIsRefused() {
+    start(createOptions(1, 5));
+    assertProposalPasses();
+    advanceSeconds(1);
+    long height = getCommittedHeight();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = findFollower();
+    List<SignedProposal> proposals = new ArrayList<>();
+    for (int count = 0; count < 400; count++) {
+      SignedProposal late = createProposal(Duration.ofMillis(-1));
+      proposals.add(late);
+      node.execute(replica -> replica.submitProposal(late));
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+    advanceSeconds(6);
+
+    assertEquals(5, getCommittedHeight() - height);
+    assertEquals(leader, cluster.getLeader());
+    assertEquals(0, node.getStatus().pendingProposalCount());
+    assertEquals(Optional.of(Rejection.Code.DEADLINE_PASSED), submitTo(node, proposals.getLast()));
+  }
 }

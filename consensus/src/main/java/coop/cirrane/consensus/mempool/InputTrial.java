@@ -40,7 +40,13 @@ public final class InputTrial {
       return false; // Only tail blocks follow, and this node's index is not of that snapshot.
     }
     long timestampMs = context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS;
+    boolean isEmptyBlockDue =
+        timestampMs - tip.timestampMs() >= ProposalPool.EMPTY_BLOCK_INTERVAL_MS;
+    long latestLeaderTimeMs = context.replica.host().getWallTimeMs() + Tuning.MAX_CLOCK_SKEW_MS;
     for (SignedProposal signed : input.proposals()) {
+      if (!isEmptyBlockDue && signed.proposal().deadlineMs() < latestLeaderTimeMs) {
+        return false;
+      }
       timestampMs = Math.min(timestampMs, signed.proposal().deadlineMs());
     }
     return startBlock(context, tip, Math.max(tip.timestampMs(), timestampMs)).addInputs(input) > 0;

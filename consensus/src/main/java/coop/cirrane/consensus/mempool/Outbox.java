@@ -136,6 +136,8 @@ public final class Outbox {
     if (proposals.size() > 0) {
       body.proposals().forEach(proposals::onOpened);
       proposals.listDeadlinesBefore(block.state().timestampMs()).forEach(this::dropIfRefused);
+      // Proposals that a quota refuses would otherwise hold up their member's other types.
+      proposals.checkOldest(this::dropIfRefused);
       scheduleSend();
     }
     if (rejoin != null && body.rejoins().contains(rejoin.item())) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ final class PendingProposals {
     long servedMs = ReplicaContext.NEVER_MS;
 
     int servedCount;
+
+    Pending getOldest() {
+      return (inFlight.isEmpty() ? waiting : inFlight).getFirst();
+    }
 
     int size() {
       return inFlight.size() + waiting.size();
@@ -102,8 +107,7 @@ final class PendingProposals {
     if (member != null
         && member.size()
             >= Math.max(DELAYED_MEMBER_PROPOSAL_COUNT, size() / membersById.size() / 2)) {
-      Pending oldest = (member.inFlight.isEmpty() ? member.waiting : member.inFlight).getFirst();
-      long delayMs = replica.getNowMs() - oldest.acceptedMs;
+      long delayMs = replica.getNowMs() - member.getOldest().acceptedMs;
       if (delayMs > Tuning.MAX_QUEUE_DELAY_MS) {
         return Optional.of(
             member.size()
@@ -155,6 +159,16 @@ final class PendingProposals {
         member.servedMs = replica.getNowMs();
       }
       remove(signed.id());
+    }
+  }
+
+  /** Passes each member's oldest proposal to {@code check}, for as long as that removes it. */
+  void checkOldest(Consumer<Pending> check) {
+    for (Member member : List.copyOf(membersById.values())) {
+      for (int size = Integer.MAX_VALUE; member.size() > 0 && member.size() < size; ) {
+        size = member.size();
+        check.accept(member.getOldest());
+      }
     }
   }
 

@@ -4,6 +4,8 @@ import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
@@ -30,6 +32,12 @@ public final class ProposalPool {
 
   /** Leaves the other half of a body to ballots. */
   private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
+
+  /**
+   * A late proposal costs its member no quota, so the empty block that makes its refusal final
+   * follows another empty block only after this time.
+   */
+  static final long EMPTY_BLOCK_INTERVAL_MS = 5_000;
 
   /** A proposal whose signature is unchecked, so its member is only the sender's claim. */
   private record Received(int senderIndex, SignedProposal proposal) {
@@ -59,8 +67,8 @@ public final class ProposalPool {
 
   private final long[] receivedByteCounts;
 
-  /** By sender, the latest deadline among its proposals that were late on arrival. */
-  private final long[] lateDeadlinesMs;
+  /** The latest deadline among the verified proposals that were too late for a block. */
+  private long lateDeadlineMs = Long.MIN_VALUE;
 
   private long receivedByteCount;
 
@@ -69,22 +77,18 @@ public final class ProposalPool {
 
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
-    lateDeadlinesMs = new long[context.getNodeCount()];
   }
 
   public boolean hasProposals() {
-    return !queuesByMember.isEmpty();
+    return !queuesByMember.isEmpty()
+        || isEmptyBlockDue(
+            context.replica.getFinalizedState(), context.replica.host().getWallTimeMs());
   }
 
   void addProposals(int senderIndex, List<SignedProposal> proposals) {
     for (SignedProposal signed : proposals) {
-      long deadlineMs = signed.proposal().deadlineMs();
-      if (deadlineMs < context.replica.host().getWallTimeMs()) {
-        // The block for one late proposal makes the refusal of all earlier ones final too.
-        if (deadlineMs <= lateDeadlinesMs[senderIndex]) {
-          continue;
-        }
-        lateDeadlinesMs[senderIndex] = deadlineMs;
+      if (signed.proposal().deadlineMs() <= lateDeadlineMs) {
+        continue; // The block for one late proposal makes the refusal of all earlier ones final.
       }
       String memberId = signed.proposal().memberId();
       long senderByteCount = receivedByteCounts[senderIndex];
@@ -127,10 +131,30 @@ public final class ProposalPool {
       if (builder.isBatchFull()) {
         enqueue(received);
       } else if (!context.isIgnored(received.senderIndex())) {
-        needsBlock |= builder.addProposal(signed) || isNewlyLate(signed, parent, timestampMs);
+        if (builder.addProposal(signed)) {
+          needsBlock = true;
+        } else if (isLate(signed, parent, timestampMs)) {
+          lateDeadlineMs = Math.max(lateDeadlineMs, signed.proposal().deadlineMs());
+        }
       }
     }
-    return needsBlock;
+    return needsBlock || isEmptyBlockDue(parent, timestampMs);
+  }
+
+  /** Returns whether a child of {@code parent} should make the refusal of a late proposal final. */
+  private boolean isEmptyBlockDue(LedgerState parent, long timestampMs) {
+    if (lateDeadlineMs < parent.timestampMs() || lateDeadlineMs >= timestampMs) {
+      return false;
+    }
+    return timestampMs - parent.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS
+        || context
+            .replica
+            .ledger()
+            .findLatestHead()
+            .map(Head::header)
+            .filter(header -> header.height() == parent.height())
+            .filter(header -> !header.bodyHash().equals(Block.EMPTY_BODY_HASH))
+            .isPresent();
   }
 
   /** Removes one block's proposals from the queues, up to each member's share. */
@@ -171,8 +195,14 @@ public final class ProposalPool {
     return 1 + signed.proposal().byteCount() / Tuning.VALUE_BYTES_PER_SHARE;
   }
 
-  /** Returns whether a child of {@code parent} is the first block that is too late for it. */
+  /** Returns whether an escalated proposal is late, and {@code parent} old enough for a child. */
   static boolean isNewlyLate(SignedProposal signed, LedgerState parent, long timestampMs) {
+    return timestampMs - parent.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS
+        && isLate(signed, parent, timestampMs);
+  }
+
+  /** Returns whether a child of {@code parent} is the first block that is too late for it. */
+  private static boolean isLate(SignedProposal signed, LedgerState parent, long timestampMs) {
     long deadlineMs = signed.proposal().deadlineMs();
     return deadlineMs < timestampMs && parent.checkProposal(signed, deadlineMs).isEmpty();
   }
@@ -181,7 +211,7 @@ public final class ProposalPool {
     queuesByMember.clear();
 
     Arrays.fill(receivedByteCounts, 0);
-    Arrays.fill(lateDeadlinesMs, 0);
+    lateDeadlineMs = Long.MIN_VALUE;
     receivedByteCount = 0;
   }
 

@@ -23,6 +23,8 @@ public final class Block implements Encodable {
    */
   private static final int MIN_SOFT_BODY_BYTES = 128 << 10;
 
+  public static final Digest EMPTY_BODY_HASH = hashBody(BlockBody.EMPTY.encode());
+
   private final BlockHeader header;
   private final Digest hash;
   private final byte[] bodyBytes;

@@ -6,6 +6,7 @@ import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.Optional;
 
@@ -13,17 +14,25 @@ import java.util.Optional;
  * The replica's answer to a proposal, and what it takes to report that answer truthfully.
  *
  * @param error empty if the replica forwards the proposal or the chain holds it
+ * @param isQueueFull whether the refusal holds for every proposal of the member, unlike a quota
  * @param awaitsBlock whether the deadline has passed on this node's clock but not in a final block
  * @param ledgerSize the size of the finalized ledger that the answer rests on
  */
-record Admission(long deadlineMs, Optional<ApiError> error, boolean awaitsBlock, long ledgerSize) {
+record Admission(
+    long deadlineMs,
+    Optional<ApiError> error,
+    boolean isQueueFull,
+    boolean awaitsBlock,
+    long ledgerSize) {
   /** Runs on the replica thread, with its finalized {@code state}. */
   static Admission submitProposal(Replica replica, LedgerState state, SignedProposal signed) {
     long deadlineMs = signed.proposal().deadlineMs();
-    Optional<ApiError> error = replica.submitProposal(signed).map(ApiErrors::fromRejection);
+    Optional<Rejection> rejection = replica.submitProposal(signed);
+    Optional<ApiError> error = rejection.map(ApiErrors::fromRejection);
     return new Admission(
         deadlineMs,
         error,
+        rejection.filter(found -> found.code() == Rejection.Code.OVERLOADED).isPresent(),
         error.isEmpty()
             && deadlineMs < System.currentTimeMillis()
             && deadlineMs >= state.timestampMs()

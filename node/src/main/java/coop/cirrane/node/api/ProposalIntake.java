@@ -35,10 +35,14 @@ final class ProposalIntake implements AutoCloseable {
   /** How long the replica's overload refusal stands for a member's further proposals. */
   private static final long OVERLOAD_INTERVAL_NS = 250_000_000L;
 
-  /** A proposal whose answer needs a later head is checked again this often, for 2 s. */
+  /** A proposal whose answer needs a later head is checked again this often. */
   private static final long POLL_INTERVAL_MS = 100;
 
+  /** For 2 s, which covers a block in flight. */
   private static final int MAX_POLL_COUNT = 20;
+
+  /** For 7 s, since an idle cluster writes an empty block only every 5 s. */
+  private static final int MAX_BLOCK_POLL_COUNT = 70;
 
   /** Receives the result on any thread, the replica thread included. Empty means received. */
   @FunctionalInterface
@@ -231,13 +235,14 @@ final class ProposalIntake implements AutoCloseable {
       if (admission.needsBarrier() && !submission.isAfterBarrier()) {
         awaitingBarrier.add(submission);
       } else if (!admission.needsLaterHead(node.archive())) {
-        recordOverload(submission.flow(), admission.error());
+        recordOverload(submission.flow(), admission);
         finish(
             submission,
             admission.isPastDeadline()
                 ? confirmNoOutcome(submission, admission)
                 : admission.error());
-      } else if (submission.pollCount() < MAX_POLL_COUNT) {
+      } else if (submission.pollCount()
+          < (admission.awaitsBlock() ? MAX_BLOCK_POLL_COUNT : MAX_POLL_COUNT)) {
         awaitingHead.add(submission);
       } else {
         finish(
@@ -254,10 +259,11 @@ final class ProposalIntake implements AutoCloseable {
     }
   }
 
-  private void recordOverload(Flow flow, Optional<ApiError> error) {
-    if (error.isPresent() && error.get().code() == ErrorCode.OVERLOADED) {
+  private void recordOverload(Flow flow, Admission admission) {
+    if (admission.isQueueFull()) {
       overloadsByMember.put(
-          flow.memberId(), new Overload(error.get(), System.nanoTime() + OVERLOAD_INTERVAL_NS));
+          flow.memberId(),
+          new Overload(admission.error().orElseThrow(), System.nanoTime() + OVERLOAD_INTERVAL_NS));
     }
   }
 

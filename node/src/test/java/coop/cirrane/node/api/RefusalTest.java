@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.ProposalType;
@@ -16,6 +17,7 @@ import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -163,6 +165,42 @@ class RefusalTest {
             List.of(client.propose(proposal, timeout), client.submit(proposal, timeout))) {
           assertEquals(ErrorCode.UNAVAILABLE, getError(result).code());
         }
+      }
+    }
+  }
+
+  @Test
+  void aQuotaRefusalDoesNotRefuseTheMembersGovernanceProposal(@TempDir Path directory)
+      throws IOException {
+    try (ApiCluster limited = new ApiCluster(directory)) {
+      MemberKey member = limited.getMemberKey(0);
+      CirraneClient client = limited.createClient(limited.getUrl(0));
+      String quotas = "{\"budget_bytes\":1048576,\"refill_bytes_per_day\":1048576}";
+      client
+          .propose(
+              limited.createProposal(
+                  member, ProposalType.CHARTER_CHANGE, "quotas", quotas, 600_000),
+              TIMEOUT)
+          .join();
+      String largeValue = "1".repeat(Limits.MAX_VALUE_BYTES);
+      TestSupport.waitUntil(
+          "the byte budget is spent",
+          () ->
+              limited
+                  .post(0, "/v1/proposals", limited.createProposal("key", largeValue))
+                  .body()
+                  .contains("budget_bytes"));
+
+      for (int count = 0; count < 3; count++) {
+        SignedProposal governance =
+            limited.createProposal(member, ProposalType.WEIGHT_CHANGE, "node-4", "10", 600_000);
+        assertEquals(
+            429,
+            limited
+                .post(0, "/v1/proposals", limited.createProposal("key", largeValue))
+                .statusCode());
+        HttpResponse<String> response = limited.post(0, "/v1/proposals", governance);
+        assertEquals(2, response.statusCode() / 100, response.body());
       }
     }
   }
