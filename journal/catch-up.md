@@ -59,3 +59,31 @@ hold about 250, so the cost per block weighs more here; the two were not separat
 Requests for missing blocks preferred a certificate's signers, with up to eight redraws. But a node signs a finalization without its
 block. In one of 100,050 seeds (5005434), the only other heavy signer withheld the blocks. The lagging node sent it 287 of 288 requests
 and was still behind after 120 s. Every fourth attempt now ignores the signers. Dropping the preference altogether was not tried.
+
+## A reply that could not be continued
+
+A reply to `CertificateRequest` holds the first 60 nullifications after the requested view, and a node always asked from its highest
+notarized view. After 61 nullified windows without a block it got the same 60 for ever. With one of four nodes down and one wrong
+clock that takes five minutes, and the ledger stayed halted after both were repaired.
+
+| Option | Verdict |
+| --- | --- |
+| A larger reply | Moves the limit. An outage has no longest duration. |
+| Pass windows on a later nullification alone | A node could follow, but not vote: the next block's parent is safe only if the whole gap is covered. |
+| Ask from the first view that the node cannot pass | Chosen. The request format stays, and the reply needs no cursor. |
+
+With only the periodic request, a page would take a quarter of a raised timeout, 1.25 s. A node therefore asks the sender of a
+reply again at once if the reply moved it. `CatchUpFaultTest` passes 190 windows within 3 s of the start.
+
+A chain segment needs a finalization within 9,216 blocks of its first block. A longer run of blocks without one cannot be served,
+and a node that lacks it needs a checkpoint.
+
+## Fair block serving
+
+The server had a rate per peer (16 MB/s) and a total (32 MB/s), and refused what exceeded either. Two peers could use the total, and
+an honest request then arrived in a free moment only by chance: a restarted node stayed at height 0.
+
+A reserved rate per peer would need no queue, but 600 peers could spend their reserves at once, and reads need a queue anyway. The
+server now queues requests and serves them by start-time fair queueing. A peer that was idle goes first, which suits catch-up, since it
+changes its server often. The weight is the peer's plus the mean, so faulty nodes get at most two-thirds of a server even if they are
+nearly all nodes.

@@ -24,6 +24,7 @@ import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
@@ -39,6 +40,7 @@ import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
+import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -80,6 +82,7 @@ final class EpochInstance {
   private final Outbox outbox;
   private final VoteCollector collector;
   private final BlockFetcher fetcher;
+  private final CertificateFetcher certificateFetcher;
   private final Disseminator disseminator;
   private final Relay relay;
   private final BlockGossip gossip;
@@ -126,6 +129,7 @@ final class EpochInstance {
               context.requestAdvance();
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
+    certificateFetcher = new CertificateFetcher(context, certificates, tree);
     leaderRoute = new LeaderRoute(context, this::getTargets);
     gossip = new BlockGossip(context, certificates, tree);
     disseminator = new Disseminator(context, pacemaker, gossip);
@@ -161,6 +165,7 @@ final class EpochInstance {
             voter,
             heartbeats,
             fetcher,
+            certificateFetcher,
             ballotCaster,
             outbox,
             inputMonitor);
@@ -231,7 +236,10 @@ final class EpochInstance {
       case Message.RelayAssignment assignment -> relay.onAssignment(senderIndex, assignment);
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
-      case Message.Certificates batch -> addCertificates(senderIndex, batch.certificates());
+      case Message.Certificates batch -> {
+        addCertificates(senderIndex, batch.certificates());
+        certificateFetcher.continueRequest(senderIndex, batch);
+      }
       case Message.Ballots ballots -> onBallots(senderIndex, ballots);
       case Message.LateVote vote -> {
         ballotPool.addLateBallots(senderIndex, vote.record());
@@ -334,7 +342,7 @@ final class EpochInstance {
         shared.forkDetector.onPastCertificate(
             context.getNodeId(senderIndex), context.getEpochNumber(), certificate);
       } else if (certificates.isNeeded(statement)
-          && !certificates.isInBulkRange(statement.view())) {
+          && !CatchUpRules.isInBulkRange(certificates, statement.view())) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
           return;
@@ -577,6 +585,8 @@ final class EpochInstance {
     if (!recovery.isComplete()) {
       return ReplicaStatus.Phase.RECOVERING;
     }
-    return certificates.isLagging() ? ReplicaStatus.Phase.CATCHING_UP : ReplicaStatus.Phase.READY;
+    return CatchUpRules.isLagging(certificates)
+        ? ReplicaStatus.Phase.CATCHING_UP
+        : ReplicaStatus.Phase.READY;
   }
 }

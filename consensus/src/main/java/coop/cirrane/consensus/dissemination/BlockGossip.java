@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -132,7 +133,7 @@ public final class BlockGossip {
         || !Disseminator.usesRelays(context)
         || view <= certificates.getCommittedView()
         || Math.abs(view - certificates.getCurrentView()) > Views.WINDOW_LENGTH
-        || certificates.isLagging()
+        || CatchUpRules.isLagging(certificates)
         // A loaded leader has no time to serve requests.
         || (context.load.isHigh() && senderIndex == context.schedule.getLeader(proposal.window()))
         || tree.hasBlockAt(view)

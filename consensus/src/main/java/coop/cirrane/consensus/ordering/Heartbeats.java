@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Availability;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 
@@ -54,7 +55,7 @@ public final class Heartbeats {
         context.isLeader(window)
             ? Tuning.HEARTBEAT_INTERVAL_MS
             : context.replica.config().viewTimeoutMs();
-    if (!certificates.isLagging() && context.getNowMs() - sentMs >= intervalMs) {
+    if (!CatchUpRules.isLagging(certificates) && context.getNowMs() - sentMs >= intervalMs) {
       sentMs = context.getNowMs();
       context.send(
           context.streamPeers(),

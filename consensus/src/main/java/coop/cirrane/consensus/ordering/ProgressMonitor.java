@@ -10,9 +10,8 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.sync.BlockFetcher;
-import coop.cirrane.core.vote.Views;
+import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Optional;
 
@@ -26,6 +25,7 @@ public final class ProgressMonitor {
   private final Voter voter;
   private final Heartbeats heartbeats;
   private final BlockFetcher fetcher;
+  private final CertificateFetcher certificateFetcher;
 
   private final BallotCaster ballotCaster;
   private final Outbox outbox;
@@ -40,6 +40,7 @@ public final class ProgressMonitor {
       Voter voter,
       Heartbeats heartbeats,
       BlockFetcher fetcher,
+      CertificateFetcher certificateFetcher,
       BallotCaster ballotCaster,
       Outbox outbox,
       InputMonitor inputMonitor) {
@@ -51,6 +52,7 @@ public final class ProgressMonitor {
     this.heartbeats = heartbeats;
     this.inputMonitor = inputMonitor;
     this.fetcher = fetcher;
+    this.certificateFetcher = certificateFetcher;
 
     this.ballotCaster = ballotCaster;
     this.outbox = outbox;
@@ -104,16 +106,7 @@ public final class ProgressMonitor {
 
   private void requestMissingCertificates() {
     long timeoutMs = pacemaker.getTimeoutMs();
-    long fromView = certificates.getNotarizedView();
-    boolean isMissing = certificates.isMissingCertificates();
-    for (PendingBlock pending : tree.getCandidates()) {
-      if (Views.isWindowStart(pending.view())
-          && !voter.hasSafeParent(pending.header())
-          && pending.header().parentView() >= certificates.getCommittedView()) {
-        fromView = Math.min(fromView, pending.header().parentView());
-        isMissing = true;
-      }
-    }
+    boolean isMissing = certificateFetcher.isMissingCertificates();
     // A leader answers a late finalization with an empty block. If only its own zone's collectors
     // are down, the finalization of that block is late too, so it asks first.
     isMissing |=
@@ -121,8 +114,8 @@ public final class ProgressMonitor {
             && certificates.getNotarizedView() > certificates.getFinalizedView()
             && pacemaker.getWaitMs() >= timeoutMs / 4;
     if (isMissing || pacemaker.getWaitMs() >= timeoutMs / 2 || pacemaker.hasTimedOut()) {
-      fetcher.requestCertificates(
-          fromView, isMissing ? timeoutMs / 4 : timeoutMs / 2, pacemaker.hasTimedOut());
+      certificateFetcher.requestCertificates(
+          isMissing ? timeoutMs / 4 : timeoutMs / 2, pacemaker.hasTimedOut());
     }
   }
 

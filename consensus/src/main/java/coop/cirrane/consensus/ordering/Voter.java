@@ -157,10 +157,6 @@ public final class Voter {
     }
   }
 
-  boolean hasSafeParent(BlockHeader header) {
-    return VotingRules.hasSafeParent(header, tree, certificates, votes);
-  }
-
   /**
    * A time that equals the parent's is never too early: a leader cannot go below that, so its
    * predecessor could otherwise make its blocks unacceptable.

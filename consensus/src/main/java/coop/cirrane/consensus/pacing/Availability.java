@@ -19,14 +19,14 @@ public final class Availability {
   }
 
   public void tick() {
-    if (!certificates.isLagging()) {
+    if (!CatchUpRules.isLagging(certificates)) {
       caughtUpMs = context.getNowMs();
     }
   }
 
   /** A leader can keep its blocks from its successor, which then lags until it has fetched them. */
   private boolean isBehind() {
-    return certificates.isLagging()
+    return CatchUpRules.isLagging(certificates)
         && context.getNowMs() - caughtUpMs >= context.replica.config().viewTimeoutMs();
   }
 

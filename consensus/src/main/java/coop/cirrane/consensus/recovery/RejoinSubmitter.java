@@ -3,6 +3,7 @@ package coop.cirrane.consensus.recovery;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Rejoin;
@@ -27,7 +28,8 @@ final class RejoinSubmitter {
     EpochContext context = parts.context();
     // A leader normally ends the window for a committed record, and each record is rate limited.
     long intervalMs = Tuning.REJOIN_INTERVAL_MS + (isCommitted ? 2 * Tuning.MIN_WINDOW_MS : 0);
-    if (context.getNowMs() - submittedMs < intervalMs || parts.certificates().isLagging()) {
+    if (context.getNowMs() - submittedMs < intervalMs
+        || CatchUpRules.isLagging(parts.certificates())) {
       return;
     }
     submittedMs = context.getNowMs();

@@ -23,10 +23,6 @@ import java.util.stream.Stream;
  */
 public final class CertificateStore {
   private static final int MAX_JUSTIFICATION_COUNT = Message.MAX_CERTIFICATE_COUNT - 4;
-  private static final int MAX_LAG_VIEW_COUNT = 12;
-
-  /** Nullified windows also put views between the committed and the finalized one. */
-  private static final int MAX_LAG_FINALIZATION_COUNT = 4;
 
   /** A finalization also proves that its block is notarized, so it may stand here. */
   private final NavigableMap<Long, Certificate> notarizations = new TreeMap<>();
@@ -68,22 +64,6 @@ public final class CertificateStore {
     return finalizations.isEmpty()
         ? committedView
         : Math.max(committedView, finalizations.lastKey());
-  }
-
-  /** Returns whether this node has too many final blocks to catch up on to lead or relay. */
-  public boolean isLagging() {
-    return getFinalizedView() - committedView > MAX_LAG_VIEW_COUNT
-        && finalizations.size() > MAX_LAG_FINALIZATION_COUNT;
-  }
-
-  /** Returns whether {@code view} is final, and its block will come with a proof of its own. */
-  public boolean isInBulkRange(long view) {
-    return view < getFinalizedView() && isFarBehind();
-  }
-
-  /** Returns whether the final blocks that this node lacks are best fetched in bulk. */
-  public boolean isFarBehind() {
-    return getFinalizedView() - committedView > 2 * Views.WINDOW_LENGTH;
   }
 
   public Optional<Certificate> findHighestNotarization() {
@@ -158,7 +138,12 @@ public final class CertificateStore {
 
   /** Returns whether nullifications cover every view between the two. */
   public boolean isGapNullified(long parentView, long view) {
-    return skipNullifiedViews(parentView + 1) >= view;
+    return findFirstUncoveredView(parentView) >= view;
+  }
+
+  /** Returns the first view above {@code parentView} that no nullification covers. */
+  public long findFirstUncoveredView(long parentView) {
+    return skipNullifiedViews(parentView + 1);
   }
 
   /** Returns whether a nullification shows that other nodes have passed the current view. */
@@ -201,7 +186,8 @@ public final class CertificateStore {
   }
 
   /**
-   * Returns the highest certificates, and those that bear on the views from {@code fromView} on.
+   * Returns the highest certificates, and as many of those that bear on the views from {@code
+   * fromView} on as a message holds. A request from the last view that they cover gets the next.
    */
   public List<Certificate> getCertificatesFrom(long fromView) {
     return Stream.concat(getJustification(fromView).stream(), getHighestCertificates().stream())

@@ -2,8 +2,8 @@ package coop.cirrane.consensus.sync;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Asks peers for the blocks and certificates that dissemination did not deliver. */
+/** Asks peers for the blocks that dissemination did not deliver. */
 public final class BlockFetcher {
 
   private static final int MAX_MISSING_COUNT = 16;
@@ -45,8 +45,6 @@ public final class BlockFetcher {
   private final Pacemaker pacemaker;
   private Map<Digest, MissingBlock> missingBlocks = new LinkedHashMap<>();
   private Optional<Statement> announcedProposal = Optional.empty();
-  private long certificateRequestMs = ReplicaContext.NEVER_MS;
-  private int certificateRequestCount;
 
   public BlockFetcher(
       EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
@@ -93,26 +91,10 @@ public final class BlockFetcher {
             Map.Entry.comparingByValue(
                 Comparator.comparing((MissingBlock missing) -> !missing.isCertified)
                     .thenComparingLong(missing -> missing.view)))
-        .limit(certificates.isLagging() ? 1 : MAX_REQUESTED_COUNT)
+        .limit(CatchUpRules.isLagging(certificates) ? 1 : MAX_REQUESTED_COUNT)
         .filter(entry -> context.getNowMs() >= entry.getValue().requestMs)
         .forEach(
             entry -> request(selectHolder(entry.getValue()), entry.getKey(), entry.getValue()));
-  }
-
-  /** Asks for the certificates from {@code fromView} on, at most once per {@code intervalMs}. */
-  public void requestCertificates(long fromView, long intervalMs, boolean isStalled) {
-    if (context.getNowMs() - certificateRequestMs >= intervalMs) {
-      certificateRequestMs = context.getNowMs();
-      int peerIndex = context.samplePeer(certificateRequestCount++);
-      context.send(peerIndex, new Message.CertificateRequest(context.getEpochNumber(), fromView));
-      if (isStalled) {
-        // Peers are drawn by weight, so none may ask a light node that alone holds a certificate.
-        context.send(
-            peerIndex,
-            new Message.Certificates(
-                context.getEpochNumber(), certificates.getCertificatesFrom(fromView)));
-      }
-    }
   }
 
   private void request(int peerIndex, Digest blockHash, MissingBlock missing) {
@@ -207,7 +189,8 @@ public final class BlockFetcher {
       return;
     }
     // A node that is far behind gets the final blocks in bulk, through catch-up.
-    boolean isBulkFaster = view <= certificates.getFinalizedView() && certificates.isFarBehind();
+    boolean isBulkFaster =
+        view <= certificates.getFinalizedView() && CatchUpRules.isFarBehind(certificates);
     if (view > certificates.getCommittedView()
         && !isBulkFaster
         && found.size() < MAX_MISSING_COUNT) {

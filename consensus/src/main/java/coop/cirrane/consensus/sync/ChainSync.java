@@ -3,6 +3,7 @@ package coop.cirrane.consensus.sync;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.ChainSegment;
@@ -69,7 +70,7 @@ public final class ChainSync {
       addHint(
           Optional.empty(),
           getHeight() + 1,
-          certificates.isFarBehind() ? 0 : Tuning.SYNC_HINT_DELAY_MS);
+          CatchUpRules.isFarBehind(certificates) ? 0 : Tuning.SYNC_HINT_DELAY_MS);
     }
     if (awaitedPeerId != null) {
       if (nowMs - requestMs < timeoutMs) {

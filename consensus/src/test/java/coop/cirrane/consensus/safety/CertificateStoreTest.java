@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
@@ -176,7 +177,7 @@ class CertificateStoreTest {
       add(VoteKind.FINALIZE, 100 + viewCount - index);
     }
 
-    assertEquals(expected, store.isLagging());
+    assertEquals(expected, CatchUpRules.isLagging(store));
   }
 
   private Certificate add(VoteKind kind, long view) {

@@ -12,8 +12,8 @@ import java.nio.ByteBuffer;
  * payload. One instance is shared by the queues of all its recipients.
  */
 final class Frame {
-  /** Version 1 is the peer protocol of rules version 1, which no later release speaks. */
-  static final int VERSION = 2;
+  /** The peer protocol. Release 0.1.0 speaks only version 1, and release 0.2.0 only version 2. */
+  static final int VERSION = 3;
 
   static final int HEADER_BYTES = 6;
   static final int MAX_PAYLOAD_BYTES = Message.MAX_BYTE_COUNT;

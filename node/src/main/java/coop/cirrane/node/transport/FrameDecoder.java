@@ -58,11 +58,11 @@ final class FrameDecoder {
     int version = Byte.toUnsignedInt(header.get(4));
     if (version != Frame.VERSION) {
       throw new DecodingException(
-          "frame version must be "
-              + Frame.VERSION
-              + ", got "
+          "the peer speaks version "
               + version
-              + (version == 1 ? "; the peer is not upgraded to rules version 2" : ""));
+              + " of the peer protocol, and this node version "
+              + Frame.VERSION
+              + (version < Frame.VERSION ? "; upgrade the peer" : "; upgrade this node"));
     }
     payloadLength = header.getInt(0);
     if (payloadLength < 0 || payloadLength > maxPayloadLength) {

@@ -58,14 +58,23 @@ class FrameDecoderTest {
   @Property(tries = 2_000, seed = "2")
   void acceptsExactlyTheValidHeaders(
       @ForAll int length, @ForAll byte version, @ForAll byte channel) {
-    ByteBuf input = Unpooled.buffer().writeInt(length).writeByte(version % 3).writeByte(channel);
+    ByteBuf input = Unpooled.buffer().writeInt(length).writeByte(version % 5).writeByte(channel);
     FrameDecoder decoder = new FrameDecoder();
-    if (version % 3 == Frame.VERSION && length >= 0 && length <= Frame.MAX_PAYLOAD_BYTES) {
+    if (version % 5 == Frame.VERSION && length >= 0 && length <= Frame.MAX_PAYLOAD_BYTES) {
       assertEquals(length == 0, decoder.decode(input, Frame.MAX_PAYLOAD_BYTES) != null);
       assertEquals(0, decoder.getBufferedByteCount());
     } else {
       assertThrows(DecodingException.class, () -> decoder.decode(input, Frame.MAX_PAYLOAD_BYTES));
     }
+  }
+
+  @Test
+  void anotherProtocolVersionNamesTheNodeToUpgrade() {
+    ByteBuf input = Unpooled.buffer().writeInt(0).writeByte(2).writeByte(0);
+    assertEquals(
+        "the peer speaks version 2 of the peer protocol, and this node version 3; upgrade the peer",
+        assertThrows(DecodingException.class, () -> new FrameDecoder().decode(input, 0))
+            .getMessage());
   }
 
   @Test

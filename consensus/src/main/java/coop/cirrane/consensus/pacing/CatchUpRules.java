@@ -1,0 +1,34 @@
+package coop.cirrane.consensus.pacing;
+
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.vote.Views;
+
+/** Classifies how far this node's ledger is behind its finalizations. It affects only speed. */
+public final class CatchUpRules {
+  private static final int MAX_LAG_VIEW_COUNT = 12;
+
+  /** Nullified windows also put views between the committed and the finalized one. */
+  private static final int MAX_LAG_FINALIZATION_COUNT = 4;
+
+  private CatchUpRules() {}
+
+  /** Returns whether this node has too many final blocks to catch up on to lead or relay. */
+  public static boolean isLagging(CertificateStore certificates) {
+    return countUncommittedViews(certificates) > MAX_LAG_VIEW_COUNT
+        && certificates.getUncommittedFinalizations().size() > MAX_LAG_FINALIZATION_COUNT;
+  }
+
+  /** Returns whether the final blocks that this node lacks are best fetched in bulk. */
+  public static boolean isFarBehind(CertificateStore certificates) {
+    return countUncommittedViews(certificates) > 2 * Views.WINDOW_LENGTH;
+  }
+
+  /** Returns whether {@code view} is final, and its block will come with a proof of its own. */
+  public static boolean isInBulkRange(CertificateStore certificates, long view) {
+    return view < certificates.getFinalizedView() && isFarBehind(certificates);
+  }
+
+  private static long countUncommittedViews(CertificateStore certificates) {
+    return certificates.getFinalizedView() - certificates.getCommittedView();
+  }
+}
