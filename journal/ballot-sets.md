@@ -97,13 +97,12 @@ such bottleneck, got slower meanwhile: 343 and 436 ms under unanimous votes. Whi
 | Iterating over a leaf's ballots dominates execution | A single pass gave 12.8 ms per block instead of 13.5. The profile points at the tally's one vector per node. |
 | A batch can end with its epoch once it is decided | In 9% of timely random runs, a ballot that was in flight at the boundary was lost. An invariant of the simulator found it. |
 | Evidence can index each leaf as it arrives | An estimated third of a leader's core. Fresh sets are now held as they are, and indexed only if no block records them. The first version of that missed two conflicting sets that were both recorded. |
+| Valid shares have a valid sum | Three nodes whose BLS keys sum to zero have valid proofs of possession and valid shares, and their aggregate is the identity, which verifiers refuse. Bisection found each half valid, the leader proposed the sum unchecked, and every honest leader's block was invalid from then on. |
 | A time of 0 means long ago | The simulator's monotonic clock can be negative, like `System.nanoTime`. |
 
 ## Open
 
 - Execution takes 12.5 to 14.2 ms per block of 10,300 leaves. One flat array per tally should cut it.
-- A faulty leader can record two conflicting sets of a faulty node that no honest node held. The first ballot counts and the
-  chain has both signatures, but no offense entry follows.
 - The leader handles every set on its one thread, beside the proposals. Relays could merge the shares of their groups.
 - The cost model needs a charge per set and per ballot in the pool before it can predict the leader.
 - The model has not run 600 nodes with a backlog or an epoch change under delayed votes. Without either, it needs over 12 GB.

@@ -61,3 +61,23 @@ as a duplicate. A copy from a second sender therefore causes a check. Neither al
 
 Forged sets that fit still fill every signer's budgets for up to the retention period when they come in `Claims`, and the heap use of a
 part on an unknown batch is about three times its charge. Hundreds of faulty signers can still take many turns with valid sets.
+
+## Conflicts that only the chain holds
+
+Ballots were compared where a `Ballots` message arrived. Three paths went around that, and each put a yes and a no of one node into the
+chain without an offense entry: an escalation, valid BLS shares in sets whose Ed25519 signature is invalid (an aggregate needs only the
+share, and the comparison needed the set), and a faulty leader that records what nobody else received.
+
+| Option | Verdict |
+| --- | --- |
+| Verify each set's signature before pooling it | Closes one path of three, for 600 more signature checks per unanimous batch |
+| Compare each committed leaf with the tally in `consensus` | A second pass over 127,000 leaves a second, and a boundary block's state has no old tally |
+| Refuse a block with a conflict | Changes the validity of blocks |
+| **Execution reports the ballots that it did not count** | It already knows that a leaf added fewer ballots than it holds, so honest blocks pay one comparison of two integers per set. |
+
+For a conflict, each node reads the counted claim from its store, once per offender. That read stopped after 32 blocks, which an offender
+could exhaust with blocks that match the index by position and by signer separately. A read of one position now has no such limit, since at
+most one block per node adds a ballot there.
+
+A leaf on a closed or unknown batch, or past the end of its batch, counts for nothing, and no tally remembers it. Its set is held like a
+received one, for the retention period. Comparing such leaves without a limit would need memory or reads that a faulty leader controls.

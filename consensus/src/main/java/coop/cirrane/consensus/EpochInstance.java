@@ -29,6 +29,7 @@ import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.recovery.EpochRequester;
 import coop.cirrane.consensus.recovery.QueryLimiter;
 import coop.cirrane.consensus.recovery.Recovery;
@@ -137,8 +138,7 @@ final class EpochInstance {
     mempool = new Mempool(context, tree, this::proposeSoon);
     ballotPool = new BallotPool(context, tree);
     ballotRelay = new BallotRelay(context, leaderRoute, this::getTargets);
-    claimExchange =
-        new ClaimExchange(context, certificates, hash -> tree.find(hash) != null, claimServices);
+    claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
     detector = claimExchange.detector;
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
@@ -247,7 +247,12 @@ final class EpochInstance {
       }
       case Message.Submission submission ->
           submissions.onSubmission(senderIndex, submission.items());
-      case Message.Escalation escalation -> submissions.onEscalation(senderIndex, escalation);
+      case Message.Escalation escalation -> {
+        claimExchange.onSets(
+            senderIndex,
+            escalation.input().ballotSets().stream().limit(1).map(SharedSet::new).toList());
+        submissions.onEscalation(senderIndex, escalation);
+      }
       case Message.Decline decline -> {
         pacemaker.onDecline(senderIndex, decline.window());
         monitor.nullifyIfDue();
@@ -268,7 +273,7 @@ final class EpochInstance {
   }
 
   private void onBallots(int senderIndex, Message.Ballots ballots) {
-    claimExchange.onBallots(senderIndex, ballots);
+    claimExchange.onSets(senderIndex, ballots.sets());
     if (ballots.isForRelay()) {
       ballotRelay.forwardSets(senderIndex, ballots.sets());
     } else {

@@ -168,7 +168,7 @@ final class StepLoop {
         context.close();
         long lastView = replica.ledger().findClosingHead(epochNumber).orElseThrow().header().view();
         ClaimExchange exchange =
-            new ClaimExchange(context, new CertificateStore(lastView), _ -> false, claimServices);
+            new ClaimExchange(context, new CertificateStore(lastView), _ -> null, claimServices);
         exchange.restoreClaims();
         router.onEpochClosed(exchange);
       }

@@ -29,6 +29,15 @@ public enum ModelledSignatureScheme implements SignatureScheme {
         BlsPublicKey.fromBytes(encode(hashToOdd(seed), BlsPublicKey.LENGTH)));
   }
 
+  /**
+   * Returns the signer whose key, with a valid proof of possession, cancels the sum of {@code
+   * keys}.
+   */
+  public static BlsSigner createCancellingBlsSigner(List<BlsPublicKey> keys) {
+    long sum = keys.stream().mapToLong(ModelledSignatureScheme::decode).sum();
+    return new ModelledBlsSigner(BlsPublicKey.fromBytes(encode(-sum, BlsPublicKey.LENGTH)));
+  }
+
   /** Returns a well-formed wrong signature. Offsets that sum to zero cancel in an aggregate. */
   public static BlsSignature addOffset(BlsSignature signature, long offset) {
     return BlsSignature.fromBytes(encode(decode(signature) + offset, signature.bytes.length));

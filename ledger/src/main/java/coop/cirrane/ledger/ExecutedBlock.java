@@ -31,6 +31,8 @@ public interface ExecutedBlock {
   /** Returns where the block adds ballots, by opening height. */
   List<AddedBallots> addedBallots();
 
+  UncountedBallots uncountedBallots();
+
   /** Returns the opening hashes of the batches that leave the state. */
   List<Digest> closedBatches();
 

@@ -58,8 +58,9 @@ public interface Ledger {
 
   /**
    * Returns the signed ballots of one node at {@code positions} of a batch, as the stored blocks of
-   * one epoch hold them, also after the batch or the epoch has closed. It reads at most 32 of the
-   * blocks that the index names, and skips those that this node lacks. Thread-safe.
+   * one epoch hold them, also after the batch or the epoch has closed. For more than one position
+   * it reads at most 32 of the blocks that the index names. It skips those that this node lacks.
+   * Thread-safe.
    */
   List<SignedClaim.OfBallots> readBallots(
       long epochNumber, Digest openingHash, int signerIndex, BitSet positions);

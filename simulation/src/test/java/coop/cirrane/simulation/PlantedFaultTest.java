@@ -125,6 +125,22 @@ public class PlantedFaultTest {
   }
 
   @Test
+  void proposingAnUncheckedSumOfValidSharesIsCaught() {
+    patch("consensus.ballot.AggregateBuilder", "isValidRemainder", returnConstant(true));
+    assertCaught(
+        "LOST_WINDOW|(PROPOSAL|EXPIRY)_DELAY|FALSE_ACCUSATION",
+        Optional.of(BehaviorKind.CANCELLING_KEYS),
+        7);
+  }
+
+  @Test
+  void comparingOnlyTheSetsOfBallotMessagesIsCaught() {
+    patch("consensus.evidence.ChainConflicts", "onCommitted", replaceBody(CodeBuilder::return_));
+    patch("consensus.evidence.ClaimExchange", "onSets", replaceBody(CodeBuilder::return_));
+    assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
+  }
+
+  @Test
   void passingAfterTheDeadlineIsCaught() {
     patch("ledger.execution.OutcomeEvaluator", "findOutcome", replaceResult("isVersion1", true));
     assertCaught("LATE_PASS");
@@ -196,21 +212,27 @@ public class PlantedFaultTest {
 
   /** Runs the seeds of the sweep, or with {@code behaviors} those that have only that behavior. */
   private void assertCaught(String expectedKinds, BehaviorKind... behaviors) {
+    assertCaught(expectedKinds, Arrays.stream(behaviors).findFirst(), NODE_COUNT);
+  }
+
+  private void assertCaught(String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount) {
     String violation =
         (String)
             classLoader.invokeStatic(
                 PlantedFaultTest.class,
                 "findViolation",
-                Arrays.stream(behaviors).map(BehaviorKind::name).findFirst(),
+                behavior.map(BehaviorKind::name),
+                nodeCount,
                 expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
   }
 
-  static String findViolation(Optional<String> behaviorName, Boolean needsTimelyRun) {
+  static String findViolation(
+      Optional<String> behaviorName, Integer nodeCount, Boolean needsTimelyRun) {
     for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
       RandomScenario scenario =
           behaviorName.isPresent()
-              ? new RandomScenario(seed, NODE_COUNT, BehaviorKind.valueOf(behaviorName.get()))
+              ? new RandomScenario(seed, nodeCount, BehaviorKind.valueOf(behaviorName.get()))
               : new RandomScenario(seed);
       if (needsTimelyRun && !scenario.isTimely()) {
         continue;

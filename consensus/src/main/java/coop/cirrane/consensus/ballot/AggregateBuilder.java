@@ -32,7 +32,11 @@ final class AggregateBuilder {
     this.onInvalidShare = onInvalidShare;
   }
 
-  /** Returns a valid record for each group that has one. It omits the signers of invalid shares. */
+  /**
+   * Returns a valid record for each group that has one. It omits the signers of invalid shares.
+   * Each record is checked as a follower checks it: valid shares can have an invalid sum, because
+   * the keys of faulty nodes can sum to zero.
+   */
   Map<Sheet, BallotRecord> buildRecords(List<Group> groups) {
     Map<Sheet, BallotRecord> records = new HashMap<>();
     List<BatchBallots> unverified = new ArrayList<>();
@@ -51,6 +55,7 @@ final class AggregateBuilder {
           || (!isAllValid && !isValid(group.sheet(), group.sets()))) {
         records.remove(group.sheet());
         sumShares(group.sheet(), findValidSets(group.sheet(), group.sets()))
+            .filter(record -> isValidRemainder(group.sheet(), record))
             .ifPresent(record -> records.put(group.sheet(), record));
       }
     }
@@ -69,6 +74,10 @@ final class AggregateBuilder {
       }
     }
     return validSets;
+  }
+
+  private boolean isValidRemainder(Sheet sheet, BallotRecord record) {
+    return record.verify(context.replica.scheme(), context.epoch, sheet.openingHash());
   }
 
   private boolean isValid(Sheet sheet, List<PooledSet> sets) {

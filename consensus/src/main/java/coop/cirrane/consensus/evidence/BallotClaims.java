@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
@@ -30,7 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -73,7 +74,7 @@ final class BallotClaims {
   private final OffenseReporter reporter;
   private final RetentionClock clock;
   private final ClaimLog log;
-  private final Predicate<Digest> isPendingBlock;
+  private final Function<Digest, Optional<Integer>> findBatchSize;
 
   /** When each batch left the state, within the retention period, oldest first. */
   private final SequencedMap<Digest, Long> closedTimesMs = new LinkedHashMap<>();
@@ -81,6 +82,7 @@ final class BallotClaims {
   /** The nodes that have sent a forged set as its relay. An honest relay verifies each. */
   private final BitSet forgingSenders = new BitSet();
 
+  private final BitSet invalidShareSigners = new BitSet();
   private boolean isReading;
 
   private final Map<Integer, SignerBudgets> budgetsBySigner = new LinkedHashMap<>();
@@ -93,21 +95,22 @@ final class BallotClaims {
       OffenseReporter reporter,
       RetentionClock clock,
       ClaimLog log,
-      Predicate<Digest> isPendingBlock) {
+      Function<Digest, Optional<Integer>> findBatchSize) {
     this.context = context;
     this.reporter = reporter;
     this.clock = clock;
     this.log = log;
-    this.isPendingBlock = isPendingBlock;
+    this.findBatchSize = findBatchSize;
   }
 
   /** The signature is checked only when something depends on it. */
-  void addBallots(BallotSet ballots, int senderIndex, Source source) {
+  void addBallots(SharedSet shared, int senderIndex, Source source) {
+    BallotSet ballots = shared.set();
     int signerIndex = ballots.signerIndex();
     if (signerIndex >= context.getNodeCount()) {
       return;
     }
-    HeldBallots held = new HeldBallots(ballots, senderIndex, clock.getTimeMs());
+    HeldBallots held = new HeldBallots(shared, senderIndex, clock.getTimeMs());
     if (isFromForgingSender(held)) {
       return;
     }
@@ -119,9 +122,12 @@ final class BallotClaims {
           onCopyReceived(earlier.getOwner(), senderIndex, source);
           return;
         }
-        if (earlier.getSheet().conflictsWith(part.getSheet())
-            && (!held.verify(context) || reportConflict(earlier, part::toClaim))) {
-          return;
+        if (earlier.getSheet().conflictsWith(part.getSheet())) {
+          Optional<SignedClaim> claim =
+              isProven(signerIndex) ? Optional.empty() : findVerifiedClaim(part);
+          if (claim.isEmpty() || reportConflict(earlier, claim::get)) {
+            return;
+          }
         }
       }
     }
@@ -177,7 +183,7 @@ final class BallotClaims {
   /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
   private boolean isCountable(Part part) {
     Digest openingHash = part.openingHash;
-    if (!isPendingBlock.test(openingHash) && !isKnownBatch(openingHash)) {
+    if (findBatchSize.apply(openingHash).isEmpty() && !isKnownBatch(openingHash)) {
       return false;
     }
     int signerIndex = part.getOwner().ballots.signerIndex();
@@ -222,16 +228,32 @@ final class BallotClaims {
 
   /** Requires a verified rival. Returns false, and drops {@code part}, if that is forged. */
   private boolean reportConflict(Part part, Supplier<SignedClaim> getRival) {
-    HeldBallots held = part.getOwner();
-    if (reporter.isProven(OffenseKind.CONFLICTING_BALLOTS, held.ballots.signerIndex())) {
+    if (isProven(part.getOwner().ballots.signerIndex())) {
       return true;
     }
-    if (!held.verify(context)) {
-      release(held);
-      return false;
+    Optional<SignedClaim> claim = findVerifiedClaim(part);
+    claim.ifPresentOrElse(
+        valid -> reporter.reportOffense(valid, getRival.get()), () -> release(part.getOwner()));
+    return claim.isPresent();
+  }
+
+  private boolean isProven(int signerIndex) {
+    return reporter.isProven(OffenseKind.CONFLICTING_BALLOTS, signerIndex);
+  }
+
+  /** A signer that sends an invalid share with an invalid set gets no further check. */
+  private Optional<SignedClaim> findVerifiedClaim(Part part) {
+    HeldBallots held = part.getOwner();
+    int signerIndex = held.ballots.signerIndex();
+    Optional<Integer> batchSize =
+        invalidShareSigners.get(signerIndex)
+            ? Optional.empty()
+            : findBatchSize.apply(part.openingHash);
+    Optional<SignedClaim> claim = part.findVerifiedClaim(context, batchSize);
+    if (claim.isEmpty() && batchSize.isPresent() && held.senderIndex == signerIndex) {
+      invalidShareSigners.set(signerIndex);
     }
-    reporter.reportOffense(part.toClaim(), getRival.get());
-    return true;
+    return claim;
   }
 
   void onCommitted(ExecutedBlock executed) {

@@ -6,7 +6,9 @@ import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
@@ -16,6 +18,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,11 +28,13 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
@@ -75,6 +80,7 @@ public final class ClaimExchange {
   private final CertificateStore certificates;
   private final Services services;
   private final BallotClaims ballotClaims;
+  private final ChainConflicts chainConflicts;
   private final RecentSets recentSets;
   private final List<SignedClaim> claimsToBroadcast = new ArrayList<>();
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
@@ -82,11 +88,11 @@ public final class ClaimExchange {
   private int checkedClaimCount;
   private int checkedNullifyCount;
 
-  /** {@code isPendingBlock} tells whether this node holds an uncommitted block with a hash. */
+  /** {@code findPendingBlock} returns the uncommitted block with a hash, or null. */
   public ClaimExchange(
       EpochContext context,
       CertificateStore certificates,
-      Predicate<Digest> isPendingBlock,
+      Function<Digest, @Nullable PendingBlock> findPendingBlock,
       Services services) {
     this.context = context;
     this.certificates = certificates;
@@ -94,12 +100,27 @@ public final class ClaimExchange {
     OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), this::onEvidence);
     detector = new EquivocationDetector(context, services.clock, reporter, services.log);
     ballotClaims =
-        new BallotClaims(context, reporter, services.clock, services.log, isPendingBlock);
+        new BallotClaims(
+            context,
+            reporter,
+            services.clock,
+            services.log,
+            openingHash ->
+                Optional.ofNullable(findPendingBlock.apply(openingHash))
+                    .map(pending -> pending.header().batchSize())
+                    .or(
+                        () ->
+                            context
+                                .replica
+                                .getFinalizedState()
+                                .findBatch(openingHash)
+                                .map(Batch::size)));
+    chainConflicts = new ChainConflicts(context, reporter);
     recentSets =
         new RecentSets(
             context,
-            (set, senderIndex) ->
-                ballotClaims.addBallots(set, senderIndex, Source.SIGNER_OR_RELAY));
+            (shared, senderIndex) ->
+                ballotClaims.addBallots(shared, senderIndex, Source.SIGNER_OR_RELAY));
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
@@ -122,7 +143,8 @@ public final class ClaimExchange {
         }
         case ClaimRecord.Commit commit -> detector.onCommitted(commit);
         case ClaimRecord.Ballots held ->
-            ballotClaims.addBallots(held.ballots(), HeldBallots.UNKNOWN_SENDER, Source.CLAIM_LOG);
+            ballotClaims.addBallots(
+                new SharedSet(held.ballots()), HeldBallots.UNKNOWN_SENDER, Source.CLAIM_LOG);
         case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
       }
     }
@@ -131,6 +153,7 @@ public final class ClaimExchange {
   private void onEvidence(Evidence evidence) {
     services.log.addRecord(new ClaimRecord.Offense(context.getEpochNumber(), evidence));
     services.log.requestSync();
+    services.log.flush();
     services.onEvidence.accept(evidence);
   }
 
@@ -185,8 +208,9 @@ public final class ClaimExchange {
     earlyVotesBySender.values().removeIf(Deque::isEmpty);
   }
 
-  public void onBallots(int senderIndex, Message.Ballots ballots) {
-    ballots.sets().forEach(shared -> recentSets.addSet(shared.set(), senderIndex));
+  /** Compares sets on their way to a block, whichever message carried them. */
+  public void onSets(int senderIndex, List<SharedSet> sets) {
+    sets.forEach(shared -> recentSets.addSet(shared, senderIndex));
   }
 
   public void onCommitted(ExecutedBlock executed) {
@@ -198,13 +222,17 @@ public final class ClaimExchange {
     detector.onCommitted(commit);
     ballotClaims.onCommitted(executed);
     recentSets.onCommitted(executed);
+    chainConflicts.onCommitted(executed);
+    for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
+      ballotClaims.addBallots(new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER);
+    }
   }
 
   /** Takes what can be evidence from a message that arrives after the epoch has closed. */
   public void onLateMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.Ballots ballots -> onBallots(senderIndex, ballots);
+      case Message.Ballots ballots -> onSets(senderIndex, ballots.sets());
       case Message.Claims claims -> onClaims(senderIndex, claims);
       default -> {}
     }
@@ -213,7 +241,7 @@ public final class ClaimExchange {
   public void onClaims(int senderIndex, Message.Claims claims) {
     for (BallotSet set : claims.sets()) {
       ballotClaims.addBallots(
-          set,
+          new SharedSet(set),
           senderIndex,
           senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
     }
@@ -301,7 +329,8 @@ public final class ClaimExchange {
     if (isAggregator()) {
       claimsToBroadcast.addAll(0, votes);
     }
-    send(context.streamPeers(), claimsToBroadcast.stream().limit(Message.MAX_CLAIM_COUNT).toList());
+    Lists.partition(claimsToBroadcast, Message.MAX_CLAIM_COUNT)
+        .forEach(part -> send(context.streamPeers(), List.copyOf(part)));
     claimsToBroadcast.clear();
     recentSets.passOnOldSets();
     ballotClaims.runMaintenance();

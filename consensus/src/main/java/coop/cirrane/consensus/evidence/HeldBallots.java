@@ -1,12 +1,16 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +57,32 @@ final class HeldBallots {
       return HeldBallots.this;
     }
 
-    SignedClaim toClaim() {
-      return SignedClaim.OfLeaf.fromSet(ballots, index);
+    /**
+     * Returns the leaf with a valid signature. A block can record a valid share of a set whose own
+     * signature is invalid, so such a share is a claim too.
+     */
+    Optional<SignedClaim> findVerifiedClaim(EpochContext context, Optional<Integer> batchSize) {
+      if (verify(context)) {
+        return Optional.of(SignedClaim.OfLeaf.fromSet(ballots, index));
+      }
+      BallotLeaf leaf = ballots.leaves().get(index);
+      if (shares.isEmpty() || batchSize.isEmpty() || !leaf.fitsBatchSize(batchSize.get())) {
+        return Optional.empty();
+      }
+      SignatureScheme scheme = context.replica.scheme();
+      return scheme
+          .aggregate(List.of(shares.get(index)))
+          .<SignedClaim>map(
+              share ->
+                  new SignedClaim.OfSheet(
+                      leaf.toSheet(batchSize.get()),
+                      context.toAttestation(ballots.signerIndex(), share)))
+          .filter(claim -> claim.verify(scheme, context.epoch));
     }
   }
 
   final BallotSet ballots;
+  private final List<BlsSignature> shares;
   final List<Part> parts;
   final int senderIndex;
   final int byteCount;
@@ -72,15 +96,20 @@ final class HeldBallots {
   private boolean isChecked;
   private boolean isValid;
 
-  HeldBallots(BallotSet ballots, int senderIndex, long retentionStartMs) {
+  HeldBallots(SharedSet shared, int senderIndex, long retentionStartMs) {
     this.senderIndex = senderIndex;
-    this.ballots = ballots;
+    ballots = shared.set();
+    // Nobody can make a holder check shares in the name of another node.
+    shares = senderIndex == ballots.signerIndex() ? shared.shares() : List.of();
     this.retentionStartMs = retentionStartMs;
 
     parts = IntStream.range(0, ballots.leaves().size()).mapToObj(Part::new).toList();
     unrecordedPartCount = parts.size();
     byteCount =
-        OVERHEAD_BYTES + ballots.getByteCount() + parts.stream().mapToInt(Part::countBytes).sum();
+        OVERHEAD_BYTES
+            + ballots.getByteCount()
+            + BlsSignature.UNCOMPRESSED_LENGTH * shares.size()
+            + parts.stream().mapToInt(Part::countBytes).sum();
   }
 
   /** Returns the encoded size, plus a fixed cost for the receiver's work on a set. */

@@ -29,7 +29,7 @@ final class RecentSets {
   private record Arrival(BallotSet set, int senderIndex, int byteCount, long timeMs) {}
 
   private final EpochContext context;
-  private final ObjIntConsumer<BallotSet> holdSet;
+  private final ObjIntConsumer<SharedSet> holdSet;
   private final ListMultimap<Integer, Arrival> arrivalsBySigner =
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
@@ -37,15 +37,16 @@ final class RecentSets {
    * {@code holdSet} takes, with its sender, each set that no block has recorded without
    * contradiction in time.
    */
-  RecentSets(EpochContext context, ObjIntConsumer<BallotSet> holdSet) {
+  RecentSets(EpochContext context, ObjIntConsumer<SharedSet> holdSet) {
     this.context = context;
     this.holdSet = holdSet;
   }
 
-  void addSet(BallotSet set, int senderIndex) {
+  void addSet(SharedSet shared, int senderIndex) {
+    BallotSet set = shared.set();
     if (set.leaves().size() <= SharedSet.MAX_SHARE_COUNT
         || set.signerIndex() >= context.getNodeCount()) {
-      holdSet.accept(set, senderIndex);
+      holdSet.accept(shared, senderIndex);
       return;
     }
     List<Arrival> arrivals = arrivalsBySigner.get(set.signerIndex());
@@ -56,7 +57,7 @@ final class RecentSets {
     }
     while (arrivals.stream().mapToInt(Arrival::byteCount).sum() > MAX_BYTES_PER_SIGNER) {
       Arrival oldest = arrivals.removeFirst();
-      holdSet.accept(oldest.set, oldest.senderIndex);
+      holdSet.accept(new SharedSet(oldest.set), oldest.senderIndex);
     }
   }
 
@@ -102,7 +103,7 @@ final class RecentSets {
       Arrival arrival = iterator.next();
       if (isDue.test(arrival)) {
         iterator.remove();
-        holdSet.accept(arrival.set, arrival.senderIndex);
+        holdSet.accept(new SharedSet(arrival.set), arrival.senderIndex);
       }
     }
   }

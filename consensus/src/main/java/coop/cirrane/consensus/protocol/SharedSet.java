@@ -32,6 +32,10 @@ public record SharedSet(BallotSet set, List<BlsSignature> shares) {
     shares = List.copyOf(shares);
   }
 
+  public SharedSet(BallotSet set) {
+    this(set, List.of());
+  }
+
   /** Estimates the memory that holding the set takes. Senders and receivers limit the same sum. */
   public int estimateByteCount() {
     return estimateByteCount(set) + OBJECT_BYTES_PER_SHARE * shares.size();

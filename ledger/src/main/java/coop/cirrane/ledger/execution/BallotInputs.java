@@ -5,6 +5,7 @@ import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.SparseChoices;
@@ -14,6 +15,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.UncountedBallots;
 import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.BatchSummary;
@@ -58,6 +60,8 @@ final class BallotInputs {
   private final Set<Digest> setOpeningHashes = new HashSet<>();
   private final List<LateBallots> lateBallots = new ArrayList<>();
   private final List<Withdrawal> withdrawals = new ArrayList<>();
+  private final Map<Integer, UncountedBallots.Conflict> conflictsBySigner = new TreeMap<>();
+  private final List<BallotSet> setsWithVoidLeaves = new ArrayList<>();
   private final int[] version1LaterSheetCounts;
   private @Nullable SignerBudgets budgets;
   private boolean hasTakenTokens;
@@ -98,6 +102,9 @@ final class BallotInputs {
     }
     if (!chargeSigners(update.getTally(), record)) {
       return Optional.of("a ballot record adds no ballot of a signer that is within its limit");
+    }
+    for (int signerIndex : Tally.listSigners(record)) {
+      findConflict(update, signerIndex, record.choices());
     }
     registerVote(update);
     update.addRecord(record);
@@ -155,12 +162,14 @@ final class BallotInputs {
     List<NewBallots> additions = new ArrayList<>(set.leaves().size());
     int addedByteCount = set.getByteCount();
     int chargedByteCount = 0;
+    int ballotCount = 0;
     int newBallotCount = 0;
     int addedBatchCount = 0;
     int addedLoad = 0;
     for (BallotLeaf leaf : set.leaves()) {
       addedByteCount += setOpeningHashes.contains(leaf.openingHash()) ? 0 : Digest.LENGTH;
       chargedByteCount += leaf.choices().getByteCount();
+      ballotCount += leaf.choices().countBallots();
       BatchUpdate update = votedBatches.get(leaf.openingHash());
       if (update == null) {
         // The limit comes first, because finding new ballots can load the tally from the store.
@@ -181,6 +190,9 @@ final class BallotInputs {
     if (additions.isEmpty() || !hasRoom(1, addedByteCount)) {
       return Optional.of(additions.isEmpty() ? "a ballot set adds no ballot" : BLOCK_FULL);
     }
+    if (newBallotCount < ballotCount) {
+      findUncountedBallots(set);
+    }
     for (NewBallots addition : additions) {
       registerVote(addition.update());
       addition.update().addBallots(signerIndex, addition.choices());
@@ -191,6 +203,39 @@ final class BallotInputs {
     cost++;
     byteCount += addedByteCount;
     return Optional.empty();
+  }
+
+  private void findUncountedBallots(BallotSet set) {
+    boolean hasVoidLeaf = false;
+    for (BallotLeaf leaf : set.leaves()) {
+      BatchUpdate update = findUpdate(leaf.openingHash());
+      hasVoidLeaf |= update == null || !leaf.fitsBatchSize(update.batch.header().batchSize());
+      if (update != null) {
+        findConflict(
+            update, set.signerIndex(), leaf.choices().toVector(leaf.choices().getEndPosition()));
+      }
+    }
+    if (hasVoidLeaf) {
+      setsWithVoidLeaves.add(set);
+    }
+  }
+
+  private void findConflict(BatchUpdate update, int signerIndex, ChoiceVector choices) {
+    ChoiceVector counted = update.getTally().getChoices(signerIndex);
+    if (counted.conflictsWith(choices)) {
+      int position = counted.findNextBallot(0);
+      while (choices.get(position) == Choice.BLANK
+          || choices.get(position) == counted.get(position)) {
+        position = counted.findNextBallot(position + 1);
+      }
+      conflictsBySigner.putIfAbsent(
+          signerIndex, new UncountedBallots.Conflict(signerIndex, update.batch.hash(), position));
+    }
+  }
+
+  UncountedBallots listUncountedBallots() {
+    return new UncountedBallots(
+        List.copyOf(conflictsBySigner.values()), List.copyOf(setsWithVoidLeaves));
   }
 
   private static @Nullable SparseChoices findNewChoices(

@@ -13,6 +13,7 @@ import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.UncountedBallots;
 import coop.cirrane.ledger.state.BatchIndex;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
@@ -54,6 +55,7 @@ final class BlockExecution {
   private final OutcomeEvaluator evaluator;
   private final List<BatchSummary> previousBatches = new ArrayList<>();
   private final List<AddedBallots> addedBallots = new ArrayList<>();
+  private final UncountedBallots uncountedBallots;
   private final List<Digest> closedBatches = new ArrayList<>();
   private final List<Long> removedHeights = new ArrayList<>();
   private final BatchTerms openedTerms;
@@ -80,6 +82,7 @@ final class BlockExecution {
     this.newBatch = newBatch;
     height = parent.height() + 1;
     batches = parent.batches;
+    uncountedBallots = ballots.listUncountedBallots();
     RecentLeaders leaders = RecentLeaders.EMPTY;
     long expiryTimeMs = timestampMs;
     if (parent.epoch().isVersion1()) {
@@ -259,6 +262,7 @@ final class BlockExecution {
         Collections.unmodifiableList(evaluator.decisions),
         opened.map(state::createView),
         Collections.unmodifiableList(addedBallots),
+        uncountedBallots,
         Collections.unmodifiableList(closedBatches),
         Collections.unmodifiableList(appender.nodes),
         nextSnapshot

@@ -1,14 +1,10 @@
 package coop.cirrane.ledger.execution;
 
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.SparseChoices;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.SignerBallots;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,32 +24,13 @@ record SignerBallotReader(
         store.getFirstHeight(epochNumber),
         block -> {
           if (block.header().epoch() == epochNumber) {
-            addClaims(block.getBody(), claims);
+            claims.addAll(
+                new SignerBallots(openingHash, signerIndex, positions).listClaims(block.getBody()));
           }
-          return block.header().epoch() <= epochNumber && ++blockCount[0] < MAX_BLOCK_COUNT;
+          // At most one block per node adds a ballot at one position.
+          return block.header().epoch() <= epochNumber
+              && (positions.cardinality() == 1 || ++blockCount[0] < MAX_BLOCK_COUNT);
         });
     return claims;
-  }
-
-  private void addClaims(BlockBody body, List<SignedClaim.OfBallots> claims) {
-    for (BatchBallots batch : body.ballots()) {
-      for (BallotRecord record : batch.records()) {
-        if (batch.openingHash().equals(openingHash)
-            && record.attestation().hasSigner(signerIndex)
-            && hasPosition(SparseChoices.of(record.choices()))) {
-          claims.add(SignedClaim.OfBallots.create(openingHash, record));
-        }
-      }
-    }
-    for (BallotSet set : body.ballotSets()) {
-      int leafIndex = set.signerIndex() == signerIndex ? set.findLeafIndex(openingHash) : -1;
-      if (leafIndex >= 0 && hasPosition(set.leaves().get(leafIndex).choices())) {
-        claims.add(SignedClaim.OfLeaf.fromSet(set, leafIndex));
-      }
-    }
-  }
-
-  private boolean hasPosition(SparseChoices choices) {
-    return choices.listPositions().intersects(positions);
   }
 }

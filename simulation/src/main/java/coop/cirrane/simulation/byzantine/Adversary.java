@@ -32,6 +32,7 @@ import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -182,18 +183,35 @@ public record Adversary(NodeProcess process) {
 
   /** Returns a set with one leaf and its share. The sheet must hold a ballot. */
   public Message.Ballots signSheet(EpochId epochId, Sheet sheet) {
-    Keys keys = process.getKeys();
-    List<BallotLeaf> leaves =
-        List.of(new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices())));
-    BallotSet set =
-        new BallotSet(
-            Math.max(0, getIndex()),
-            leaves,
-            keys.ed25519().sign(BallotSet.toSignedBytes(epochId, leaves)));
     return new Message.Ballots(
         getEpoch().number(),
         false,
-        List.of(new SharedSet(set, List.of(keys.bls().sign(sheet.toSignedBytes(epochId))))));
+        List.of(signSheets(epochId, Math.max(0, getIndex()), process.getKeys(), List.of(sheet))));
+  }
+
+  /** Returns a set with one leaf per sheet, and with their shares if it can hold that many. */
+  public static SharedSet signSheets(
+      EpochId epochId, int signerIndex, Keys keys, List<Sheet> sheets) {
+    List<Sheet> sorted = sheets.stream().sorted(Comparator.comparing(Sheet::openingHash)).toList();
+    List<BallotLeaf> leaves =
+        sorted.stream()
+            .map(sheet -> new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices())))
+            .toList();
+    return new SharedSet(
+        new BallotSet(
+            signerIndex, leaves, keys.ed25519().sign(BallotSet.toSignedBytes(epochId, leaves))),
+        sorted.size() > SharedSet.MAX_SHARE_COUNT
+            ? List.of()
+            : sorted.stream().map(sheet -> keys.bls().sign(sheet.toSignedBytes(epochId))).toList());
+  }
+
+  /** Returns the same leaves and shares under an invalid Ed25519 signature. */
+  public SharedSet invalidateSetSignature(SharedSet shared) {
+    BallotSet set = shared.set();
+    return new SharedSet(
+        new BallotSet(
+            set.signerIndex(), set.leaves(), process.getKeys().ed25519().sign(new byte[1])),
+        shared.shares());
   }
 
   /** Returns the leaves of this node's own sets in {@code message}, as sheets. */

@@ -38,12 +38,7 @@ public final class InvalidSigner implements Behavior {
     BallotSet set = shared.set();
     return !shared.shares().isEmpty() && adversary.drawBoolean()
         ? new SharedSet(set, shared.shares().stream().map(_ -> drawSignature(adversary)).toList())
-        : new SharedSet(
-            new BallotSet(
-                set.signerIndex(),
-                set.leaves(),
-                adversary.process().getKeys().ed25519().sign(new byte[1])),
-            shared.shares());
+        : adversary.invalidateSetSignature(shared);
   }
 
   private static Message forgeProposal(NodeProcess process, Message.Submission submission) {

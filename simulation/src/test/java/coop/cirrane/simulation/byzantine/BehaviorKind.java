@@ -34,7 +34,9 @@ public enum BehaviorKind {
   LARGE_ANCESTORS,
   ADAPTIVE_LEADER,
   DELAYING_LEADER,
-  SELECTIVE_LEADER;
+  SELECTIVE_LEADER,
+  CANCELLING_KEYS,
+  COVERT_CONFLICTING_BALLOTS;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -73,6 +75,8 @@ public enum BehaviorKind {
               List.of(
                   new BallotFragmenter(),
                   new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.FRAGMENTING)));
+      case CANCELLING_KEYS -> new BlocDissenter();
+      case COVERT_CONFLICTING_BALLOTS -> new CovertBallotEquivocator();
       case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();

@@ -22,6 +22,7 @@ public final class ClusterOptions {
   CostModel costs = CostModel.FREE;
   VotePattern votePattern = VotePattern.UNANIMOUS;
   boolean startsAtVersion1;
+  boolean hasCancellingKeys;
   Optional<Consumer<String>> traceSink = Optional.empty();
 
   public ClusterOptions(long seed, List<Integer> weights) {
@@ -48,6 +49,12 @@ public final class ClusterOptions {
   /** Gives the genesis rules version 1, and its nodes the last release of that version. */
   public ClusterOptions startAtVersion1() {
     startsAtVersion1 = true;
+    return this;
+  }
+
+  /** Makes the BLS keys of two or more faulty nodes sum to zero. Requires modelled signatures. */
+  public ClusterOptions useCancellingKeys() {
+    hasCancellingKeys = true;
     return this;
   }
 

@@ -9,6 +9,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.simulation.invariant.Invariants;
@@ -102,10 +103,19 @@ public final class SimulatedCluster {
   /** Adds a stopped machine with a new ID and new keys. */
   public SimulatedNode addNode() {
     String nodeId = formatNodeId(nodes.size());
-    return addNode(
-        nodeId,
-        SimulatedKeys.derive(options.scheme, nodeId),
-        options.behaviors.getOrDefault(nodes.size(), Behavior.HONEST));
+    Keys keys = SimulatedKeys.derive(options.scheme, nodeId);
+    if (options.hasCancellingKeys
+        && !faultyKeys.isEmpty()
+        && nodes.size() == Collections.max(options.behaviors.keySet())) {
+      keys =
+          new Keys(
+              keys.ed25519(),
+              ModelledSignatureScheme.createCancellingBlsSigner(
+                  faultyKeys.values().stream()
+                      .map(faulty -> faulty.bls().getPublicKey())
+                      .toList()));
+    }
+    return addNode(nodeId, keys, options.behaviors.getOrDefault(nodes.size(), Behavior.HONEST));
   }
 
   /** Adds a stopped machine. It may share its ID, or its ID and keys, with another one. */

@@ -153,6 +153,17 @@ public final class Invariants {
     return Collections.unmodifiableList(offenses);
   }
 
+  /** Requires a quiescent cluster. */
+  public void checkConflictsAreProved() {
+    for (OffenseObserver.Offense conflict : tally.conflicts) {
+      Violation.check(
+          offenses.stream().anyMatch(conflict::isProvedBy),
+          Kind.UNPROVED_CONFLICT,
+          "the chain holds both claims of %s, but no entry",
+          conflict);
+    }
+  }
+
   public List<Fork> getForks() {
     return Collections.unmodifiableList(forks);
   }

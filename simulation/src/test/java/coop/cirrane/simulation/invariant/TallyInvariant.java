@@ -16,6 +16,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +52,9 @@ final class TallyInvariant {
   private final Set<Digest> openedIds = new HashSet<>();
   private final Set<Digest> openedIdsInEpoch = new HashSet<>();
   private final SetMultimap<Digest, String> voterIdsByProposal = HashMultimap.create();
+
+  /** The signers of two conflicting sheets or leaves in the chain. */
+  final Set<OffenseObserver.Offense> conflicts = new LinkedHashSet<>();
 
   TallyInvariant(SignatureScheme scheme, Predicate<String> isFaulty) {
     this.scheme = scheme;
@@ -154,6 +159,13 @@ final class TallyInvariant {
                 choices.get(position));
         addBallot(ballot);
         batch.choices()[position][nodeIndex] = ballot.choice();
+      } else if (choices.get(position) != Choice.BLANK
+          && choices.get(position) != batch.choices()[position][nodeIndex]) {
+        conflicts.add(
+            new OffenseObserver.Offense(
+                epoch.snapshot().getNode(nodeIndex).nodeId(),
+                epoch.number(),
+                OffenseKind.CONFLICTING_BALLOTS));
       }
     }
   }

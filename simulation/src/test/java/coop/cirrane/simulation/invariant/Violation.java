@@ -24,6 +24,7 @@ public final class Violation extends AssertionError {
     PROPOSAL_DELAY,
     EXPIRY_DELAY,
     EVIDENCE_DELAY,
+    UNPROVED_CONFLICT,
     LOST_WINDOW,
     LOST_BALLOT,
     IDLE_WRITES

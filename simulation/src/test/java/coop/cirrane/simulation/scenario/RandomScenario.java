@@ -20,6 +20,7 @@ import coop.cirrane.simulation.invariant.ReceiptInvariant;
 import coop.cirrane.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -47,6 +48,12 @@ public final class RandomScenario {
           BehaviorKind.FRAGMENTS_BALLOTS,
           BehaviorKind.LIES_ABOUT_STATE);
 
+  /** All faulty nodes of a run must share these, so they have their own seeds. */
+  private static final List<BehaviorKind> BALLOT_KINDS =
+      List.of(BehaviorKind.CANCELLING_KEYS, BehaviorKind.COVERT_CONFLICTING_BALLOTS);
+
+  private static final int BALLOT_KIND_PERIOD = 29;
+
   /** Coprime with the number of {@link #NODE_COUNTS}. */
   private static final int UPGRADE_PERIOD = 7;
 
@@ -65,14 +72,19 @@ public final class RandomScenario {
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
   public RandomScenario(long seed) {
-    this(
-        seed,
-        NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())),
-        List.of(BehaviorKind.values()),
-        true);
+    this(seed, NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())), listKinds(seed), true);
     if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1 && !isTimely) {
       startAtVersion1();
     }
+  }
+
+  private static List<BehaviorKind> listKinds(long seed) {
+    int index = BALLOT_KIND_PERIOD - 1 - Math.floorMod(seed, BALLOT_KIND_PERIOD);
+    return index < BALLOT_KINDS.size()
+        ? List.of(BALLOT_KINDS.get(index))
+        : Arrays.stream(BehaviorKind.values())
+            .filter(kind -> !BALLOT_KINDS.contains(kind))
+            .toList();
   }
 
   /** Draws a cluster in which just under a third of the weight has the behavior {@code kind}. */
@@ -109,6 +121,9 @@ public final class RandomScenario {
         options.setBehavior(
             index,
             CombinedBehavior.combine(plan.stream().map(BehaviorKind::createBehavior).toList()));
+        if (plan.contains(BehaviorKind.CANCELLING_KEYS)) {
+          options.useCancellingKeys();
+        }
         description.append(", node ").append(index).append(' ').append(plan);
       } else {
         unreliableDiskIndexes.add(index);
@@ -121,7 +136,9 @@ public final class RandomScenario {
     List<BehaviorKind> plan = new ArrayList<>();
     for (int count = combinesKinds ? Math.max(1, random.nextInt(4)) : 1; count > 0; count--) {
       List<BehaviorKind> candidates =
-          combinesKinds && isTimely && random.nextBoolean() ? DELAYING_KINDS : kinds;
+          combinesKinds && kinds.size() > 1 && isTimely && random.nextBoolean()
+              ? DELAYING_KINDS
+              : kinds;
       BehaviorKind kind = candidates.get(random.nextInt(candidates.size()));
       if (!plan.contains(kind)) {
         plan.add(kind);
@@ -198,6 +215,7 @@ public final class RandomScenario {
       TimelyRun run = new TimelyRun(cluster, client, random.split());
       DelayInvariant delays = run.offerLoad();
       checkIdleCluster(cluster);
+      cluster.getInvariants().checkConflictsAreProved();
       delays.stop();
       checkResources(cluster);
       run.rollBackHonestNode();
@@ -210,6 +228,7 @@ public final class RandomScenario {
           "the ledger still has rules version 1");
       checkResources(cluster);
       checkQuiescence(cluster, client);
+      cluster.getInvariants().checkConflictsAreProved();
     }
     return cluster;
   }
