@@ -9,6 +9,7 @@ import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -289,6 +290,7 @@ final class EpochInstance {
     if (hasParent && header.view() >= certificates.getCurrentView()) {
       disseminator.disseminate(pending.signed, certificates.getJustification(header));
       heartbeats.onBlockSent();
+      context.replica.listener().onBlockReceived(header);
       tree.add(pending);
       onExecuted(pending);
     }
@@ -297,6 +299,7 @@ final class EpochInstance {
 
   private void onExecuted(PendingBlock pending) {
     if (pending.getExecuted() != null && !pending.header().isTail()) {
+      context.replica.listener().onBlockStage(pending.view(), BlockStage.EXECUTED);
       pending.getExecuted().openedBatch().ifPresent(ballotCaster::onBatchOpened);
     }
   }
@@ -370,7 +373,17 @@ final class EpochInstance {
       certificates.add(certificate);
       detector.addCertificate(certificate);
       recovery.checkCertificate(certificate);
-      if (certificate.kind() == VoteKind.NULLIFY) {
+      if (certificate.kind() != VoteKind.NULLIFY) {
+        context
+            .replica
+            .listener()
+            .onBlockStage(
+                certificate.view(),
+                certificate.kind() == VoteKind.NOTARIZE
+                    ? BlockStage.NOTARIZED
+                    : BlockStage.FINALIZED);
+      } else {
+        context.replica.listener().onWindowNullified(certificate.statement().window());
         nullifiedWindowCount++;
         context.log(
             "view "

@@ -30,11 +30,13 @@ import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.DecidedProposals;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
+import coop.cirrane.node.runtime.LatencyHistograms;
 import coop.cirrane.node.runtime.ListenerList;
 import coop.cirrane.node.runtime.NodeMetrics;
 import coop.cirrane.node.runtime.QuotaMetrics;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.runtime.StageMetrics;
 import coop.cirrane.node.runtime.StartupChecks;
 import coop.cirrane.node.signer.LocalSigner;
 import coop.cirrane.node.signer.RemoteSigner;
@@ -106,6 +108,7 @@ public final class CirraneNode implements AutoCloseable {
   private CirraneNode(NodeConfig config, Resources resources) throws IOException {
     this.config = config;
     this.resources = resources;
+    meterRegistry.config().meterFilter(new LatencyHistograms());
     genesis = Json.readFile(config.genesisFile(), Genesis.class);
     TlsKey tlsKey = TlsKey.read(config.tlsKeyFile());
     directory = resources.add(DataDirectory.lock(config.dataDirectory()));
@@ -158,9 +161,10 @@ public final class CirraneNode implements AutoCloseable {
     transport.setDisconnectListener(this::onPeerDisconnected);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
-    metrics = new NodeMetrics(meterRegistry, identity, directory.getRoot());
+    metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(new ReplicaEventHandler(identity, scheme, transport, directory, this::fail));
     listeners.add(metrics);
+    listeners.add(new StageMetrics(meterRegistry));
     listeners.add(policy);
 
     policy.registerMetrics(meterRegistry);

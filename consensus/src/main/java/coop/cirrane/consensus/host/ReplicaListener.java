@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.host;
 
 import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -27,6 +28,19 @@ public interface ReplicaListener {
    * This node stopped forwarding a proposal that it had accepted and that no final block opened.
    */
   default void onProposalDropped(Digest proposalId, Rejection rejection) {}
+
+  /** This node began to forward a proposal. */
+  default void onProposalAccepted(Digest proposalId) {}
+
+  /** A block entered the tree. A leader's own block does so when it is sent. */
+  default void onBlockReceived(BlockHeader header) {}
+
+  default void onBlockStage(long view, BlockStage stage) {}
+
+  /** {@code reason} is one of a few constant texts. */
+  default void onNullifyVote(long window, String reason) {}
+
+  default void onWindowNullified(long window) {}
 
   /** Describes a recovery step, a nullified window or an invalid peer message, for the log. */
   default void onEvent(String description) {}

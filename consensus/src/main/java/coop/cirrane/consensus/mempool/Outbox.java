@@ -89,6 +89,7 @@ public final class Outbox {
                         .map(message -> new Rejection(Rejection.Code.OVERLOADED, message)));
     if (rejection.isEmpty()) {
       proposals.add(signed);
+      replica.listener().onProposalAccepted(signed.id());
       scheduleSend();
     }
     return rejection.filter(found -> found.code() != Rejection.Code.DUPLICATE);

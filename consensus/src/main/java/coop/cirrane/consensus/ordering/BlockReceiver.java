@@ -103,6 +103,7 @@ public final class BlockReceiver {
       }
       context.load.onBlock(pending.block());
       tree.add(pending);
+      context.replica.listener().onBlockReceived(header);
       budget.evictExcessBlocks();
       fetcher.onBlockReceived(senderIndex, pending);
       gossip.onBlockAdded(signed, isRequested);

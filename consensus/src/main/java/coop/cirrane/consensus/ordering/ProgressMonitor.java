@@ -75,6 +75,7 @@ public final class ProgressMonitor {
   static void logNullify(
       EpochContext context, CertificateStore certificates, Voter voter, String reason) {
     if (voter.isEnabled() && !voter.hasNullifiedCurrentWindow()) {
+      context.replica.listener().onNullifyVote(certificates.getCurrentWindow(), reason);
       context.log(
           "this node nullifies view " + certificates.getCurrentView() + ", because " + reason);
     }

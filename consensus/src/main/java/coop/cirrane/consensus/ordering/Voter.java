@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ordering;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
@@ -192,6 +193,7 @@ public final class Voter {
           context.skipAfterClose(
               () -> {
                 tree.onDurable(pending);
+                context.replica.listener().onBlockStage(pending.view(), BlockStage.STORED);
                 context.requestAdvance();
               });
       context
@@ -212,6 +214,7 @@ public final class Voter {
           isValid -> {
             isVerifying = false;
             tree.onSignaturesVerified(pending, isValid);
+            context.replica.listener().onBlockStage(pending.view(), BlockStage.VERIFIED);
             if (!isValid && Views.getWindow(pending.view()) == certificates.getCurrentWindow()) {
               nullify();
             }

@@ -310,7 +310,7 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   private void report(Submission submission, Optional<ApiError> error) {
-    metrics.countSubmission(error);
+    metrics.countSubmission(error, submission.arrivalTimeNs());
     submission.listener().onResult(submission.proposal().id(), error);
   }
 

@@ -40,6 +40,7 @@ final class ReceiptSender {
   private final Deque<Map<Long, Digest>> splitBundles = new ArrayDeque<>();
 
   private long knownEpoch;
+  private long oldestDecisionTimeNs;
   private boolean isBundleInFlight;
 
   ReceiptSender(
@@ -58,7 +59,10 @@ final class ReceiptSender {
   }
 
   /** Each decision keeps its subscription's share of the limit until it is in a bundle. */
-  void addDecisions(List<Entry> entries) {
+  void addDecisions(List<Entry> entries, long decisionTimeNs) {
+    if (unsentDecisions.isEmpty()) {
+      oldestDecisionTimeNs = decisionTimeNs;
+    }
     unsentDecisions.addAll(entries);
     sendNextBundle();
   }
@@ -77,13 +81,14 @@ final class ReceiptSender {
     Map<Long, Digest> proposalIdsByIndex =
         splitBundles.isEmpty() ? takeDecisions() : splitBundles.removeFirst();
     long epoch = knownEpoch;
+    long decisionTimeNs = oldestDecisionTimeNs;
     CompletableFuture.supplyAsync(
             () -> encodeBundle(List.copyOf(proposalIdsByIndex.keySet()), epoch),
             services.receiptThread())
         .whenCompleteAsync(
             (message, failure) -> {
               if (failure == null) {
-                services.metrics().countReceipts(proposalIdsByIndex.size());
+                services.metrics().countReceipts(proposalIdsByIndex.size(), decisionTimeNs);
                 channel.writeAndFlush(message).addListener(_ -> finishBundle());
               } else if (failure.getCause() instanceof BundleTooLargeException) {
                 for (List<Map.Entry<Long, Digest>> half :

@@ -174,6 +174,7 @@ final class StreamSession implements Subscriptions.Subscriber {
 
   @Override
   public void onDecided(List<Entry> entries) {
+    long decisionTimeNs = System.nanoTime();
     channel
         .eventLoop()
         .execute(
@@ -184,7 +185,7 @@ final class StreamSession implements Subscriptions.Subscriber {
                   subscribed.add(entry);
                 }
               }
-              receipts.addDecisions(subscribed);
+              receipts.addDecisions(subscribed, decisionTimeNs);
             });
   }
 

@@ -1,7 +1,9 @@
 package coop.cirrane.node.runtime;
 
+import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -52,5 +54,30 @@ public final class ListenerList implements ReplicaListener {
   @Override
   public void onFork(EpochCertificate first, EpochCertificate second) {
     listeners.forEach(listener -> listener.onFork(first, second));
+  }
+
+  @Override
+  public void onProposalAccepted(Digest proposalId) {
+    listeners.forEach(listener -> listener.onProposalAccepted(proposalId));
+  }
+
+  @Override
+  public void onBlockReceived(BlockHeader header) {
+    listeners.forEach(listener -> listener.onBlockReceived(header));
+  }
+
+  @Override
+  public void onBlockStage(long view, BlockStage stage) {
+    listeners.forEach(listener -> listener.onBlockStage(view, stage));
+  }
+
+  @Override
+  public void onNullifyVote(long window, String reason) {
+    listeners.forEach(listener -> listener.onNullifyVote(window, reason));
+  }
+
+  @Override
+  public void onWindowNullified(long window) {
+    listeners.forEach(listener -> listener.onWindowNullified(window));
   }
 }

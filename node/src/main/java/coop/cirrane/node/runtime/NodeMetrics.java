@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -36,10 +37,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The consensus metrics of docs/monitoring.md. The replica thread publishes what a scrape reads.
  */
-public final class NodeMetrics implements ReplicaListener {
+public final class NodeMetrics implements ReplicaListener, AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 250;
 
   private final MeterRegistry registry;
+  private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final Counter blockCount;
   private final Counter offenseCount;
   private final Counter droppedProposalCount;
@@ -57,6 +59,10 @@ public final class NodeMetrics implements ReplicaListener {
     this.registry = registry;
     this.identity = identity;
     new JvmMemoryMetrics().bindTo(registry);
+    gcMetrics.bindTo(registry);
+    FunctionCounter.builder("cirrane.cpu.steal.seconds", this, _ -> StealTime.readSeconds())
+        .description("Time that a hypervisor took from this process's CPUs, as a mean over them")
+        .register(registry);
     new UptimeMetrics().bindTo(registry);
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
     blockCount =
@@ -172,5 +178,10 @@ public final class NodeMetrics implements ReplicaListener {
   @Override
   public void onProposalDropped(Digest proposalId, Rejection rejection) {
     droppedProposalCount.increment();
+  }
+
+  @Override
+  public void close() {
+    gcMetrics.close();
   }
 }

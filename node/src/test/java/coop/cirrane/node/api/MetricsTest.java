@@ -1,6 +1,7 @@
 package coop.cirrane.node.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.epoch.ProposalType;
@@ -31,6 +32,13 @@ class MetricsTest {
       String metrics = cluster.get(0, "/metrics").body();
       assertEquals(
           List.of(), metrics.lines().filter(line -> line.matches("# HELP \\S+\\s*")).toList());
+      for (String stage : List.of("accepted", "opened", "decided", "committed", "receipt_sent")) {
+        assertTrue(
+            metrics.contains("cirrane_proposal_stage_seconds_count{stage=\"" + stage + "\"} 1\n"),
+            stage);
+      }
+      assertTrue(
+          metrics.contains("cirrane_block_stage_seconds_bucket{stage=\"stored\",le=\"0.01\"}"));
       String queries =
           Files.readString(PACKAGING.resolve("alerts.yml"))
               + Files.readString(PACKAGING.resolve("grafana-dashboard.json"));

@@ -3,12 +3,17 @@ package coop.cirrane.testbed.bench;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.NodeProber;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,10 +24,14 @@ final class NodeMonitor implements AutoCloseable {
   /** A second, less the jitter of two probes. */
   private static final long MIN_RATE_INTERVAL_MS = 900;
 
+  private static final long FIRST_SCRAPE_LEAD_US = 500_000;
+
   private final BenchSettings settings;
   private final RunClock clock;
   private final NodeProber prober;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Tracer> tracers;
 
   NodeMonitor(
@@ -40,21 +49,46 @@ final class NodeMonitor implements AutoCloseable {
       long delayUs = Math.max(0, -clock.getTimeUs()) + intervalUs * index / tracers.size();
       timer.scheduleAtFixedRate(
           tracers.get(index)::startProbe, delayUs, intervalUs, TimeUnit.MICROSECONDS);
+      Tracer tracer = tracers.get(index);
+      // A node's first scrape loads classes, so it precedes the measured period if it can.
+      scheduleScrape(
+          tracer, settings.getMeasuredStartUs() - FIRST_SCRAPE_LEAD_US, tracer.firstScrape);
+      scheduleScrape(tracer, settings.getMeasuredEndUs(), tracer.lastScrape);
     }
   }
 
+  private void scheduleScrape(
+      Tracer tracer, long timeUs, CompletableFuture<Optional<MetricSamples>> result) {
+    HttpRequest request = HttpRequest.newBuilder(tracer.node.apiUrl().resolve("/metrics")).build();
+    timer.schedule(
+        () ->
+            httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .orTimeout(NodeProber.PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(response -> MetricSamples.parse(clock.getTimeUs(), response.body()))
+                .whenComplete((samples, _) -> result.complete(Optional.ofNullable(samples))),
+        timeUs - clock.getTimeUs(),
+        TimeUnit.MICROSECONDS);
+  }
+
+  /** Waits for the scrapes at the end of the measured period. */
   List<NodeTrace> getTraces() {
+    tracers.forEach(tracer -> tracer.firstScrape.runAfterBoth(tracer.lastScrape, () -> {}).join());
     return tracers.stream().map(Tracer::getTrace).toList();
   }
 
   @Override
   public void close() {
     timer.shutdownNow();
+    httpClient.shutdownNow();
   }
 
   private final class Tracer {
     private final DevnetNode node;
     private final List<NodeTrace.Probe> probes = new ArrayList<>();
+    private final CompletableFuture<Optional<MetricSamples>> firstScrape =
+        new CompletableFuture<>();
+    private final CompletableFuture<Optional<MetricSamples>> lastScrape = new CompletableFuture<>();
     private NodeTrace.Usage usage = NodeTrace.Usage.NONE;
     private @Nullable NodeDiagnostics previousAnswer;
     private long previousTimeMs;
@@ -118,7 +152,14 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     synchronized NodeTrace getTrace() {
-      return new NodeTrace(node.nodeId(), List.copyOf(probes), usage);
+      return new NodeTrace(
+          node.nodeId(),
+          List.copyOf(probes),
+          usage,
+          firstScrape
+              .join()
+              .flatMap(first -> lastScrape.join().map(last -> last.computeFigures(first)))
+              .orElse(Map.of()));
     }
   }
 }

@@ -81,6 +81,31 @@ final class NodeReport {
                 .put("worst_node_id", sorted.getLast().nodeId());
           }
         });
+    json.setAll(summarizeFigures(nodes));
+    return json;
+  }
+
+  /** Returns each figure of the nodes' metrics, over the nodes that have it. */
+  private static ObjectNode summarizeFigures(List<NodeTrace> nodes) {
+    Map<String, List<Map.Entry<String, Double>>> valuesByFigure = new LinkedHashMap<>();
+    for (NodeTrace node : nodes) {
+      node.figures()
+          .forEach(
+              (figure, value) ->
+                  valuesByFigure
+                      .computeIfAbsent(figure, _ -> new ArrayList<>())
+                      .add(Map.entry(node.nodeId(), value)));
+    }
+    ObjectNode json = Output.createObject();
+    valuesByFigure.forEach(
+        (figure, values) -> {
+          values.sort(Map.Entry.comparingByValue());
+          json.putObject(figure)
+              .put("median", Quantiles.roundTo(values.get(values.size() / 2).getValue(), 1))
+              .put("worst", Quantiles.roundTo(values.getLast().getValue(), 1))
+              .put("worst_node_id", values.getLast().getKey())
+              .put("node_count", values.size());
+        });
     return json;
   }
 }

@@ -3,15 +3,22 @@ package coop.cirrane.testbed.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.api.NodeDiagnostics;
 import java.util.List;
+import java.util.Map;
 
-/** What the diagnostics of one node showed during a run. */
-record NodeTrace(String nodeId, List<Probe> probes, Usage usage) {
+/**
+ * What the diagnostics of one node showed during a run.
+ *
+ * @param figures what its metrics showed for the measured period; see {@link MetricSamples}
+ */
+record NodeTrace(String nodeId, List<Probe> probes, Usage usage, Map<String, Double> figures) {
   NodeTrace {
     checkArgument(
         nodeId != null && probes != null && usage != null,
         "a node needs node_id, probes and usage");
+    figures = figures == null ? Map.of() : ImmutableMap.copyOf(figures);
   }
 
   /**

@@ -70,7 +70,7 @@ class BenchReportTest {
   }
 
   private static NodeTrace createTrace(String nodeId, NodeTrace.Probe... probes) {
-    return new NodeTrace(nodeId, List.of(probes), NodeTrace.Usage.NONE);
+    return new NodeTrace(nodeId, List.of(probes), NodeTrace.Usage.NONE, Map.of());
   }
 
   /** Returns one row per 100 ms of the measured period, with latencies from 1 to 100 ms. */
