@@ -49,6 +49,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -96,16 +97,22 @@ public final class CirraneNode implements AutoCloseable {
 
   /** Opens the node's files and starts it. It is ready once it has rejoined its peers. */
   public static CirraneNode start(NodeConfig config) throws IOException {
+    return start(config, InstantSource.system());
+  }
+
+  /** {@code clock} gives the wall time by which the node makes blocks and ballots. */
+  public static CirraneNode start(NodeConfig config, InstantSource clock) throws IOException {
     Resources resources = new Resources();
     try {
-      return new CirraneNode(config, resources);
+      return new CirraneNode(config, clock, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
     }
   }
 
-  private CirraneNode(NodeConfig config, Resources resources) throws IOException {
+  private CirraneNode(NodeConfig config, InstantSource clock, Resources resources)
+      throws IOException {
     this.config = config;
     this.resources = resources;
     meterRegistry.config().meterFilter(new LatencyHistograms());
@@ -134,6 +141,7 @@ public final class CirraneNode implements AutoCloseable {
     NodeHost host =
         resources.add(
             new NodeHost(
+                clock,
                 replicaThread,
                 transport,
                 signer,
@@ -150,7 +158,7 @@ public final class CirraneNode implements AutoCloseable {
           }
         });
     DecidedProposals decidedProposals = DecidedProposals.create(getArchive(), config.nodeId());
-    policy = resources.add(openPolicy(decidedProposals));
+    policy = resources.add(openPolicy(clock, decidedProposals));
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);
     resources.add(services);
@@ -243,14 +251,15 @@ public final class CirraneNode implements AutoCloseable {
         signer::isConnected);
   }
 
-  private PolicyEngine openPolicy(DecidedProposals decidedProposals) throws IOException {
+  private PolicyEngine openPolicy(InstantSource clock, DecidedProposals decidedProposals)
+      throws IOException {
     ReplicaAccess access =
         ReplicaAccess.create(
             getLedger(),
             storage.getStore(),
             choices -> runOnReplica(running -> running.castBallots(choices)),
             this::fail);
-    return PolicyEngine.open(genesis.ledgerId(), config, access, decidedProposals);
+    return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
   }
 
   private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {

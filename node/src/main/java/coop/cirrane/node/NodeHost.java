@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +39,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private record PruneTask(EpochView floor) implements BlockLogTask {}
 
+  private final InstantSource clock;
   private final ReplicaThread replicaThread;
   private final PeerTransport transport;
   private final ClaimFiles claimFiles;
@@ -64,6 +66,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   /** {@code blockLog} must be loaded. {@code syncLedger} blocks until all commits are durable. */
   public NodeHost(
+      InstantSource clock,
       ReplicaThread replicaThread,
       PeerTransport transport,
       SigningService signer,
@@ -72,6 +75,7 @@ public final class NodeHost implements Host, AutoCloseable {
       Runnable syncLedger,
       MeterRegistry registry,
       Consumer<Throwable> onFailure) {
+    this.clock = clock;
     this.replicaThread = replicaThread;
     this.transport = transport;
     this.claimFiles = claimFiles;
@@ -121,7 +125,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public long getWallTimeMs() {
-    return System.currentTimeMillis();
+    return clock.millis();
   }
 
   @Override

@@ -47,6 +47,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -103,6 +104,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             failure::complete);
     host =
         new NodeHost(
+            InstantSource.system(),
             thread,
             transport,
             signer,

@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -58,10 +59,14 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
    * error: it leaves every ballot to the operator.
    */
   public static PolicyEngine open(
-      Digest ledgerId, NodeConfig config, ReplicaAccess replica, DecidedProposals decidedProposals)
+      Digest ledgerId,
+      NodeConfig config,
+      InstantSource clock,
+      ReplicaAccess replica,
+      DecidedProposals decidedProposals)
       throws IOException {
     return new PolicyEngine(
-        PolicyThread.start(replica.onFailure()),
+        PolicyThread.start(clock, replica.onFailure()),
         new WebhookRequest.Origin(ledgerId, config.nodeId()),
         Optional.ofNullable(config.policy().file()),
         config.dataDirectory(),

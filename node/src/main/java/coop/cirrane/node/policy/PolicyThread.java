@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,7 +24,7 @@ interface PolicyThread extends Executor {
   void close();
 
   /** Starts a thread that reports an exception of a task to {@code onFailure}. */
-  static PolicyThread start(Consumer<Throwable> onFailure) {
+  static PolicyThread start(InstantSource clock, Consumer<Throwable> onFailure) {
     var executor =
         new ScheduledThreadPoolExecutor(
             1,
@@ -58,7 +59,7 @@ interface PolicyThread extends Executor {
 
       @Override
       public long getWallTimeMs() {
-        return System.currentTimeMillis();
+        return clock.millis();
       }
 
       @Override
