@@ -1,5 +1,6 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.EpochContext;
@@ -7,6 +8,10 @@ import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.RestartRules;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
@@ -22,6 +27,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -79,6 +85,37 @@ public class PlantedFaultTest {
   void aMissingJournalSyncIsCaught() {
     patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
     assertCaught("CONFLICTING_SIGNATURES|FORK|STALE_READ");
+  }
+
+  @Test
+  void forgettingTheChoicesOfEarlierEpochsIsCaught() {
+    patch(
+        "consensus.signing.SigningHistory",
+        "findAllChoices",
+        replaceBody(code -> callStatic(code.aload(0).aload(1), "findLatestChoices").areturn()));
+    assertChoiceChanges("restartAfterTwoEpochs");
+  }
+
+  public static Optional<ChoiceVector> findLatestChoices(SigningHistory history, Digest openingHash)
+      throws ReflectiveOperationException {
+    return Optional.ofNullable(((Map<?, ?>) readField(history, "sheets")).get(openingHash))
+        .map(signed -> ((JournalRecord.SignedSheet) signed).sheet().choices());
+  }
+
+  @Test
+  void choosingAgainOnADecidedProposalAfterALostJournalIsCaught() {
+    patch("consensus.signing.SigningHistory", "coversAllEpochs", returnConstant(true));
+    assertChoiceChanges("loseJournal");
+  }
+
+  /** The random seeds find these faults too, but need a minute. */
+  private void assertChoiceChanges(String scenarioName) {
+    String violation =
+        assertThrows(
+                AssertionError.class,
+                () -> classLoader.invokeStatic(SingleChoiceTest.class, scenarioName))
+            .getMessage();
+    assertTrue(violation.startsWith("CHANGED_CHOICE"), violation);
   }
 
   @Test

@@ -100,7 +100,8 @@ public final class BallotCaster {
   public void addChoices(List<DeferredChoice> choices) {
     Map<Digest, List<DeferredChoice>> choicesByBatch = new LinkedHashMap<>();
     for (DeferredChoice choice : choices) {
-      if (choice.deadlineMs() >= context.replica.host().getWallTimeMs()) {
+      if (choice.deadlineMs() >= context.replica.host().getWallTimeMs()
+          && !contradictsJournal(choice)) {
         choicesByBatch.computeIfAbsent(choice.openingHash(), _ -> new ArrayList<>()).add(choice);
       }
     }
@@ -111,6 +112,14 @@ public final class BallotCaster {
                 .ifPresentOrElse(
                     batch -> offerChoices(batch, batchChoices),
                     () -> batchChoices.forEach(ballots::addLateChoice)));
+  }
+
+  private boolean contradictsJournal(DeferredChoice choice) {
+    ChoiceVector signed = recovery.getHistory().findAllChoices(choice.openingHash()).orElse(null);
+    return signed != null
+        && choice.position() < signed.size()
+        && signed.get(choice.position()) != Choice.BLANK
+        && signed.get(choice.position()) != choice.choice();
   }
 
   private void offerChoices(Batch batch, List<DeferredChoice> choices) {
@@ -214,13 +223,25 @@ public final class BallotCaster {
     ChoiceVector bound = own.chosen;
     ChoiceVector cast =
         bound
-            .fillBlanks(recovery.getHistory().findLatestChoices(own.openingHash).orElse(bound))
+            .fillBlanks(recovery.getHistory().findAllChoices(own.openingHash).orElse(bound))
             .fillBlanks(own.offered);
+    ChoiceVector excluded = mayHaveForgottenChoices(own) ? fillDecidedPositions(batch, cast) : cast;
     ChoiceVector decided =
-        cast.countBallots() == batch.size()
-            ? cast
-            : context.replica.policy().decide(batch, cast, state);
-    own.chosen = cast.fillBlanks(selectTimelyChoices(own, batch, decided.subtract(cast)));
+        excluded.countBallots() == batch.size()
+            ? excluded
+            : context.replica.policy().decide(batch, excluded, state);
+    own.chosen = cast.fillBlanks(selectTimelyChoices(own, batch, decided.subtract(excluded)));
+  }
+
+  private boolean mayHaveForgottenChoices(OwnBatch own) {
+    return !recovery.getHistory().coversAllEpochs(own.header.epochView(), own.openingHash);
+  }
+
+  /** Keeps the policy from choosing on decided proposals. The filler is never signed. */
+  private static ChoiceVector fillDecidedPositions(Batch batch, ChoiceVector cast) {
+    return cast.fillBlanks(
+        ChoiceVector.create(
+            batch.size(), position -> batch.isDecided(position) ? Choice.ABSTAIN : Choice.BLANK));
   }
 
   /** A proposal that an earlier epoch decided needs no ballot that the chain already holds. */

@@ -10,7 +10,9 @@ public interface BallotPolicy {
   /**
    * Returns a choice for each position of {@code batch} that is blank in {@code castChoices}, or a
    * blank to defer it. A started replica asks at most once per batch and epoch. A deferred choice
-   * goes to {@code Replica.castBallots} at any later time, also after the outcome.
+   * goes to {@code Replica.castBallots} at any later time, also after the outcome. The other
+   * positions need no choice: the node has made one, or may have forgotten the one that it made on
+   * a decided proposal.
    *
    * <p>The block that opens a new batch is neither final nor verified yet, so an implementation
    * starts external actions only for committed batches.

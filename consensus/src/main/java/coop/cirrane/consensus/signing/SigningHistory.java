@@ -36,6 +36,9 @@ public final class SigningHistory {
   /** Per batch, the choices of the latest epoch in which the node signed for it. */
   private final Map<Digest, SignedSheet> sheets = new LinkedHashMap<>();
 
+  /** Per batch, the choices of all earlier epochs, with the opening of the first of them. */
+  private final Map<Digest, SignedSheet> earlierSheets = new LinkedHashMap<>();
+
   public SigningHistory(List<JournalRecord> records) {
     records.forEach(this::add);
   }
@@ -83,7 +86,7 @@ public final class SigningHistory {
     if (!covers(signed.opening(), sheet.openingHash())) {
       return Optional.of("the journal does not cover the batch opened at " + signed.opening());
     }
-    return findChoices(signed.opening().epoch(), sheet.openingHash())
+    return findAllChoices(sheet.openingHash())
         .filter(sheet.choices()::conflictsWith)
         .map(_ -> "the sheet conflicts with an earlier one for batch " + sheet.openingHash());
   }
@@ -104,6 +107,17 @@ public final class SigningHistory {
       return covers(opening);
     }
     return isUsable() && known.opening().epoch() == opening.epoch();
+  }
+
+  /**
+   * Returns whether the journal holds the node's ballots for a batch in all epochs.
+   *
+   * @param opening the view of the batch's opening block
+   */
+  public boolean coversAllEpochs(EpochView opening, Digest openingHash) {
+    SignedSheet first = earlierSheets.getOrDefault(openingHash, sheets.get(openingHash));
+    return covers(opening)
+        || (isUsable() && first != null && first.opening().epoch() == opening.epoch());
   }
 
   public boolean contains(long epoch, Statement statement) {
@@ -128,9 +142,11 @@ public final class SigningHistory {
         .map(signed -> signed.sheet().choices());
   }
 
-  /** Returns the choices of the latest epoch in which the node signed for the batch. */
-  public Optional<ChoiceVector> findLatestChoices(Digest openingHash) {
-    return Optional.ofNullable(sheets.get(openingHash)).map(signed -> signed.sheet().choices());
+  /** Returns the choices that the node has signed for the batch in any epoch. */
+  public Optional<ChoiceVector> findAllChoices(Digest openingHash) {
+    SignedSheet earlier = earlierSheets.get(openingHash);
+    return Optional.ofNullable(sheets.get(openingHash))
+        .map(latest -> (earlier == null ? latest : mergeSheets(earlier, latest)).sheet().choices());
   }
 
   /** Returns the highest window of {@code epoch} in which the node may have signed a vote. */
@@ -163,15 +179,21 @@ public final class SigningHistory {
       case Stale _ -> isStale = true;
       case SignedVote vote ->
           votes.computeIfAbsent(vote.epochView(), _ -> new ArrayList<>()).add(vote);
-      case SignedSheet signed ->
-          sheets.merge(signed.sheet().openingHash(), signed, SigningHistory::mergeSheets);
+      case SignedSheet signed -> addSheet(signed);
     }
   }
 
-  private static SignedSheet mergeSheets(SignedSheet earlier, SignedSheet later) {
-    if (earlier.opening().epoch() != later.opening().epoch()) {
-      return later;
+  private void addSheet(SignedSheet signed) {
+    Digest openingHash = signed.sheet().openingHash();
+    SignedSheet latest = sheets.get(openingHash);
+    if (latest != null && latest.opening().epoch() != signed.opening().epoch()) {
+      earlierSheets.merge(openingHash, latest, SigningHistory::mergeSheets);
+      sheets.remove(openingHash);
     }
+    sheets.merge(openingHash, signed, SigningHistory::mergeSheets);
+  }
+
+  private static SignedSheet mergeSheets(SignedSheet earlier, SignedSheet later) {
     ChoiceVector choices = earlier.sheet().choices().fillBlanks(later.sheet().choices());
     return new SignedSheet(earlier.opening(), new Sheet(earlier.sheet().openingHash(), choices));
   }
@@ -185,6 +207,7 @@ public final class SigningHistory {
             signed ->
                 signed.opening().toWindowStart().isBefore(newFloor)
                     && (isStale || releasedOpeningHashes.contains(signed.sheet().openingHash())));
+    earlierSheets.keySet().retainAll(sheets.keySet());
     floor = newFloor;
     isStale = false;
     isVotingForced = false;
@@ -202,6 +225,7 @@ public final class SigningHistory {
     if (floor != null) {
       records.add(new Floor(floor));
       votes.values().forEach(records::addAll);
+      records.addAll(earlierSheets.values());
       records.addAll(sheets.values());
       if (isStale) {
         records.add(new Stale());

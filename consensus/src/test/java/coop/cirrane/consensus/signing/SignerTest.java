@@ -214,15 +214,51 @@ class SignerTest {
   @Test
   void aCarriedBatchCountsAsOpenedAtTheStartOfEachLaterEpoch() {
     assertTrue(fixture.isAccepted(createSheet(0, 1, "y--")));
-    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "n--"))));
+    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "--n"))));
     fixture.process(new RaiseFloor(new EpochView(1, 64), List.of()));
     fixture.restart();
 
-    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "y--"))));
+    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "--y"))));
     assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "-y-"))));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "n--")), "the journal has dropped epoch 0");
+    assertFalse(fixture.isAccepted(createSheet(0, 1, "y--")), "epoch 0 is over");
     assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 2, "y--"))));
     assertTrue(fixture.isAccepted(moveToEpoch(2, createSheet(0, 2, "y--"))));
+  }
+
+  @Test
+  void aChoiceBindsInAllLaterEpochsUntilItsBatchIsReleased() {
+    SignBallots first = createSheet(0, 1, "y--");
+    assertTrue(fixture.isAccepted(first));
+    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "-n-"))));
+    assertTrue(fixture.isAccepted(moveToEpoch(2, createSheet(0, 1, "---"))));
+    fixture.process(new RaiseFloor(new EpochView(2, 64), List.of()));
+    fixture.restart();
+
+    assertFalse(fixture.isAccepted(moveToEpoch(2, createSheet(0, 1, "n--"))));
+    assertFalse(fixture.isAccepted(moveToEpoch(3, createSheet(0, 1, "-y-"))));
+    assertTrue(fixture.isAccepted(moveToEpoch(3, createSheet(0, 1, "yna"))));
+    EpochView floor = new EpochView(3, 64);
+    fixture.process(new RaiseFloor(floor, List.of(getOpeningHash(first))));
+    assertEquals(List.of(new JournalRecord.Floor(floor)), fixture.records);
+  }
+
+  @Test
+  void theJournalCoversAllEpochsOfABatchOnlyIfItKnewTheBatchInItsFirst() {
+    SignBallots known = createSheet(0, 1, "---");
+    SignBallots carried = createSheet(0, 2, "y--");
+    fixture.process(known);
+    fixture.process(moveToEpoch(1, known));
+    fixture.process(moveToEpoch(1, carried));
+    EpochView opening = new EpochView(0, 1);
+    assertTrue(new SigningHistory(fixture.records).coversAllEpochs(opening, createDigest(9)));
+    fixture.process(new RaiseFloor(new EpochView(1, 64), List.of()));
+
+    SigningHistory history = new SigningHistory(fixture.records);
+    assertTrue(history.coversAllEpochs(opening, getOpeningHash(known)));
+    assertFalse(history.coversAllEpochs(opening, getOpeningHash(carried)));
+    assertFalse(history.coversAllEpochs(opening, createDigest(9)));
+    history.add(new JournalRecord.Stale());
+    assertFalse(history.coversAllEpochs(opening, getOpeningHash(known)));
   }
 
   private static SignBallots moveToEpoch(long epoch, SignBallots request) {

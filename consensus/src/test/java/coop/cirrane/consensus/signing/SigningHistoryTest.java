@@ -34,12 +34,12 @@ class SigningHistoryTest {
   }
 
   @Test
-  void keepsTheChoicesOfABatchsLatestEpoch() {
-    assertEquals(Optional.empty(), history.findLatestChoices(BATCH));
+  void keepsTheChoicesOfAllEpochsOfABatch() {
+    assertEquals(Optional.empty(), history.findAllChoices(BATCH));
     history.add(createSignedSheet(OPENING, "y--"));
     history.add(createSignedSheet(new EpochView(2, 0), "-n-"));
 
-    assertEquals(Optional.of(TestNetwork.parseChoices("-n-")), history.findLatestChoices(BATCH));
+    assertEquals(Optional.of(TestNetwork.parseChoices("yn-")), history.findAllChoices(BATCH));
   }
 
   @Test

@@ -43,10 +43,20 @@ public final class HistoryChecker {
       new WeightCheck(history, ledger, violations).checkAll(heads);
       ExpiryCheck.checkExpiries(history, ledger, violations);
       EvidenceCheck.checkOffenses(history, ledger, violations);
+      checkChoices(history, violations);
       checkRecovery(history, violations);
     }
     return new Report(
         violations.getCounts(), violations.getExamples(), counts, computeMaxCommitGapMs(history));
+  }
+
+  /** The devnet policy repeats its choices, so a lost journal excuses nothing here. */
+  private static void checkChoices(History history, Violations violations) {
+    Set<String> faultyIds = history.computeFaultyIds();
+    for (Event.ChangedChoice change : history.listEvents(Event.ChangedChoice.class)) {
+      violations.check(
+          faultyIds.contains(change.nodeId()), Promise.CHOSEN_ONCE, "an honest node: %s", change);
+    }
   }
 
   private static void checkRecovery(History history, Violations violations) {
@@ -84,6 +94,9 @@ public final class HistoryChecker {
       Object counted = event instanceof Event.Reply reply ? reply.answer() : event;
       counts.merge(counted.getClass().getSimpleName(), 1L, Long::sum);
     }
+    history
+        .listEvents(Event.ComparedBallots.class)
+        .forEach(compared -> counts.put("ComparedBallots", compared.count()));
     return counts;
   }
 

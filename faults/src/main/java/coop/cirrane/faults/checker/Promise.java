@@ -15,6 +15,8 @@ public enum Promise {
   /** No proposal expires without the ballot of a node that voted throughout its lifetime. */
   NO_LOST_BALLOTS,
   DECIDED_ONCE,
+  /** The chain holds one choice of an honest node on a proposal, over all epochs. */
+  CHOSEN_ONCE,
   /** Weights change only as passed decisions say, at the next boundary. */
   WEIGHTS_BY_DECISION,
   NO_FALSE_ACCUSATION,

@@ -2,6 +2,7 @@ package coop.cirrane.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
@@ -71,6 +72,17 @@ public sealed interface Event {
       return writer.toDigest();
     }
   }
+
+  /**
+   * A ballot in the chain that differs from its node's first one on that proposal.
+   *
+   * @param epoch that of the later ballot's block
+   */
+  record ChangedChoice(String nodeId, Digest proposalId, long epoch, Choice first, Choice later)
+      implements Event {}
+
+  /** How many ballots of the chain repeated an earlier one of their node, as epochs make them. */
+  record ComparedBallots(long count) implements Event {}
 
   /** The last line. */
   record End(List<EpochTransition> transitions) implements Event {}

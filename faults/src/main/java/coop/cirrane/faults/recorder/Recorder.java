@@ -4,6 +4,8 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -307,8 +309,27 @@ public final class Recorder implements AutoCloseable {
                   items.stream()
                       .filter(item -> item.entry().content() instanceof Entry.EpochChange)
                       .count();
+              compareChoices(timeout).forEach(history::append);
               history.append(new Event.End(client.getTransitions(epoch, timeout).join()));
             });
+  }
+
+  /** Reads all blocks up to the latest head. */
+  private List<Event> compareChoices(Duration timeout) {
+    Head head = client.getHead(timeout).join().head();
+    ChoiceComparator comparator = new ChoiceComparator();
+    Epoch epoch = Epoch.createFirst(context.getVerifier().genesis());
+    for (long height = 1; head != null && height <= head.header().height(); ) {
+      List<Block> blocks = client.getBlocks(height, epoch, timeout).join().blocks();
+      for (Block block : blocks) {
+        comparator.addBlock(epoch.snapshot(), block.hash(), block.getBody());
+      }
+      height += blocks.size();
+      if (blocks.getLast().header().closesEpoch()) {
+        epoch = client.getEpoch(epoch.number() + 1, timeout).join();
+      }
+    }
+    return comparator.listEvents();
   }
 
   /** Reads all entries from {@code node}, and returns empty if it refuses a page. */

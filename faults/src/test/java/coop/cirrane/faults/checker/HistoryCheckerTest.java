@@ -4,6 +4,7 @@ import static coop.cirrane.faults.checker.HistoryFixture.TYPE;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -99,6 +100,14 @@ class HistoryCheckerTest {
             answer ->
                 fixture.events.add(new Event.Reply(0, fixture.advanceTime(), "node-1", answer)));
     assertBroken();
+  }
+
+  @Test
+  void catchesAChangedChoiceOfAnHonestNode() {
+    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 1, Choice.YES, Choice.NO));
+    assertBroken();
+    fixture.events.add(new Event.ChangedChoice("node-2", OTHER_HASH, 1, Choice.YES, Choice.NO));
+    assertBroken(Promise.CHOSEN_ONCE);
   }
 
   @Test

@@ -50,13 +50,17 @@ final class AwaitingIndex {
     this.clockMs = clockMs;
   }
 
-  /** Adds positions that await the rules. Those that it holds already keep their state. */
+  /**
+   * Adds a batch with the positions that await the rules. A known batch keeps its states, since a
+   * choice on a blank position may be on its way to the replica.
+   */
   AwaitingBatch addPositions(AwaitingBatch candidate, BitSet positions) {
-    AwaitingBatch batch = batchesByHash.computeIfAbsent(candidate.openingHash, _ -> candidate);
+    AwaitingBatch known = batchesByHash.putIfAbsent(candidate.openingHash, candidate);
+    AwaitingBatch batch = known == null ? candidate : known;
     candidate.decidedPositions.stream().forEach(position -> markDecided(batch, position));
-    positions.stream()
-        .filter(position -> batch.getState(position) == State.NONE)
-        .forEach(position -> setState(batch, position, State.RULES));
+    if (known == null) {
+      positions.stream().forEach(position -> setState(batch, position, State.RULES));
+    }
     return batch;
   }
 

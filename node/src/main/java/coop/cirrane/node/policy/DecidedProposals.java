@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.EntryDetails;
@@ -13,7 +14,8 @@ public interface DecidedProposals {
   /**
    * A proposal with an outcome.
    *
-   * @param canRecordBallot whether this node was in the deciding epoch and has no ballot recorded
+   * @param canRecordBallot whether this node was in the deciding epoch and has no ballot in any
+   *     epoch
    */
   record Decision(
       Digest openingHash, int position, long deadlineMs, long decidedMs, boolean canRecordBallot) {}
@@ -37,7 +39,26 @@ public interface DecidedProposals {
               details.proposal().orElseThrow().proposal().deadlineMs(),
               entry.timestampMs(),
               nodeIndex >= 0
-                  && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK));
+                  && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK
+                  && !hasEarlierBallot(archive, nodeId, entry)));
     };
+  }
+
+  /** A boundary empties the tallies, but a ballot of an earlier epoch still binds the node. */
+  private static boolean hasEarlierBallot(LedgerArchive archive, String nodeId, Entry entry) {
+    var decision = (Entry.Decision) entry.content();
+    BlockHeader opening =
+        archive
+            .createReceipt(entry.index(), archive.findLatestHead().orElseThrow(), entry.epoch())
+            .openingHeader();
+    for (long epoch = opening.epoch(); epoch < entry.epoch(); epoch++) {
+      int nodeIndex = archive.findEpoch(epoch).orElseThrow().snapshot().indexOf(nodeId);
+      if (nodeIndex >= 0
+          && archive.readBallots(opening, epoch, decision.position()).stream()
+              .anyMatch(ballot -> ballot.attestation().hasSigner(nodeIndex))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -161,12 +161,14 @@ public final class SimulatedNode {
     crash();
     log("loses its disk");
     disk = new SimulatedDisk();
+    cluster.getInvariants().onJournalLost(this);
   }
 
   public void loseJournal() {
     crash();
     log("loses its journal");
     disk.replace(List.of());
+    cluster.getInvariants().onJournalLost(this);
   }
 
   /** Replaces the disk with an earlier {@link SimulatedDisk#copy}. */

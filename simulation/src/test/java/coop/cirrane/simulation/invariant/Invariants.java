@@ -58,6 +58,7 @@ public final class Invariants {
   private @Nullable DelayInvariant delays;
   private final ChainInvariant chain;
   private final SigningInvariant signing = new SigningInvariant();
+  private final ChoiceInvariant choices = new ChoiceInvariant();
   private final TallyInvariant tally;
   private final List<Epoch> epochs = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
@@ -184,7 +185,12 @@ public final class Invariants {
     chain.addHeader(block);
   }
 
+  public void onJournalLost(SimulatedNode node) {
+    choices.onJournalLost(node.getId());
+  }
+
   public void onRollback(SimulatedNode node) {
+    choices.onRollback(node.getId());
     rollbacks.put(
         node.getId(),
         new Rollback(
@@ -241,6 +247,13 @@ public final class Invariants {
   public void onPolicyChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
     if (isEnabled) {
       tally.addPolicyChoice(node.getId(), proposal.id(), choice);
+      if (findDecision(proposal.id())
+          .filter(
+              entry ->
+                  entry.index() < node.getProcess().getLedger().getFinalizedState().ledgerSize())
+          .isEmpty()) {
+        choices.onAskedWhileOpen(node.getId(), proposal.id());
+      }
       if (delays != null && node.isHonest() && choice != Choice.BLANK) {
         delays.expectBallot(node, proposal);
       }
@@ -273,7 +286,12 @@ public final class Invariants {
                     rollback != null && rollback.excusesContradicting(epochNumber, earlier))) {
           addFaultyNode(nodeId);
         }
+        if (!isFaulty(nodeId)) {
+          choices.addSheet(nodeId, batch.opening().computeHash(), batch.choices());
+        }
       }
+    } else if (request instanceof SigningRequest.SignLateBallots late) {
+      late.items().forEach(item -> choices.addChoice(nodeId, item.proposalId(), item.choice()));
     } else if (request instanceof SignVote vote) {
       Snapshot snapshot = getEpoch(vote.epochId().epoch()).snapshot();
       addVote(nodeId, snapshot, vote.statement());
@@ -343,6 +361,7 @@ public final class Invariants {
     blocks.add(executed.block());
     entriesByBlock.add(executed.entries());
     tally.addBlock(epoch, executed);
+    choices.addBlock(executed.block());
     deadlines.addBlock(executed);
     ballotRates.addBlock(executed.block());
     effects.addBlock(epoch, executed);

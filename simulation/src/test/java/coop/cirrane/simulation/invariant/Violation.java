@@ -11,6 +11,7 @@ public final class Violation extends AssertionError {
     WRONG_OUTCOME,
     WRONG_EFFECT,
     CONFLICTING_SIGNATURES,
+    CHANGED_CHOICE,
     UNJUSTIFIED_VOTE,
     FALSE_ACCUSATION,
     STALE_READ,
