@@ -29,6 +29,7 @@ record Backlog(
   private static final int SET_SIZE = 50;
   private static final int MAX_PENDING_COUNT = 2_000;
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RESUBMISSION_DELAY = Duration.ofSeconds(4);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   void fill(int totalCount, Duration timeout) throws InterruptedException, TimeoutException {
@@ -40,6 +41,31 @@ record Backlog(
     int count = (int) Math.ceil(totalCount * share - 1e-6);
     progress.accept("Submitting " + count + " proposals that await manual votes");
     var lastError = new AtomicReference<String>("none");
+    submitAll(count, endNs, lastError);
+    long growthNs = System.nanoTime();
+    int highestCount = 0;
+    for (int openCount = countOpenProposals();
+        openCount < totalCount;
+        openCount = countOpenProposals()) {
+      if (System.nanoTime() - endNs > 0) {
+        throw new TimeoutException(
+            "%d of the backlog's %d proposals are open after %d s; the last error was: %s"
+                .formatted(openCount, totalCount, timeout.toSeconds(), lastError.get()));
+      }
+      if (openCount > highestCount) {
+        highestCount = openCount;
+        growthNs = System.nanoTime();
+      } else if (System.nanoTime() - growthNs > RESUBMISSION_DELAY.toNanos()) {
+        // A node refuses for good, or loses in a restart, a proposal that no block holds.
+        submitAll(count, endNs, lastError);
+        growthNs = System.nanoTime();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void submitAll(int count, long endNs, AtomicReference<String> lastError)
+      throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
     for (int index = 0; index < count && System.nanoTime() - endNs < 0; index += SET_SIZE) {
       LoadGenerator.Submitter submitter = submitters.get(index / SET_SIZE % submitters.size());
@@ -56,16 +82,6 @@ record Backlog(
                   }
                 });
       }
-    }
-    for (int openCount = countOpenProposals();
-        openCount < totalCount;
-        openCount = countOpenProposals()) {
-      if (System.nanoTime() - endNs > 0) {
-        throw new TimeoutException(
-            "%d of the backlog's %d proposals are open after %d s; the last error was: %s"
-                .formatted(openCount, totalCount, timeout.toSeconds(), lastError.get()));
-      }
-      Thread.sleep(POLL_INTERVAL);
     }
   }
 

@@ -170,6 +170,7 @@ final class BenchCommand implements Callable<Integer> {
       return shard.recordLoad(
           load.createSettings(devnet.readGenesis().ledgerId(), plan.computeTotalShare()),
           Set.of(),
+          Outages.NONE,
           timeout,
           probeInterval);
     }

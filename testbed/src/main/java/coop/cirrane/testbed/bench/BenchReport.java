@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.weights.WeightTable;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -44,6 +46,7 @@ public final class BenchReport {
   /** Whether latency counts from the deciding answer, which the logs hold for a sample only. */
   private final boolean hasAnswers;
 
+  private final Map<Integer, BallotModel> models;
   private final AnswerTimes answers;
   private final int genesisNodeCount;
 
@@ -74,22 +77,22 @@ public final class BenchReport {
     hasAnswers =
         settings.votes() == VotePattern.DELAYED
             && answers.covers(settings.ledgerId(), genesisWeights);
-    Map<Integer, BallotModel> models =
+    models =
         Map.copyOf(
             Maps.transformValues(
                 recording.weightsByEpoch(),
                 weights -> new BallotModel(settings.votes(), genesisWeights, weights)));
-    proposals
-        .streamIndexes()
-        .parallel()
-        .forEach(
-            index ->
-                classifyProposal(index, requireNonNull(models.get(proposals.epochs()[index]))));
+    proposals.streamIndexes().parallel().forEach(this::classifyProposal);
   }
 
-  private void classifyProposal(int index, BallotModel model) {
+  private BallotModel.Tally createTally(int index) {
+    return requireNonNull(models.get(proposals.epochs()[index]))
+        .createTally(proposals.proposalIdPrefixes()[index], proposals.thresholdPercents()[index]);
+  }
+
+  private void classifyProposal(int index) {
     long idPrefix = proposals.proposalIdPrefixes()[index];
-    BallotModel.Tally tally = model.createTally(idPrefix, proposals.thresholdPercents()[index]);
+    BallotModel.Tally tally = createTally(index);
     isExpiring[index] =
         settings.votes() == VotePattern.DELAYED
             && DelayedPattern.classify(idPrefix) == DelayedPattern.Kind.EXPIRING;
@@ -142,12 +145,71 @@ public final class BenchReport {
     return json;
   }
 
-  /** Returns the time from {@code timeMs} until the last receipt of a proposal scheduled before. */
-  public JsonNode computeDrainMs(long timeMs) {
-    return computeDelays(
-            index -> proposals.scheduledUs()[index] < timeMs * 1000 && !isExpiring[index],
-            _ -> timeMs * 1000)
-        .getQuantileMs(1000);
+  /**
+   * Returns the fields that tell the proposals that need the paused nodes from the others. The
+   * latencies cover all that do not, also after the resume. {@code recovery_ms} runs from the
+   * resume until the earlier ones that do have receipts, and the p99 of later ones stays below
+   * {@code limitMs}.
+   */
+  public ObjectNode summarizePause(Set<String> pausedNodeIds, long resumeMs, long limitMs) {
+    boolean[] needsPausedNodes = new boolean[isWrong.length];
+    proposals
+        .streamIndexes()
+        .parallel()
+        .forEach(
+            index ->
+                needsPausedNodes[index] = !createTally(index).isDecidableWithout(pausedNodeIds));
+    IntPredicate isDecidable = index -> !needsPausedNodes[index];
+    JsonNode drainMs =
+        computeDelays(
+                index ->
+                    needsPausedNodes[index]
+                        && !isExpiring[index]
+                        && proposals.scheduledUs()[index] < resumeMs * 1000,
+                _ -> resumeMs * 1000)
+            .getQuantileMs(1000);
+    ObjectNode json = summarizeLatencies(isDecidable);
+    json.set("by_threshold", summarizeThresholds(isDecidable));
+    json.set("drain_ms", drainMs);
+    return json.put(
+        "recovery_ms",
+        Math.max(drainMs.asDouble(), computeRecoveryMs(isDecidable.negate(), resumeMs, limitMs)));
+  }
+
+  /** Returns the time from the start of the load until its p99 stays below {@code limitMs}. */
+  public double computeRecoveryMs(long limitMs) {
+    return computeRecoveryMs(_ -> true, 0, limitMs);
+  }
+
+  /**
+   * Returns the time from {@code fromMs} to the end of the last second whose selected proposals
+   * have a p99 of {@code limitMs} or more. It is infinite if that is the load's last second.
+   */
+  private double computeRecoveryMs(IntPredicate isSelected, long fromMs, long limitMs) {
+    long recoveredUs = fromMs * 1000;
+    for (long startUs = recoveredUs; startUs < settings.getMeasuredEndUs(); startUs += SECOND_US) {
+      Range<Long> second = Range.closedOpen(startUs, startUs + SECOND_US);
+      IntPredicate isInSecond = index -> second.contains(proposals.scheduledUs()[index]);
+      if (summarizeLatencies(isInSecond.and(isSelected)).at("/latency_ms/p99").asDouble()
+          >= limitMs) {
+        recoveredUs = second.upperEndpoint();
+      }
+    }
+    return recoveredUs >= settings.getMeasuredEndUs()
+        ? Double.POSITIVE_INFINITY
+        : recoveredUs / 1e3 - fromMs;
+  }
+
+  private ObjectNode summarizeThresholds(IntPredicate isCounted) {
+    ObjectNode thresholds = Output.createObject();
+    for (int percent : Arrays.stream(proposals.thresholdPercents()).distinct().sorted().toArray()) {
+      IntPredicate isSelected =
+          isCounted.and(index -> proposals.thresholdPercents()[index] == percent);
+      thresholds.set(
+          Integer.toString(percent),
+          summarizeCounts(proposals, isSelected).setAll(summarizeLatencies(isSelected)));
+    }
+    return thresholds;
   }
 
   /** Returns 1 after any wrong answer, 3 if no proposal got a receipt, and otherwise 0. */
@@ -202,18 +264,7 @@ public final class BenchReport {
         "nullified_window_count",
         Math.round(NodeReport.computeMedian(nodes, NodeTrace.Usage::nullifiedWindowCount)));
 
-    ObjectNode thresholds = json.putObject("by_threshold");
-    Arrays.stream(proposals.thresholdPercents())
-        .distinct()
-        .sorted()
-        .forEach(
-            percent -> {
-              IntPredicate isSelected =
-                  isReachable.and(index -> proposals.thresholdPercents()[index] == percent);
-              thresholds.set(
-                  Integer.toString(percent),
-                  summarizeCounts(proposals, isSelected).setAll(summarizeLatencies(isSelected)));
-            });
+    json.set("by_threshold", summarizeThresholds(isReachable));
     ObjectNode outcomeCounts = json.putObject("outcome_counts");
     Arrays.stream(Outcome.values())
         .forEach(

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,11 +48,19 @@ final class LoadGenerator {
   /** Arrivals that are closer than this share a wake-up. The wait counts as latency. */
   private static final long MIN_SLEEP_US = 500;
 
+  private static final long OUTAGE_MARGIN_MS = 1_000;
+  private static final int MAX_DRAW_COUNT = 64;
+
+  /** How long after its timeout a request that the client has not completed counts as failed. */
+  private static final Duration COMPLETION_MARGIN = Duration.ofSeconds(5);
+
   /** A node that this shard submits to, as its member. */
-  record Submitter(MemberInfo member, Ed25519Signer signer, CirraneClient client, double share) {}
+  record Submitter(
+      String nodeId, MemberInfo member, Ed25519Signer signer, CirraneClient client, double share) {}
 
   private final BenchSettings settings;
   private final List<Submitter> submitters;
+  private final Outages avoidedOutages;
   private final Duration timeout;
   private final Workload workload;
   private final WeightedSampler submitterSampler;
@@ -74,7 +83,9 @@ final class LoadGenerator {
       String shardName,
       Genesis genesis,
       List<Submitter> submitters,
+      Outages avoidedOutages,
       Duration timeout) {
+    this.avoidedOutages = avoidedOutages;
     this.settings = settings;
     this.clock = clock;
     this.submitters = submitters;
@@ -122,7 +133,11 @@ final class LoadGenerator {
       }
     }
     clock.sleepUntil(settings.getMeasuredEndUs());
-    pendingPermits.acquire(MAX_PENDING_COUNT);
+    if (!pendingPermits.tryAcquire(
+        MAX_PENDING_COUNT, timeout.plus(COMPLETION_MARGIN).toMillis(), TimeUnit.MILLISECONDS)) {
+      errorCounts.put(
+          "not_completed", (long) MAX_PENDING_COUNT - pendingPermits.availablePermits());
+    }
   }
 
   private void sendProposals(int firstSetIndex, SplittableRandom random)
@@ -137,7 +152,7 @@ final class LoadGenerator {
       if (nowUs < scheduledUs) {
         clock.sleepUntil(Math.max(scheduledUs, nowUs + MIN_SLEEP_US));
       }
-      Submitter submitter = submitters.get(submitterSampler.sample(random.nextLong()));
+      Submitter submitter = drawSubmitter(scheduledUs / 1000, random);
       List<Proposal> bodies = new ArrayList<>(setSize);
       for (int offset = 0; offset < setSize; offset++) {
         ProposalType type = Workload.drawType(random);
@@ -150,6 +165,20 @@ final class LoadGenerator {
         submitProposal(submitter.client(), proposal, index++);
       }
       schedulingDelaysUs[setIndex] = Math.toIntExact(clock.getTimeUs() - scheduledUs);
+    }
+  }
+
+  /** Prefers a node that has no avoided outage from {@code timeMs} until its receipt is due. */
+  private Submitter drawSubmitter(long timeMs, SplittableRandom random) {
+    for (int drawCount = 1; ; drawCount++) {
+      Submitter submitter = submitters.get(submitterSampler.sample(random.nextLong()));
+      if (drawCount == MAX_DRAW_COUNT
+          || !avoidedOutages.hasSegment(
+              timeMs,
+              timeMs + OUTAGE_MARGIN_MS,
+              segment -> segment.stoppedNodeIds().contains(submitter.nodeId()))) {
+        return submitter;
+      }
     }
   }
 

@@ -21,6 +21,8 @@ public final class Outages {
   /** An interval in which the set of stopped nodes is constant and not empty. */
   record Segment(long startMs, long endMs, Set<String> stoppedNodeIds) {}
 
+  static final Outages NONE = new Outages(List.of());
+
   private final List<Outage> outages;
   private final NavigableMap<Long, Segment> segmentsByEnd = new TreeMap<>();
 

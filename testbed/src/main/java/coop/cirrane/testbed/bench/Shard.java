@@ -78,6 +78,7 @@ public final class Shard implements AutoCloseable {
         MemberKey key = MemberKey.read(devnet.getMemberKeyFile(target.node().memberId()));
         created.add(
             new LoadGenerator.Submitter(
+                target.node().nodeId(),
                 key.toMemberInfo(),
                 key.toPrivateKey(),
                 clients.computeIfAbsent(
@@ -170,9 +171,16 @@ public final class Shard implements AutoCloseable {
     new Backlog(genesis.ledgerId(), name, submitters, progress).fill(proposalCount, timeout);
   }
 
-  /** Offers the shard's load, except that of {@code idleMemberIds}, and probes its nodes. */
+  /**
+   * Offers the shard's load, except that of {@code idleMemberIds}, and probes its nodes. During one
+   * of {@code avoidedOutages}, the other nodes get the load of the stopped one.
+   */
   public Recording recordLoad(
-      BenchSettings settings, Set<String> idleMemberIds, Duration timeout, Duration probeInterval)
+      BenchSettings settings,
+      Set<String> idleMemberIds,
+      Outages avoidedOutages,
+      Duration timeout,
+      Duration probeInterval)
       throws InterruptedException, ExecutionException {
     return generateLoad(
         settings,
@@ -180,6 +188,7 @@ public final class Shard implements AutoCloseable {
             .filter(submitter -> !idleMemberIds.contains(submitter.member().memberId()))
             .toList(),
         nodes,
+        avoidedOutages,
         timeout,
         probeInterval);
   }
@@ -187,19 +196,22 @@ public final class Shard implements AutoCloseable {
   /** Offers the load of another plan, without probes. */
   public Recording recordExtraLoad(BenchSettings settings, LoadPlan plan, Duration timeout)
       throws IOException, InterruptedException, ExecutionException {
-    return generateLoad(settings, createSubmitters(plan), List.of(), timeout, timeout);
+    return generateLoad(
+        settings, createSubmitters(plan), List.of(), Outages.NONE, timeout, timeout);
   }
 
   private Recording generateLoad(
       BenchSettings settings,
       List<LoadGenerator.Submitter> activeSubmitters,
       List<DevnetNode> probedNodes,
+      Outages avoidedOutages,
       Duration timeout,
       Duration probeInterval)
       throws InterruptedException, ExecutionException {
     RunClock clock = new RunClock(settings.startTimeMs());
     LoadGenerator generator =
-        new LoadGenerator(settings, clock, name, genesis, activeSubmitters, timeout);
+        new LoadGenerator(
+            settings, clock, name, genesis, activeSubmitters, avoidedOutages, timeout);
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
         NodeMonitor monitor =
             new NodeMonitor(settings, clock, prober, probedNodes, probeInterval)) {

@@ -3,7 +3,6 @@ package coop.cirrane.testbed.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Comparators;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
@@ -12,6 +11,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.testbed.bench.BenchSettings;
 import coop.cirrane.testbed.bench.LoadPlan;
+import coop.cirrane.testbed.bench.Outages;
 import coop.cirrane.testbed.bench.Shard;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
@@ -37,7 +37,6 @@ final class GeneratorRole {
   static final String RECORDING_SUFFIX = ".recording.gz";
   static final String FLOOD_SUFFIX = "-extra";
 
-  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(70);
   private static final Duration FLOOD_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final int FLOOD_FACTOR = 4;
@@ -120,7 +119,7 @@ final class GeneratorRole {
 
   private void fillBacklog(Shard shard) throws InterruptedException, TimeoutException {
     Timetable.sleepUntil(timetable.backlogStartMs());
-    shard.fillBacklog(timetable.backlogCount(), MAX_TIMEOUT);
+    shard.fillBacklog(timetable.backlogCount(), Timetable.PROPOSAL_TIMEOUT);
     long lateMs =
         System.currentTimeMillis()
             - timetable.steps().stream()
@@ -150,13 +149,12 @@ final class GeneratorRole {
 
   private void offerLoad(Shard shard, Step step)
       throws IOException, InterruptedException, ExecutionException {
-    Duration timeout =
-        Comparators.min(MAX_TIMEOUT, Duration.ofMillis(timetable.endMs() - step.getEndMs()));
     shard
         .recordLoad(
             createSettings(step, step.rate(), step.startMs(), step.getEndMs()),
             step.fault() == Step.Fault.FLOOD ? Set.of(timetable.getFloodingMemberId()) : Set.of(),
-            timeout,
+            new Outages(step.fault() == Step.Fault.STALL ? timetable.listOutages(step) : List.of()),
+            Timetable.PROPOSAL_TIMEOUT,
             PROBE_INTERVAL)
         .write(getRecordingFile(step.name()));
   }
@@ -181,13 +179,16 @@ final class GeneratorRole {
   private void changeWeight(Shard shard, Step step) throws InterruptedException {
     Timetable.sleepUntil(step.getFaultStartMs());
     WeightTable.Row node = timetable.listAffectedNodes(step).getFirst();
-    int weight = shard.fetchWeight(node.nodeId(), MAX_TIMEOUT).join();
+    int weight = shard.fetchWeight(node.nodeId(), Timetable.PROPOSAL_TIMEOUT).join();
     int otherWeight = node.weight() == Limits.MAX_WEIGHT ? node.weight() - 1 : node.weight() + 1;
     int newWeight = weight == node.weight() ? otherWeight : node.weight();
     Outcome outcome =
         shard
             .propose(
-                ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(newWeight), MAX_TIMEOUT)
+                ProposalType.WEIGHT_CHANGE,
+                node.nodeId(),
+                Integer.toString(newWeight),
+                Timetable.PROPOSAL_TIMEOUT)
             .join()
             .outcome();
     checkState(

@@ -1,9 +1,11 @@
 package coop.cirrane.testbed.scenario;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.testbed.bench.Outages;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.HostNodes;
 import coop.cirrane.testbed.devnet.NodeProber;
@@ -14,7 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Starts the nodes of one hostand causes their part of each fault. */
+/** Starts the nodes of one host and causes their part of each fault. */
 record NodeRole(
     Timetable timetable,
     Genesis genesis,
@@ -39,6 +41,8 @@ record NodeRole(
         host.getNodes().stream().filter(node -> affectedIds.contains(node.nodeId())).toList();
     if (step.fault() == Step.Fault.KILL_LEADER) {
       killLeaders(step);
+    } else if (step.fault() == Step.Fault.STALL) {
+      stallNodes(step);
     } else if (!nodes.isEmpty()) {
       Timetable.sleepUntil(step.getFaultStartMs());
       causeFault(step, nodes);
@@ -70,6 +74,21 @@ record NodeRole(
         runDelayCommand(0);
       }
       default -> {}
+    }
+  }
+
+  private void stallNodes(Step step) throws IOException, InterruptedException {
+    for (List<Outages.Outage> outages :
+        Multimaps.asMap(Multimaps.index(timetable.listOutages(step), Outages.Outage::startMs))
+            .values()) {
+      List<String> nodeIds = Lists.transform(outages, Outages.Outage::nodeId);
+      List<DevnetNode> nodes =
+          host.getNodes().stream().filter(node -> nodeIds.contains(node.nodeId())).toList();
+      Timetable.sleepUntil(step.startMs() + outages.getFirst().startMs());
+      host.signalNodes(NodeProcess.Signal.STOP, nodes);
+      nodes.forEach(node -> log.addFault(step, "stopped " + node.nodeId()));
+      Timetable.sleepUntil(step.startMs() + outages.getFirst().endMs());
+      host.signalNodes(NodeProcess.Signal.CONT, nodes);
     }
   }
 

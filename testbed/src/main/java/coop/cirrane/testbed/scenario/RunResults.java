@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -95,27 +96,26 @@ record RunResults(
     if (shards.isEmpty()) {
       return;
     }
-    // Only a planned pause excuses a proposal. Catching up afterwards counts as latency.
-    long faultEndMs = step.getFaultEndMs() - step.startMs();
-    List<Outages.Outage> outages =
-        timetable.listAffectedNodes(step).stream()
-            .filter(_ -> step.fault() == Step.Fault.PAUSE)
-            .map(
-                node ->
-                    new Outages.Outage(
-                        node.nodeId(), step.getFaultStartMs() - step.startMs(), faultEndMs))
-            .toList();
+    // Only a planned stop excuses a proposal. Catching up afterwards counts as latency.
+    List<Outages.Outage> outages = timetable.listOutages(step);
     BenchReport report = new BenchReport(Recording.merge(shards), answers, new Outages(outages));
     ObjectNode result = report.toJson();
-    if (!outages.isEmpty()) {
-      result.set("drain_ms", report.computeDrainMs(faultEndMs));
+    if (step.fault() == Step.Fault.PAUSE) {
+      result.setAll(
+          report.summarizePause(
+              outages.stream().map(Outages.Outage::nodeId).collect(Collectors.toSet()),
+              outages.getFirst().endMs(),
+              ScenarioReport.RECOVERED_AFTER_PAUSE_MS));
+    } else if (name.equals(Step.AFTER_OVERLOAD)) {
+      result.put("recovery_ms", report.computeRecoveryMs(ScenarioReport.REQUIRED_DELAYED_MS));
     }
     resultsByStep.put(name, result);
     checkResult(step, name, result);
   }
 
   private void checkResult(Step step, String name, ObjectNode result) {
-    boolean mayOverload = !name.equals(step.name()) || step.isPeak();
+    boolean mayOverload =
+        !name.equals(step.name()) || step.isPeak() || name.endsWith(Step.OVERLOAD);
     long wrongCount = result.path("wrong_outcome_count").asLong();
     long failedCount = result.path("failed_count").asLong();
     if (wrongCount > 0) {

@@ -7,12 +7,15 @@ import com.google.common.collect.Lists;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.testbed.bench.AnswerTimes;
 import coop.cirrane.testbed.devnet.Devnet;
+import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.Host;
 import coop.cirrane.testbed.devnet.HostNodes;
+import coop.cirrane.testbed.devnet.NodeProber;
 import coop.cirrane.testbed.devnet.NodeProcess;
 import coop.cirrane.testbed.devnet.WebhookPlan;
 import coop.cirrane.testbed.votes.WebhookServer;
@@ -34,6 +37,8 @@ import picocli.CommandLine.Parameters;
     name = "scenarios",
     description = "Runs all benchmark scenarios on a schedule that every host follows.")
 final class ScenariosCommand {
+  private static final long IDLE_MS = 3_000;
+
   @Command(name = "plan", description = "Prints when each step and its fault start and end.")
   void printPlan(@Mixin Output output, @Mixin ScheduleOptions options) throws IOException {
     Timetable timetable = options.createTimetable(Devnet.open(options.directory));
@@ -108,8 +113,8 @@ final class ScenariosCommand {
         threads.add(log.startTask("", () -> role.run(output::printProgress)));
       }
       RunLog.joinAll(threads);
-      if (!generators.contains(host)) { // It cannot know when the generators have all receipts.
-        Timetable.sleepUntil(timetable.endMs());
+      if (!generators.contains(host)) {
+        awaitIdleNetwork(timetable, devnet);
       }
       if (webhook.isPresent()) {
         AnswerTimes.write(
@@ -123,6 +128,24 @@ final class ScenariosCommand {
     output.printResult(
         Output.createObject().put("host", host.name()).put("has_errors", log.hasErrors()));
     return log.hasErrors() ? ExitCode.UNAVAILABLE : ExitCode.SUCCESS;
+  }
+
+  /** Waits for the drain, and then for as long as a generator can still get a receipt. */
+  private static void awaitIdleNetwork(Timetable timetable, Devnet devnet)
+      throws IOException, InterruptedException {
+    long timeoutMs = timetable.steps().getLast().getEndMs() + Timetable.PROPOSAL_TIMEOUT.toMillis();
+    Timetable.sleepUntil(timetable.endMs());
+    List<DevnetNode> nodes = devnet.readNodes().subList(0, Limits.MIN_NODE_COUNT);
+    try (NodeProber prober = new NodeProber(devnet.readGenesis())) {
+      while (System.currentTimeMillis() < timeoutMs
+          && prober.probeNodes(nodes).values().stream()
+              .anyMatch(
+                  node ->
+                      node.pendingProposalCount() > 0
+                          || System.currentTimeMillis() - node.lastCommitTimeMs() < IDLE_MS)) {
+        Thread.sleep(IDLE_MS / 3);
+      }
+    }
   }
 
   @Command(

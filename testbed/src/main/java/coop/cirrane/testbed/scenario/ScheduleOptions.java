@@ -43,7 +43,7 @@ final class ScheduleOptions {
       names = "--drain",
       defaultValue = "15s",
       paramLabel = "DURATION",
-      description = "How long the last step's proposals may take (default: ${DEFAULT-VALUE}).")
+      description = "The least time from the last load to the end (default: ${DEFAULT-VALUE}).")
   Duration drain;
 
   @Option(

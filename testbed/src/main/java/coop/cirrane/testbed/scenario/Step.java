@@ -11,6 +11,8 @@ record Step(
     String name, VotePattern votes, double rate, Fault fault, long startMs, long durationMs) {
   static final int KILL_COUNT = 3;
   static final String PEAK_PREFIX = "peak-";
+  static final String OVERLOAD = "overload";
+  static final String AFTER_OVERLOAD = "after-overload";
 
   /** A fault lasts from one fraction of its step's duration to another. */
   enum Fault {
@@ -23,6 +25,8 @@ record Step(
     DELAY(0, 1),
     /** The leader is killed three times, and restarts after a fifth of the interval. */
     KILL_LEADER(0.1, 1),
+    /** In each second, another random 1% of the nodes is stopped. */
+    STALL(0, 1),
     /** The member with the least load adds four times the rate. */
     FLOOD(0.1, 0.9),
     /** The weight of the heaviest node changes by 1. */

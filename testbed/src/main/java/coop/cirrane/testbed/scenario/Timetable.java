@@ -4,15 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.testbed.bench.Outages;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.Host;
 import coop.cirrane.testbed.scenario.Step.Fault;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The times of a run. Every host computes the same ones from the same options, so no host needs to
@@ -36,6 +39,12 @@ record Timetable(
 
   private static final int MEAN_RATE = 7;
   private static final int BACKLOG_SECONDS = 30;
+  private static final int OVERLOAD_FACTOR = 3;
+  private static final double STALLED_FRACTION = 0.01;
+  private static final long STALL_MS = 1_000;
+
+  /** When a proposal without a receipt fails, in every step. */
+  static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(70);
 
   /** A step at the time scale 1. {@code gapSeconds} without load follow it. */
   private record Template(
@@ -64,6 +73,7 @@ record Timetable(
             new Template("mean-rate", unanimous, MEAN_RATE, Fault.NONE, 30, 1),
             new Template("throttle", unanimous, rate, Fault.THROTTLE, 25, 5),
             new Template("delay", unanimous, rate, Fault.DELAY, 20, 5),
+            new Template("stall", unanimous, rate, Fault.STALL, 25, 4),
             new Template("kill-leader", unanimous, rate, Fault.KILL_LEADER, 33, 12),
             new Template("pause-unanimous", unanimous, rate, Fault.PAUSE, 50, 4),
             new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 4),
@@ -71,7 +81,9 @@ record Timetable(
             new Template("flood", unanimous, rate, Fault.FLOOD, 25, 10),
             new Template("delayed", delayed, rate, Fault.NONE, 40, 0),
             new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 12),
-            new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 14));
+            new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 14),
+            new Template(Step.OVERLOAD, delayed, OVERLOAD_FACTOR * rate, Fault.NONE, 20, 0),
+            new Template(Step.AFTER_OVERLOAD, delayed, rate, Fault.NONE, 20, 12));
     for (int peakRate : options.peakRates) {
       templates.add(
           new Template(Step.PEAK_PREFIX + peakRate, unanimous, peakRate, Fault.NONE, 60, 5));
@@ -129,7 +141,7 @@ record Timetable(
         switch (step.fault()) {
           case PAUSE, THROTTLE -> 3;
           case DELAY, EPOCH_CHANGE -> 1;
-          case NONE, KILL_LEADER, FLOOD -> 0;
+          case NONE, KILL_LEADER, STALL, FLOOD -> 0;
         };
     return weights.rows().stream()
         .sorted(
@@ -138,6 +150,28 @@ record Timetable(
                 .thenComparing(WeightTable.Row::nodeId))
         .limit(count)
         .toList();
+  }
+
+  /** Returns the planned stops of nodes in order, in milliseconds since the step's start. */
+  List<Outages.Outage> listOutages(Step step) {
+    long fromMs = step.getFaultStartMs() - step.startMs();
+    long toMs = step.getFaultEndMs() - step.startMs();
+    List<Outages.Outage> outages = new ArrayList<>();
+    if (step.fault() == Fault.PAUSE) {
+      listAffectedNodes(step)
+          .forEach(node -> outages.add(new Outages.Outage(node.nodeId(), fromMs, toMs)));
+    } else if (step.fault() == Fault.STALL) {
+      var random = new SplittableRandom(step.startMs());
+      List<WeightTable.Row> nodes = new ArrayList<>(weights.rows());
+      int count = Math.max(1, (int) Math.round(nodes.size() * STALLED_FRACTION));
+      for (long timeMs = fromMs; timeMs < toMs; timeMs += STALL_MS) {
+        Collections.shuffle(nodes, random);
+        for (WeightTable.Row node : nodes.subList(0, count)) {
+          outages.add(new Outages.Outage(node.nodeId(), timeMs, timeMs + STALL_MS));
+        }
+      }
+    }
+    return outages;
   }
 
   /** Returns the member with the least load of its own. */

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -95,6 +96,32 @@ class BenchReportTest {
     assertEquals(9.8, report.get("decisions_per_second").asDouble());
     assertEquals(297, report.get("max_commit_gap_ms").asDouble());
     assertEquals(8, report.at("/time_series/6/receipt_count").asInt());
+  }
+
+  @Test
+  void pauseSeparatesTheProposalsThatNeedThePausedNode() {
+    // Without node-000, 78% of the weight runs. It resumes at 4 s.
+    List<Row> rows = createSteadyRows();
+    rows.add(new Row(2_000, 3_500, 80, PASSED));
+    rows.add(new Row(6_500, 1_200, 80, PASSED));
+    rows.add(new Row(7_500, 900, 80, PASSED));
+    JsonNode summary =
+        createReport(createRecording(rows)).summarizePause(Set.of("node-000"), 4_000, 1_000);
+    assertEquals(100, summary.at("/latency_ms/max").asDouble());
+    assertEquals(0, summary.at("/by_threshold/80/offered_count").asInt(-1));
+    assertEquals(1_500, summary.get("drain_ms").asDouble());
+    assertEquals(3_000, summary.get("recovery_ms").asDouble());
+  }
+
+  @Test
+  void recoveryEndsWithTheLastSlowSecond() {
+    List<Row> rows = createSteadyRows();
+    assertEquals(0, createReport(createRecording(rows)).computeRecoveryMs(900));
+    rows.add(new Row(4_200, 1, 67, Samples.FAILED));
+    assertEquals(5_000, createReport(createRecording(rows)).computeRecoveryMs(900));
+    rows.add(new Row(10_200, 900, 67, PASSED));
+    assertEquals(
+        Double.POSITIVE_INFINITY, createReport(createRecording(rows)).computeRecoveryMs(900));
   }
 
   @Test

@@ -29,12 +29,12 @@ class ScenariosTest {
   }
 
   @Test
-  void defaultRunFitsFifteenMinutes() throws IOException {
+  void defaultRunFitsSixteenMinutes() throws IOException {
     Path layout = createLayout("a,node\nb,generator\n");
     JsonNode plan =
         runCommand("scenarios", "plan", "--dir", layout, "--delay-command", "true").getJson();
-    assertEquals(17, plan.path("steps").size());
-    assertTrue(plan.path("total_s").asInt() <= 15 * 60, plan.toString());
+    assertEquals(20, plan.path("steps").size());
+    assertTrue(plan.path("total_s").asInt() <= 16 * 60, plan.toString());
   }
 
   @Test
@@ -85,7 +85,7 @@ class ScenariosTest {
     }
     JsonNode report =
         Json.parse(runCommand("scenarios", "report", outputDirectory).stdout(), JsonNode.class);
-    assertEquals(17, report.path("steps").size(), report.toString());
+    assertEquals(20, report.path("steps").size(), report.toString());
     for (JsonNode step : report.path("steps")) {
       assertEquals(0, step.path("wrong").asInt(-1), step.toString());
       if (!step.path("step").asText().endsWith(GeneratorRole.FLOOD_SUFFIX)) {
@@ -94,7 +94,7 @@ class ScenariosTest {
     }
     assertTrue(report.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
     assertEquals(
-        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15),
+        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17),
         report.findValues("scenario").stream().map(JsonNode::asInt).distinct().toList());
     List<String> events = report.findValuesAsText("event");
     assertEquals(12, events.stream().filter(event -> event.startsWith("paused")).count());
