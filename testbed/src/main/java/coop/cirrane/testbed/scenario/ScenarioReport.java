@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.cli.Output;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.Stream;
@@ -143,6 +144,8 @@ final class ScenarioReport {
     results
         .resultsByStep()
         .forEach((name, result) -> describeStep(steps.addObject().put("step", name), result));
+    ArrayNode stages = json.putArray("stages");
+    results.resultsByStep().forEach((name, result) -> describeStages(stages, name, result));
     ArrayNode events = json.putArray("events");
     results.events().stream()
         .filter(event -> event.kind() != RunLog.Kind.ERROR && !event.step().equals("stall"))
@@ -156,6 +159,15 @@ final class ScenarioReport {
     ArrayNode problems = json.putArray("problems");
     results.problems().forEach(problem -> problems.addObject().put("problem", problem));
     return json;
+  }
+
+  /** Adds the figures from the nodes' metrics: stage times, nullify reasons, pauses and steal. */
+  private static void describeStages(ArrayNode rows, String step, ObjectNode result) {
+    for (Map.Entry<String, JsonNode> figure : result.path("per_node").properties()) {
+      if (figure.getValue() instanceof ObjectNode values && values.has("node_count")) {
+        rows.addObject().put("step", step).put("figure", figure.getKey()).setAll(values);
+      }
+    }
   }
 
   private static void describeStep(ObjectNode row, ObjectNode result) {
