@@ -21,6 +21,7 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.governance.Governance;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Shows what proposals would do. It sends no signature, so that no node can submit them. */
@@ -99,6 +100,11 @@ record DryRun(ClientSession session, DominanceOptions dominance, Output output) 
               .snapshot();
     } catch (IllegalArgumentException e) {
       report.put("status", "would_be_superseded").put("message", e.getMessage());
+      return false;
+    }
+    Optional<String> versionProblem = RulesVersionCheck.findProblem(session, changes);
+    if (versionProblem.isPresent()) {
+      report.put("status", "would_not_pass").put("message", versionProblem.get());
       return false;
     }
     Concentration.addComparison(report, epoch, new Epoch(epoch.genesis(), next));

@@ -46,6 +46,9 @@ public final class ProposeCommand implements Callable<Integer> {
         DryRun dryRun = new DryRun(session, dominance, output);
         return isOneProposal ? dryRun.checkOne(rows.getFirst().value()) : dryRun.checkAll(rows);
       }
+      RulesVersionCheck.findProblem(
+              session, rows.stream().flatMap(row -> row.value().changes().stream()).toList())
+          .ifPresent(problem -> output.printProgress("warning: " + problem));
       List<Row<SignedProposal>> signed = factory.signAll(rows);
       return !isOneProposal || (proposalOptions.hasFile() && submitOptions.hasReceiptDirectory())
           ? submitOptions.submitAll(session, signed, output)

@@ -114,9 +114,7 @@ record PolicySample(
     boolean isSet = json.has("current_value");
     long version = findInteger(json, "current_version").orElse(isSet ? 1 : 0);
     checkArgument(
-        (version > 0) == isSet,
-        "current_version must be a positive integer with current_value and 0 without it, got %s",
-        version);
+        isSet || version == 0, "current_version must be 0 without current_value, got %s", version);
     OptionalLong changedMs = findInteger(json, "current_changed_ms");
     OptionalLong effectiveMs = findInteger(json, "current_effective_ms");
     checkArgument(
@@ -129,7 +127,7 @@ record PolicySample(
                     value.toString(),
                     version,
                     0,
-                    changedMs.orElse(DEFAULT_CHANGED_MS),
+                    changedMs.orElse(version == 0 ? 0 : DEFAULT_CHANGED_MS),
                     effectiveMs));
   }
 

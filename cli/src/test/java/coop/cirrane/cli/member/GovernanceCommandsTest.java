@@ -165,6 +165,31 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  void saysThatNoNodeImplementsAProposedRulesVersion() {
+    String value = "{\"rules_version\":30}";
+    String expected = "implement rules_version 30 have weight 0";
+    JsonNode report = propose(1, "charter_change", "rules_version", value, "--dry-run");
+    assertEquals("would_not_pass", report.get("status").asText());
+    assertContains(expected, report);
+    String errors =
+        runOffline(
+                "propose",
+                "--node",
+                cluster.getUrl(0),
+                "--member-key",
+                cluster.getMemberKeyFile(0),
+                "--type",
+                "charter_change",
+                "--key",
+                "rules_version",
+                "--value",
+                value,
+                "--no-wait")
+            .stderr();
+    assertTrue(errors.contains(expected), errors);
+  }
+
+  @Test
   void refusesAMembershipValueUnderAnotherKey() {
     for (List<String> command :
         List.of(

@@ -17,11 +17,11 @@ import java.util.Set;
 
 /** Parses the values of {@code charter_change}. */
 final class CharterChanges {
-  private static final String THRESHOLD = "threshold_percent";
-  private static final String QUOTAS = "quotas";
-  private static final String BUDGET = "budget_bytes";
-  private static final String REFILL = "refill_bytes_per_day";
-  private static final String RULES_VERSION = "rules_version";
+  static final String THRESHOLD = "threshold_percent";
+  static final String QUOTAS = "quotas";
+  static final String BUDGET = "budget_bytes";
+  static final String REFILL = "refill_bytes_per_day";
+  static final String RULES_VERSION = "rules_version";
 
   private CharterChanges() {}
 

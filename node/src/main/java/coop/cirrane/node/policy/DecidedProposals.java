@@ -4,8 +4,10 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.policy.rules.RuleSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -16,9 +18,15 @@ public interface DecidedProposals {
    *
    * @param canRecordBallot whether this node was in the deciding epoch and has no ballot in any
    *     epoch
+   * @param isImplemented see {@link RuleSet#isImplemented}
    */
   record Decision(
-      Digest openingHash, int position, long deadlineMs, long decidedMs, boolean canRecordBallot) {}
+      Digest openingHash,
+      int position,
+      long deadlineMs,
+      long decidedMs,
+      boolean canRecordBallot,
+      boolean isImplemented) {}
 
   Optional<Decision> find(Digest proposalId);
 
@@ -31,16 +39,18 @@ public interface DecidedProposals {
       EntryDetails details = archive.readEntryDetails(ledgerIndex.getAsLong(), 1).getFirst();
       Entry entry = details.entry();
       var content = (Entry.Decision) entry.content();
+      Proposal proposal = details.proposal().orElseThrow().proposal();
       int nodeIndex = archive.findEpoch(entry.epoch()).orElseThrow().snapshot().indexOf(nodeId);
       return Optional.of(
           new Decision(
               content.openingHash(),
               content.position(),
-              details.proposal().orElseThrow().proposal().deadlineMs(),
+              proposal.deadlineMs(),
               entry.timestampMs(),
               nodeIndex >= 0
                   && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK
-                  && !hasEarlierBallot(archive, nodeId, entry)));
+                  && !hasEarlierBallot(archive, nodeId, entry),
+              RuleSet.isImplemented(proposal)));
     };
   }
 

@@ -2,6 +2,7 @@ package coop.cirrane.node.policy;
 
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.policy.rules.LedgerView;
 import java.util.List;
@@ -15,7 +16,10 @@ final class LedgerViews {
   record BlockView(LedgerState state) implements LedgerView {
     @Override
     public Optional<KeyValue> findValue(String type, String key) {
-      return state.findValue(type, key);
+      Optional<KeyValue> row = state.findValue(type, key);
+      return GovernedValues.isGoverned(type)
+          ? GovernedValues.findCurrent(state.copyPendingChanges().getSnapshot(), type, key, row)
+          : row;
     }
 
     @Override
@@ -52,7 +56,16 @@ final class LedgerViews {
 
     @Override
     public Optional<KeyValue> findValue(String type, String key) {
-      return replica.findValue().apply(type, key);
+      Optional<KeyValue> row = replica.findValue().apply(type, key);
+      if (!GovernedValues.isGoverned(type)) {
+        return row;
+      }
+      // The row is read first, so the setting is never older than the version beside it. During a
+      // commit the store can be ahead of the state, and the row then holds the newest setting.
+      LedgerState state = replica.finalizedState().get();
+      return row.isPresent() && row.get().ledgerIndex() >= state.ledgerSize()
+          ? row
+          : GovernedValues.findCurrent(state.copyPendingChanges().getSnapshot(), type, key, row);
     }
 
     @Override

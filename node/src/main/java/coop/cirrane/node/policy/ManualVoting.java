@@ -15,6 +15,7 @@ import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
+import coop.cirrane.node.policy.rules.RuleSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -56,7 +57,9 @@ public final class ManualVoting {
     /** The proposal has an outcome, and this node has voted or the deadline has passed. */
     DECIDED,
     /** The proposal is unknown or past its deadline, or this node has voted on it automatically. */
-    NOT_AWAITING
+    NOT_AWAITING,
+    /** The vote is yes on a rules version that this software does not implement. */
+    UNSUPPORTED_RULES_VERSION
   }
 
   /** The {@code count} of all awaiting ballots, and the positions of one page. */
@@ -66,7 +69,8 @@ public final class ManualVoting {
   record Listing(List<ObjectNode> ballots, Optional<BallotCursor> next) {}
 
   /** A proposal that a vote names. {@code decision} is absent while it is open. */
-  record Target(DeferredChoice choice, Optional<DecidedProposals.Decision> decision) {}
+  record Target(
+      DeferredChoice choice, Optional<DecidedProposals.Decision> decision, boolean isImplemented) {}
 
   ManualVoting(
       PolicyThread thread,
@@ -154,7 +158,8 @@ public final class ManualVoting {
                             open.position(),
                             proposal.proposal().deadlineMs(),
                             choice),
-                        Optional.empty()));
+                        Optional.empty(),
+                        RuleSet.isImplemented(proposal.proposal())));
               }
             });
     return targets;
@@ -165,7 +170,8 @@ public final class ManualVoting {
     return new Target(
         new DeferredChoice(
             proposalId, decision.openingHash(), decision.position(), decision.deadlineMs(), choice),
-        Optional.of(decision));
+        Optional.of(decision),
+        decision.isImplemented());
   }
 
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
@@ -195,6 +201,9 @@ public final class ManualVoting {
 
   private Result checkNewVote(Target target) {
     DeferredChoice choice = target.choice();
+    if (choice.choice() == Choice.YES && !target.isImplemented()) {
+      return Result.UNSUPPORTED_RULES_VERSION;
+    }
     Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
     boolean isAwaiting =
         batch.filter(held -> held.getState(choice.position()) != State.NONE).isPresent();

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /**
  * What the policy needs from the running node.
  *
- * @param finalizedState used on the replica thread only
+ * @param finalizedState other threads than the replica's read no row through it
  * @param findValue reads the finalized state by type and key; thread-safe
  * @param readProposals returns the batch that the final block at a height opened; thread-safe
  * @param castBallots passes choices to the replica; thread-safe

@@ -5,19 +5,24 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -96,6 +101,74 @@ class PolicyEngineTest {
     assertEquals(Choice.NO, fixture.getBallot(proposal));
     assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
     assertEquals(Result.CONFLICTING, fixture.castVote(proposal, Choice.YES));
+  }
+
+  static KeyChange createRulesVersionChange(long rulesVersion) {
+    return new KeyChange(
+        ProposalType.CHARTER_CHANGE, "rules_version", "{\"rules_version\": " + rulesVersion + "}");
+  }
+
+  @Test
+  void neitherRulesNorOperatorVoteYesOnAnUnimplementedRulesVersion() throws IOException {
+    fixture.reload("version: 2\ndefault: yes");
+    KeyChange upgrade = createRulesVersionChange(RulesVersion.LATEST + 1);
+    SignedProposal single = fixture.commitProposal(upgrade);
+    SignedProposal atomic =
+        fixture.commitProposal(new KeyChange(PolicyFixture.TYPE, "key", "1"), upgrade);
+    assertEquals(Map.of(), fixture.ballots);
+    assertEquals(
+        "would be yes, but this software does not implement rules_version 3",
+        fixture.listAwaiting().getLast().path("reason").asText());
+    assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(single, Choice.YES));
+    assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(atomic, Choice.YES));
+    assertEquals(Result.ACCEPTED, fixture.castVote(single, Choice.NO));
+    assertEquals(Map.of(single.id(), Choice.NO), fixture.ballots);
+    assertEquals(
+        Choice.YES,
+        fixture.getBallot(fixture.commitProposal(createRulesVersionChange(RulesVersion.LATEST))));
+  }
+
+  @Test
+  void ruleCapsAWeightStepFromTheGenesisOn() throws IOException {
+    fixture.reload(
+        """
+        version: 2
+        rules: [{when: 'value > current_value * 1.1 || current_changed_ms > now_ms', vote: no}]
+        default: yes
+        """);
+    String nodeId = TestNetwork.getNodeId(0);
+    assertEquals(
+        List.of(Choice.YES, Choice.NO),
+        Stream.of("11", "12")
+            .map(weight -> new KeyChange(ProposalType.WEIGHT_CHANGE, nodeId, weight, 0))
+            .map(change -> fixture.getBallot(fixture.commitProposal(change)))
+            .toList());
+  }
+
+  @Test
+  void operatorSeesTheSettingsOfTheSnapshotAsCurrentValues() {
+    String charter = ProposalType.CHARTER_CHANGE;
+    fixture.commitProposal(
+        new KeyChange(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"),
+        new KeyChange(ProposalType.WEIGHT_CHANGE, "unknown", "11"),
+        new KeyChange(charter, charter, "{\"threshold_percent\": 95}"),
+        new KeyChange(charter, "quotas", "{\"budget_bytes\": 2000000}"),
+        createRulesVersionChange(3));
+    // The change of one threshold raises that of the charter. Neither has met a boundary yet.
+    fixture.chain.approveProposals(
+        fixture.createProposal(
+            new KeyChange(charter, PolicyFixture.TYPE, "{\"threshold_percent\": 85}"),
+            new KeyChange(charter, "quotas", "{\"budget_bytes\": 3000000}")));
+    ObjectNode ballot = fixture.listAwaiting().getFirst();
+    assertEquals(
+        List.of(
+            "10",
+            "null",
+            "{\"threshold_percent\":85}",
+            "{\"budget_bytes\":3000000,\"refill_bytes_per_day\":268435456}",
+            "{\"rules_version\":2}"),
+        ballot.findValuesAsText("current_value"));
+    assertEquals(List.of("0", "0", "0", "1", "0"), ballot.findValuesAsText("current_version"));
   }
 
   @Test

@@ -18,6 +18,7 @@ import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import coop.cirrane.node.policy.rules.RuleSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,7 +165,8 @@ final class PolicyFixture implements AutoCloseable {
             open.position(),
             proposal.proposal().deadlineMs(),
             chain.getTimeMs(),
-            true));
+            true,
+            RuleSet.isImplemented(proposal.proposal())));
     runTasks();
   }
 

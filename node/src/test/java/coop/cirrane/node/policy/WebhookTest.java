@@ -13,9 +13,12 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.TestNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -307,5 +310,21 @@ class WebhookTest {
         200,
         Map.of(proposal.id().toHex(), "yes", ids.get(0), "yes", ids.get(1), secondVote));
     assertEquals(expected, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void yesOnAnUnimplementedRulesVersionIsLeftToTheOperator() throws Exception {
+    fixture.reload(createPolicy("reads_current_value: false").replace("version: 1", "version: 2"));
+    fixture.commitProposal(PolicyEngineTest.createRulesVersionChange(RulesVersion.LATEST + 1));
+    answerAll(takeRequest(), "yes");
+    assertEquals(Map.of(), fixture.ballots);
+    assertEquals("manual", fixture.listAwaiting().getFirst().path("awaiting").asText());
+  }
+
+  @Test
+  void requestHoldsTheWeightThatAChangeReplaces() throws Exception {
+    fixture.commitProposal(
+        new KeyChange(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "45"));
+    assertEquals("30", takeRequest().body().at("/proposals/0/current_value").textValue());
   }
 }

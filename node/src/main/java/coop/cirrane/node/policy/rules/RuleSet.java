@@ -2,7 +2,10 @@ package coop.cirrane.node.policy.rules;
 
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.governance.GovernedValues;
 import java.util.List;
 import java.util.Optional;
 
@@ -88,6 +91,10 @@ public final class RuleSet {
         yesObstacle = checkWebhookInput(input);
       }
     }
+    if (verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK) {
+      Optional<Verdict> versionObstacle = checkRulesVersion(input.getChange());
+      yesObstacle = versionObstacle.isPresent() ? versionObstacle : yesObstacle;
+    }
     // An answer to this version must not be taken for one to the later version that is expected.
     boolean isAhead =
         yesObstacle.isPresent() && input.getChange().expectedVersion() > input.getCurrentVersion();
@@ -97,6 +104,25 @@ public final class RuleSet {
     return verdict.action() == Action.YES
         ? new ChangeVerdict(yesObstacle.orElse(verdict), Optional.empty())
         : new ChangeVerdict(verdict, yesObstacle);
+  }
+
+  /**
+   * Returns a manual verdict if {@code change} would activate rules that this software lacks. With
+   * enough such yes votes, every node would exit at the next boundary.
+   */
+  private static Optional<Verdict> checkRulesVersion(KeyChange change) {
+    long rulesVersion = GovernedValues.findRulesVersion(change).orElse(RulesVersion.LATEST);
+    return rulesVersion <= RulesVersion.LATEST
+        ? Optional.empty()
+        : Optional.of(
+            Verdict.createManual(
+                "would be yes, but this software does not implement rules_version "
+                    + rulesVersion));
+  }
+
+  /** Returns false if this node must not vote yes on {@code proposal}, whoever asks it to. */
+  public static boolean isImplemented(Proposal proposal) {
+    return proposal.changes().stream().allMatch(change -> checkRulesVersion(change).isEmpty());
   }
 
   private Optional<Verdict> checkWebhookInput(PolicyInput input) {

@@ -96,7 +96,7 @@ final class RuleVariables implements CelVariableResolver {
   /** Reporting an unknown time as 0 would make a recent change look old. */
   private static long getChangedMs(KeyValue current) {
     checkArgument(
-        current.changedMs() != 0,
+        current.changedMs() != 0 || current.version() == 0,
         "current_changed_ms is unknown, because the key last changed under rules version 1");
     return current.changedMs();
   }
