@@ -12,6 +12,7 @@ import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.InputMonitor;
 import coop.cirrane.consensus.mempool.Mempool;
@@ -26,7 +27,6 @@ import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -132,13 +132,13 @@ final class EpochInstance {
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    leaderRoute = new LeaderRoute(context, this::getTargets);
+    leaderRoute = new LeaderRoute(context, context::getTargets);
     gossip = new BlockGossip(context, certificates, tree);
     disseminator = new Disseminator(context, pacemaker, gossip);
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
     ballotPool = new BallotPool(context, tree);
-    ballotRelay = new BallotRelay(context, leaderRoute, this::getTargets);
+    ballotRelay = new BallotRelay(context, leaderRoute, context::getTargets);
     claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
     detector = claimExchange.detector;
     ballotCaster =
@@ -193,6 +193,7 @@ final class EpochInstance {
       }
     }
     pacemaker.updateView();
+    context.setTargets(pacemaker.computeTargets(tree));
   }
 
   void startEpoch() {
@@ -219,10 +220,6 @@ final class EpochInstance {
       pacemaker.restartTimers();
       scheduleAdvance();
     }
-  }
-
-  private LeaderTargets getTargets() {
-    return LeaderTargets.create(certificates, tree);
   }
 
   /** Requires a message of this epoch from one of its nodes. */
@@ -425,9 +422,10 @@ final class EpochInstance {
         mempool.clear();
       }
     }
-    LeaderTargets newTargets = getTargets();
+    LeaderTargets newTargets = pacemaker.computeTargets(tree);
     if (!newTargets.equals(targets)) {
       targets = newTargets;
+      context.setTargets(targets);
       if (context.isLeader(targets.lastWindow()) && !context.isLeader(targets.currentWindow())) {
         disseminator.prepareWindow(targets.lastWindow());
       }
@@ -440,7 +438,7 @@ final class EpochInstance {
   }
 
   private void proposeSoon() {
-    if (LeaderTargets.isNextBlockOwn(context, tree) && !proposer.isWaiting()) {
+    if (context.isNextBlockOwn() && !proposer.isWaiting()) {
       scheduleAdvance();
     }
   }

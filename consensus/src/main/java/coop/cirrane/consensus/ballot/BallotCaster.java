@@ -2,9 +2,9 @@ package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -75,7 +75,7 @@ public final class BallotCaster {
     this.tree = tree;
     this.recovery = recovery;
     this.ballots = ballots;
-    sender = new SetSender(context, certificates, tree, relay, ballots);
+    sender = new SetSender(context, tree, relay, ballots);
     signer = new SetSigner(context, tree, ballots, sender);
     lateSender = new LateBallotSender(context, ballots);
     startState = getFinalizedState();
@@ -376,7 +376,7 @@ public final class BallotCaster {
   }
 
   private LeaderTargets getTargets() {
-    return LeaderTargets.create(certificates, tree);
+    return context.getTargets();
   }
 
   private LedgerState getFinalizedState() {

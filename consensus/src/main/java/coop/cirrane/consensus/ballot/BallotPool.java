@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.BallotLeaf;
@@ -151,7 +150,7 @@ public final class BallotPool {
    * closed or was abandoned. The next leader may still be a block behind.
    */
   private boolean isReady(PooledSet pooled, LedgerState tip) {
-    return LeaderTargets.isNextBlockOwn(context, tree)
+    return context.isNextBlockOwn()
         ? pooled.addsBallots(tip, false)
         : pooled.getSet().leaves().stream()
             .allMatch(leaf -> tip.findBatch(leaf.openingHash()).isPresent());
@@ -180,7 +179,7 @@ public final class BallotPool {
       }
     }
     // A leader checks such a set while it waits, rather than while it builds a block.
-    if (isLikelyWhole && LeaderTargets.isNextBlockOwn(context, tree)) {
+    if (isLikelyWhole && context.isNextBlockOwn()) {
       unverifiedSets.add(pooled);
       if (unverifiedSets.size() >= VERIFICATION_CHUNK_SIZE) {
         verifySets(List.copyOf(unverifiedSets));

@@ -3,7 +3,7 @@ package coop.cirrane.consensus.ballot;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.pacing.LeaderTargets;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotSet;

@@ -2,8 +2,8 @@ package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.LateBallots;

@@ -2,12 +2,11 @@ package coop.cirrane.consensus.ballot;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
-import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.ledger.BallotLimits;
@@ -44,7 +43,6 @@ final class SetSender {
   }
 
   private final EpochContext context;
-  private final CertificateStore certificates;
   private final BlockTree tree;
   private final BallotRelay relay;
   private final OwnBallots ballots;
@@ -54,14 +52,8 @@ final class SetSender {
   /** Sets can wait for tokens or for space, so none is overdue while the leader records some. */
   private long lastWholeMs = ReplicaContext.NEVER_MS;
 
-  SetSender(
-      EpochContext context,
-      CertificateStore certificates,
-      BlockTree tree,
-      BallotRelay relay,
-      OwnBallots ballots) {
+  SetSender(EpochContext context, BlockTree tree, BallotRelay relay, OwnBallots ballots) {
     this.context = context;
-    this.certificates = certificates;
     this.tree = tree;
     this.relay = relay;
     this.ballots = ballots;
@@ -97,7 +89,7 @@ final class SetSender {
     SentSet sent =
         new SentSet(shared, context.getNowMs(), (long) (tokenShare * getTokenIntervalMs()));
     sets.add(sent);
-    LeaderTargets targets = LeaderTargets.create(certificates, tree);
+    LeaderTargets targets = context.getTargets();
     if (relay.sendThroughRelay(shared)) {
       sent.sentWindow = targets.lastWindow();
       sent.resendMs = context.getNowMs() + context.load.getRetryDelayMs();

@@ -1,9 +1,9 @@
 package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;

@@ -33,6 +33,7 @@ public final class EpochContext {
 
   private final Consumer<Message> deliverToSelf;
   private final BitSet ignoredNodes = new BitSet();
+  private LeaderTargets targets = new LeaderTargets(0, 0);
   private boolean isOpen = true;
   private boolean isAdvanceRequested;
 
@@ -83,6 +84,19 @@ public final class EpochContext {
       }
     }
     return false;
+  }
+
+  public LeaderTargets getTargets() {
+    return targets;
+  }
+
+  public void setTargets(LeaderTargets targets) {
+    this.targets = targets;
+  }
+
+  /** Returns whether this node leads the first window that can still get a block. */
+  public boolean isNextBlockOwn() {
+    return isLeader(targets.currentWindow());
   }
 
   public boolean isOpen() {

@@ -23,6 +23,9 @@ public final class Tuning {
   /** The leaders of this many windows after the current one send heartbeats and accept inputs. */
   public static final int UPCOMING_WINDOW_COUNT = 2;
 
+  /** Covers the blocks that a leader proposes while an input travels to it and a block back. */
+  public static final int HANDOFF_VIEW_COUNT = 4;
+
   /** The longest silence of the current leader. Upcoming leaders send one per view timeout. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;
 

@@ -2,9 +2,9 @@ package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.LoadSignal;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -52,7 +52,7 @@ public final class SubmissionRouter {
   }
 
   public void onSubmission(int senderIndex, BlockBody items) {
-    LeaderTargets targets = LeaderTargets.create(certificates, tree);
+    LeaderTargets targets = context.getTargets();
     if (!context.leadsWithin(
         certificates.getCurrentWindow(), targets.lastWindow() - targets.currentWindow())) {
       leaderRoute.onProposals(senderIndex, items.proposals());
@@ -110,7 +110,7 @@ public final class SubmissionRouter {
   }
 
   LeaderTargets getTargets() {
-    return LeaderTargets.create(certificates, tree);
+    return context.getTargets();
   }
 
   LoadSignal getLoad() {
@@ -123,7 +123,7 @@ public final class SubmissionRouter {
 
   void submitToLeaders(long sentWindow, BlockBody items) {
     context.send(
-        LeaderTargets.create(certificates, tree).streamLeadersAfter(sentWindow, context.schedule),
+        context.getTargets().streamLeadersAfter(sentWindow, context.schedule),
         new Message.Submission(context.getEpochNumber(), items));
   }
 

@@ -7,7 +7,6 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.InputTrial;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.CatchUpRules;
-import coop.cirrane.consensus.pacing.LeaderTargets;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -65,7 +64,7 @@ public final class Escalator {
   public void tick() {
     if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
       // The leader must have what a relay withheld well before this node blames it.
-      ballotCaster.resendBallots(LeaderTargets.create(certificates, tree));
+      ballotCaster.resendBallots(context.getTargets());
       escalateOverdueInputs();
       nullifyIfInputsAreOmitted();
       if (isInputDelayed) {

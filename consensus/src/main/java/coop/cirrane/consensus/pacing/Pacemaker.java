@@ -1,7 +1,9 @@
 package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
@@ -72,6 +74,14 @@ public final class Pacemaker {
   /** Returns how long this node has been waiting in the current view. */
   public long getWaitMs() {
     return context.getNowMs() - waitStartMs;
+  }
+
+  public LeaderTargets computeTargets(BlockTree tree) {
+    long window = certificates.getCurrentWindow();
+    long handoffView = Views.getLastView(window) - Tuning.HANDOFF_VIEW_COUNT + 1;
+    boolean isNearEnd =
+        certificates.getCurrentView() >= handoffView || tree.hasBlockAt(handoffView);
+    return new LeaderTargets(window, isNearEnd ? window + 1 : window);
   }
 
   public boolean hasTimedOut() {
