@@ -13,8 +13,10 @@ tests:
       - {series: 'cirrane_policy_oldest_awaiting_seconds', values: 0x3 4000x9}
       - {series: 'disk_free_bytes{job="cirrane"}', values: 50x3 5x9}
       - {series: 'disk_total_bytes{job="cirrane"}', values: 100x13}
-      - {series: 'cirrane_peer_connected_weight', values: 75x3 25x9}
-      - {series: 'cirrane_node_weight', values: 25x13}
+      - {series: 'cirrane_voting_weight', values: 100x3 59x9}
+      - {series: 'cirrane_ballot_weight', values: 100x3 59x9}
+      - {series: 'cirrane_highest_required_weight', values: 80x13}
+      - {series: 'cirrane_total_weight', values: 100x13}
       - {series: 'cirrane_commit_quorum_weight', values: 67x13}
       - {series: 'cirrane_pending_proposals', values: 0x3 4x9}
       - {series: 'cirrane_committed_blocks_total', values: 9x13}
@@ -33,4 +35,5 @@ tests:
           - {labels: '{alertname="CirraneBallotsUnanswered"}', value: 1}
           - {labels: '{alertname="CirraneDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="CirraneQuorumNotConnected"}', value: 1}
+          - {labels: '{alertname="CirraneThresholdUnreachable"}', value: 1}
           - {labels: '{alertname="CirraneCommitsStalled"}', value: 1}

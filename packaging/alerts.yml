@@ -15,17 +15,23 @@ groups:
         annotations:
           summary: The node is still recovering, or the snapshot does not hold its keys.
       - alert: CirraneQuorumNotConnected
-        expr: cirrane_peer_connected_weight + cirrane_node_weight < cirrane_commit_quorum_weight
+        expr: cirrane_voting_weight < cirrane_commit_quorum_weight
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The node is connected to less weight than a commit needs. Run cirrane status.
+          summary: The nodes that this one hears from and that vote have less weight than a commit needs. Run cirrane status.
       - alert: CirraneHighThresholdsAtRisk
-        expr: (cirrane_peer_connected_weight + cirrane_node_weight) / cirrane_total_weight < 0.85
+        expr: cirrane_ballot_weight < cirrane_highest_required_weight + (cirrane_total_weight - cirrane_highest_required_weight) / 4
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Few more failures would make the 80% threshold unreachable.
+          summary: Three quarters of the weight that the highest threshold can spare is missing. Run cirrane status.
+      - alert: CirraneThresholdUnreachable
+        expr: cirrane_ballot_weight < cirrane_highest_required_weight
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Too little weight casts ballots for some type to pass. Run cirrane status.
       - alert: CirraneCommitsStalled
         # An idle ledger produces no blocks, so only a stall with pending work counts.
         expr: min_over_time(cirrane_pending_proposals[1m]) > 0 and increase(cirrane_committed_blocks_total[1m]) == 0

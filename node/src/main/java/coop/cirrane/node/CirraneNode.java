@@ -26,6 +26,8 @@ import coop.cirrane.node.disk.BlockLog;
 import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.explorer.ExplorerRoutes;
+import coop.cirrane.node.health.PeerHealth;
+import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.DecidedProposals;
 import coop.cirrane.node.policy.PolicyEngine;
@@ -84,6 +86,7 @@ public final class CirraneNode implements AutoCloseable {
   private final LedgerStorage storage;
   private final StorageMaintenance maintenance;
   private final PeerTransport transport;
+  private final PeerHealth peerHealth;
   private final PolicyEngine policy;
 
   private final NodeIdentity identity;
@@ -166,6 +169,14 @@ public final class CirraneNode implements AutoCloseable {
         .description("0 while the separate signer is unreachable, else 1")
         .register(meterRegistry);
     transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    peerHealth =
+        new PeerHealth(
+            config.nodeId(),
+            getLedger().getFinalizedState().epoch(),
+            (peerIds, report) -> transport.send(peerIds, PeerHealth.CHANNEL, report));
+    peerHealth.registerMetrics(meterRegistry);
+    listeners.add(peerHealth);
+    transport.registerChannel(PeerHealth.CHANNEL, peerHealth::onFrame);
     transport.setDisconnectListener(this::onPeerDisconnected);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
@@ -248,7 +259,8 @@ public final class CirraneNode implements AutoCloseable {
         transport::getPeerReleases,
         maintenance::fetchReceipt,
         () -> policy.getStatus().toHealth(),
-        signer::isConnected);
+        signer::isConnected,
+        peerHealth);
   }
 
   private PolicyEngine openPolicy(InstantSource clock, DecidedProposals decidedProposals)
@@ -271,11 +283,20 @@ public final class CirraneNode implements AutoCloseable {
         getLedger().getFinalizedState().height(),
         Release.CURRENT.softwareVersion());
     replica.start(journalRecords, storedBlocks);
+    reportHealth();
     metrics.startSampling(replicaThread, replica, getLedger());
     new QuotaMetrics(meterRegistry, config.nodeId()).startSampling(replicaThread, getLedger());
   }
 
+  private void reportHealth() {
+    peerHealth.sendReports(
+        VoterFault.detect(
+            replica.getStatus(), signer.isConnected(), policy.getStatus().toHealth()));
+    replicaThread.schedule(PeerHealth.ROUND_INTERVAL_MS, this::reportHealth);
+  }
+
   private void onPeerDisconnected(String peerId) {
+    peerHealth.onPeerDisconnected(peerId);
     if (isReplicaStarted) {
       replica.onPeerDisconnected(peerId);
     }

@@ -29,6 +29,14 @@ public final class FairQueue<K, T> {
     return itemsByFlow.computeIfAbsent(flow, _ -> createItems.get()).add(item);
   }
 
+  /** Removes {@code item} if it is waiting. */
+  public void remove(K flow, T item) {
+    SequencedCollection<T> waiting = itemsByFlow.get(flow);
+    if (waiting != null && waiting.remove(item) && waiting.isEmpty()) {
+      itemsByFlow.remove(flow);
+    }
+  }
+
   public boolean isEmpty() {
     return itemsByFlow.isEmpty();
   }

@@ -6,7 +6,7 @@ import java.util.List;
  * What one node can reach. It is a diagnostic without a read barrier or a proof.
  *
  * @param thresholds the commit quorum, and then each proposal type
- * @param missingNodes the nodes that did not answer, heaviest first
+ * @param missingNodes the nodes that did not answer or do not vote, heaviest first
  * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
  */
 public record ClusterStatus(
@@ -26,9 +26,12 @@ public record ClusterStatus(
     VersionStatus versions,
     BallotHealth ballots) {
 
-  /** {@code missingWeight} is 0 if the reachable nodes hold the required weight. */
+  /** {@code missingWeight} is 0 if the reachable nodes that vote hold the required weight. */
   public record Threshold(String name, long requiredWeight, long missingWeight) {}
 
-  /** A node that is stopped, paused, recovering or cut off from the answering node. */
+  /**
+   * A node that is stopped, paused, recovering, cut off from the answering node, or has a broken
+   * signer, clock, policy or webhook.
+   */
   public record MissingNode(String nodeId, String memberId, String region, int weight) {}
 }

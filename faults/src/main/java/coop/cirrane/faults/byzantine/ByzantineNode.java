@@ -34,6 +34,7 @@ import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
 import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.signer.LocalSigner;
 import coop.cirrane.node.storage.LedgerStorage;
@@ -126,6 +127,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
         () -> {
           replica.start(signer.getRecords(), storedBlocks);
           behavior.onStart(this);
+          transport.registerChannel(PeerHealth.CHANNEL, (_, _) -> {});
           transport.registerChannel(
               NodeHost.CONSENSUS_CHANNEL,
               (peerId, payload) ->

@@ -21,7 +21,8 @@ public record ApiRequest(
     HttpHeaders headers,
     Map<String, String> pathParameters,
     Map<String, List<String>> queryParameters,
-    byte[] body) {
+    byte[] body,
+    Cancellation cancellation) {
 
   /** Returns a path parameter or a query parameter. */
   public Optional<String> findText(String name) {

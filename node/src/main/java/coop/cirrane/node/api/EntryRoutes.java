@@ -20,7 +20,6 @@ import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +110,7 @@ final class EntryRoutes {
     }
     Supplier<EntryPage> search =
         () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
-    monitor.awaitEntry(fromIndex, request.getWaitMs());
+    awaitEntry(request, fromIndex, request.getWaitMs());
     // The last page is read again after the barrier, so that a waiting request holds no entries.
     Optional<ApiResponse> innerPage =
         beforeIndex > archive.getLedgerSize()
@@ -215,24 +214,28 @@ final class EntryRoutes {
       preamble = "id: " + (fromIndex - 1) + "\n\n";
     }
     AtomicLong nextIndex = new AtomicLong(fromIndex);
-    return new ApiResponse.EventStream(
-        preamble, () -> awaitEvents(request.clientAddress(), nextIndex, filter));
+    return new ApiResponse.EventStream(preamble, () -> awaitEvents(request, nextIndex, filter));
   }
 
   /** A quiet stream says nothing about the end of the ledger, so it needs no read barrier. */
-  private String awaitEvents(InetAddress clientAddress, AtomicLong nextIndex, EntryFilter filter)
+  private String awaitEvents(ApiRequest request, AtomicLong nextIndex, EntryFilter filter)
       throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     for (long waitMs = HEARTBEAT_INTERVAL_MS;
         waitMs > 0;
         waitMs = HEARTBEAT_INTERVAL_MS - stopwatch.elapsed().toMillis()) {
-      monitor.awaitEntry(nextIndex.get(), waitMs);
-      String text = gateway.getQueries().run(clientAddress, () -> readEvents(nextIndex, filter));
+      awaitEntry(request, nextIndex.get(), waitMs);
+      String text = gateway.getQueries().run(request, () -> readEvents(nextIndex, filter));
       if (!text.isEmpty()) {
         return text;
       }
     }
     return ":\n\n";
+  }
+
+  private void awaitEntry(ApiRequest request, long ledgerIndex, long waitMs)
+      throws InterruptedException {
+    request.cancellation().await(() -> monitor.awaitEntry(ledgerIndex, waitMs));
   }
 
   private String readEvents(AtomicLong nextIndex, EntryFilter filter) {

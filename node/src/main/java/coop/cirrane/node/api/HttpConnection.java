@@ -56,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private final Services services;
   private final ConnectionGuard guard;
+  private final Cancellation cancellation = new Cancellation();
   private boolean isBusy;
   private boolean closesAfterResponse;
 
@@ -107,7 +108,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             message.headers(),
             match.pathParameters(),
             target.parameters(),
-            ByteBufUtil.getBytes(message.content()));
+            ByteBufUtil.getBytes(message.content()),
+            cancellation);
     int cost = 1 + request.body().length / BODY_BYTES_PER_REQUEST_UNIT;
     if (!services.requestLimiter().tryAcquire(clientAddress, cost)) {
       throw new ApiException(
@@ -121,7 +123,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
               try {
                 serve(context, match.route(), request);
               } catch (InterruptedException | RejectedExecutionException e) {
-                // The server is stopping, which closes the connection.
+                // The client has disconnected, or the server is stopping.
               } finally {
                 services.requestLimiter().release(clientAddress, cost);
               }
@@ -236,6 +238,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return headers
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set("x-content-type-options", "nosniff");
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    cancellation.cancel();
+    context.fireChannelInactive();
   }
 
   @Override

@@ -9,6 +9,7 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.health.PeerHealth;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.util.Map;
@@ -36,4 +37,5 @@ public record NodeAccess(
     Supplier<Map<String, Release>> peerReleases,
     BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers,
     Supplier<BallotHealth> ballotHealth,
-    BooleanSupplier isSignerConnected) {}
+    BooleanSupplier isSignerConnected,
+    PeerHealth peerHealth) {}

@@ -116,14 +116,15 @@ final class NodeMonitor implements ReplicaListener {
     return isReady;
   }
 
-  /** Blocks until the archive holds the entry at {@code ledgerIndex}, or {@code waitMs} passes. */
-  void awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
+  /** Returns whether the archive holds the entry at {@code ledgerIndex} within {@code waitMs}. */
+  boolean awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
     for (CountDownLatch head = nextHead; archive.getLedgerSize() <= ledgerIndex; head = nextHead) {
       if (!head.await(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-        return;
+        return false;
       }
     }
+    return true;
   }
 
   /** Returns whether a head is stored within {@code waitMs}. */

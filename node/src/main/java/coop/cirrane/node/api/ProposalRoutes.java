@@ -60,7 +60,7 @@ final class ProposalRoutes {
       throw new ApiException(result.error());
     }
     OptionalLong ledgerIndex =
-        waitMs == 0 ? OptionalLong.empty() : awaitDecision(proposal.id(), waitMs);
+        waitMs == 0 ? OptionalLong.empty() : awaitDecision(request, proposal.id());
     return ledgerIndex.isPresent()
         ? createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch)
         : ApiResponse.createJson(202, result);
@@ -117,7 +117,7 @@ final class ProposalRoutes {
     // A subscription reads the entry, which fails for a pruned or damaged block.
     OptionalLong ledgerIndex = node.archive().findDecisionIndex(proposalId);
     if (ledgerIndex.isEmpty()) {
-      ledgerIndex = awaitDecision(proposalId, request.getWaitMs());
+      ledgerIndex = awaitDecision(request, proposalId);
     }
     if (ledgerIndex.isEmpty()) {
       gateway.awaitBarrier();
@@ -157,13 +157,16 @@ final class ProposalRoutes {
                 + " on, and this node lacks the earlier entries");
   }
 
-  private OptionalLong awaitDecision(Digest proposalId, long waitMs) throws InterruptedException {
+  private OptionalLong awaitDecision(ApiRequest request, Digest proposalId)
+      throws InterruptedException {
+    long waitMs = request.getWaitMs();
     CountDownLatch decided = new CountDownLatch(1);
     Subscriptions.Subscriber subscriber = _ -> decided.countDown();
     subscriptions.add(proposalId, subscriber);
     try {
       boolean isDecided =
-          subscriptions.notifyIfDecided(proposalId) || decided.await(waitMs, TimeUnit.MILLISECONDS);
+          subscriptions.notifyIfDecided(proposalId)
+              || request.cancellation().await(() -> decided.await(waitMs, TimeUnit.MILLISECONDS));
       return isDecided ? node.archive().findDecisionIndex(proposalId) : OptionalLong.empty();
     } finally {
       subscriptions.remove(proposalId, subscriber);

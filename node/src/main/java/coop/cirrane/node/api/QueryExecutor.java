@@ -1,26 +1,32 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import java.net.InetAddress;
+import java.util.LinkedHashSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the work that loads ledger history, on two threads of the lowest priority. That bounds the
- * heap and the CPU that readers take, since a waiting query holds nothing. Addresses take turns.
+ * heap and the CPU that readers take, since a waiting query holds nothing. Addresses take turns,
+ * and a query leaves the queue when its client disconnects.
  */
 final class QueryExecutor implements AutoCloseable {
   static final int THREAD_COUNT = 2;
+
   private static final long MAX_QUEUE_DELAY_NS = 2_000_000_000L;
 
-  private record Query(Runnable task, long arrivalTimeNs) {}
+  private record Query(Runnable task, CountDownLatch done, long arrivalTimeNs) {}
 
-  private final BlockingFairQueue<InetAddress, Query> queue = new BlockingFairQueue<>(1);
+  private final FairQueue<InetAddress, Query> queue = new FairQueue<>(LinkedHashSet::new);
 
   @SuppressWarnings("ThreadPriorityCheck") // The launcher maps priorities to nice values.
   private final ExecutorService threads =
@@ -32,45 +38,81 @@ final class QueryExecutor implements AutoCloseable {
               .daemon()
               .factory());
 
-  private volatile boolean isClosed;
+  private int busyThreadCount;
+  private boolean isClosed;
 
-  /** Refuses the query while an earlier one of {@code clientAddress} has waited too long. */
-  <T> T runOrRefuse(InetAddress clientAddress, Supplier<T> query) throws InterruptedException {
-    if (queue
-        .findOldest(clientAddress)
-        .filter(oldest -> System.nanoTime() - oldest.arrivalTimeNs() > MAX_QUEUE_DELAY_NS)
-        .isPresent()) {
+  /** Refuses the query while an earlier one of the request's address has waited too long. */
+  <T> T runOrRefuse(ApiRequest request, Supplier<T> query) throws InterruptedException {
+    if (isDelayed(request.clientAddress())) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
-          "too many queries from " + clientAddress.getHostAddress() + " are waiting");
+          "too many queries from " + request.clientAddress().getHostAddress() + " are waiting");
     }
-    return run(clientAddress, query);
+    return run(request, query);
+  }
+
+  private synchronized boolean isDelayed(InetAddress clientAddress) {
+    return queue
+        .findOldest(clientAddress)
+        .filter(oldest -> System.nanoTime() - oldest.arrivalTimeNs() > MAX_QUEUE_DELAY_NS)
+        .isPresent();
   }
 
   /** Blocks until {@code query} has run. It must not wait for anything but the disk. */
-  <T> T run(InetAddress clientAddress, Supplier<T> query) throws InterruptedException {
+  <T> T run(ApiRequest request, Supplier<T> query) throws InterruptedException {
     FutureTask<T> task = new FutureTask<>(query::get);
-    queue.add(clientAddress, new Query(task, System.nanoTime()));
-    threads.submit(this::runNextQuery);
+    Query queued = new Query(task, new CountDownLatch(1), System.nanoTime());
     try {
+      request
+          .cancellation()
+          .await(
+              () -> {
+                addQuery(request.clientAddress(), queued);
+                queued.done().await();
+                return true;
+              });
       return task.get();
+    } catch (InterruptedException e) {
+      removeQuery(request.clientAddress(), queued);
+      throw e;
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
     }
   }
 
-  private boolean runNextQuery() throws InterruptedException {
-    Query query = queue.takeTurns(1).getFirst().getFirst();
-    if (!isClosed) {
-      query.task().run();
+  private synchronized void addQuery(InetAddress clientAddress, Query query) {
+    queue.add(clientAddress, query);
+    if (busyThreadCount < THREAD_COUNT) {
+      busyThreadCount++;
+      threads.execute(this::runQueries);
     }
-    return true;
+  }
+
+  private synchronized void removeQuery(InetAddress clientAddress, Query query) {
+    queue.remove(clientAddress, query);
+  }
+
+  private void runQueries() {
+    for (Query query = pollQuery(); query != null; query = pollQuery()) {
+      query.task().run();
+      query.done().countDown();
+    }
+  }
+
+  private synchronized @Nullable Query pollQuery() {
+    if (isClosed || queue.isEmpty()) {
+      busyThreadCount--;
+      return null;
+    }
+    return queue.removeTurn(1).getFirst();
   }
 
   /** Waits for the running queries. An interrupt would close the files that they read. */
   @Override
   public void close() {
-    isClosed = true;
+    synchronized (this) {
+      isClosed = true;
+    }
     threads.close();
   }
 }

@@ -3,6 +3,7 @@ package coop.cirrane.node.api;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.Digest;
@@ -131,6 +132,9 @@ final class ReceiptSender {
   }
 
   private WebSocketFrame encodeBundle(List<Long> ledgerIndexes, long epoch) {
+    if (!channel.isActive()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the client has disconnected");
+    }
     LedgerArchive archive = services.archive();
     return StreamSocket.toMessage(
         new StreamFrame.Receipts(

@@ -40,7 +40,7 @@ public final class ReplicaGateway {
    * readers. It must not wait for a barrier or for the replica.
    */
   public <T> T runQuery(ApiRequest request, Supplier<T> query) throws InterruptedException {
-    return queries.runOrRefuse(request.clientAddress(), query);
+    return queries.runOrRefuse(request, query);
   }
 
   /** Runs {@code task} on the replica thread. Its exception fails only the result. */

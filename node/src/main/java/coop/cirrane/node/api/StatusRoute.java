@@ -13,16 +13,29 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.node.health.VoterFault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /** Explains which decisions the reachable nodes can make. */
 final class StatusRoute {
   private static final String COMMIT_QUORUM = "commit quorum";
   private static final long STALL_TIME_MS = 2_000;
   private static final int MAX_NAMED_NODE_COUNT = 10;
+
+  /** A node that gives no ballots. */
+  private record Absence(NodeInfo node, boolean hasAnswered, VoterFault fault) {
+    boolean votesOnBlocks() {
+      return hasAnswered && fault.allowsBlockVotes();
+    }
+
+    ClusterStatus.MissingNode toMissingNode() {
+      return new ClusterStatus.MissingNode(
+          node.nodeId(), node.memberId(), node.region(), node.weight());
+    }
+  }
 
   private final NodeAccess node;
   private final ReplicaGateway gateway;
@@ -46,9 +59,13 @@ final class StatusRoute {
     ReplicaStatus status = monitor.fetchStatus().join();
     Epoch epoch = reachability.epoch();
     Snapshot snapshot = epoch.snapshot();
-    long reachableWeight = reachability.getWeight();
+    List<Absence> absences = listAbsences(reachability, status);
+    List<Absence> blockAbsences =
+        absences.stream().filter(absence -> !absence.votesOnBlocks()).toList();
     List<ClusterStatus.Threshold> thresholds = new ArrayList<>();
-    thresholds.add(createThreshold(COMMIT_QUORUM, epoch.getCommitQuorum(), reachableWeight));
+    ClusterStatus.Threshold quorum =
+        createThreshold(COMMIT_QUORUM, epoch.getCommitQuorum(), snapshot, blockAbsences);
+    thresholds.add(quorum);
     epoch.types().stream()
         .sorted(Comparator.comparingInt(ProposalType::thresholdPercent))
         .forEach(
@@ -57,24 +74,21 @@ final class StatusRoute {
                     createThreshold(
                         type.name(),
                         Math.max(epoch.getRequiredWeight(type), epoch.getCommitQuorum()),
-                        reachableWeight)));
-    List<ClusterStatus.MissingNode> missingNodes =
-        IntStream.range(0, snapshot.nodeCount())
-            .filter(index -> !reachability.nodes().contains(index))
-            .mapToObj(snapshot::getNode)
-            .sorted(Comparator.comparingInt(NodeInfo::weight).reversed())
-            .map(
-                info ->
-                    new ClusterStatus.MissingNode(
-                        info.nodeId(), info.memberId(), info.region(), info.weight()))
-            .toList();
+                        snapshot,
+                        absences)));
+    String progress =
+        quorum.missingWeight() > 0
+            ? "Nothing can commit among the nodes that this node reaches. "
+                + describeRemedy(quorum.missingWeight(), blockAbsences)
+            : explainProgress(status, thresholds, absences);
     VersionStatus versions = charter.collectVersions();
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     BallotHealth ballots = node.ballotHealth().get();
     return new ClusterStatus(
         explainOwnFaults(status)
             + ballots.explain()
-            + explainProgress(status, thresholds, missingNodes)
+            + progress
+            + describePeerFaults(absences)
             + CharterStatusRoutes.explainLimits(versions, exhaustedQuotas),
         node.nodeId(),
         Json.toName(status.phase()),
@@ -83,19 +97,62 @@ final class StatusRoute {
         status.finalizedHeight(),
         status.pendingProposalCount(),
         gateway.readState(LedgerState::getOpenProposalCount),
-        reachableWeight,
+        reachability.getWeight(),
         snapshot.totalWeight(),
         thresholds,
-        missingNodes,
+        absences.stream().map(Absence::toMissingNode).toList(),
         exhaustedQuotas,
         versions,
         ballots);
   }
 
+  /** Returns the nodes that give no ballots, heaviest first. */
+  private List<Absence> listAbsences(Reachability reachability, ReplicaStatus status) {
+    VoterFault ownFault =
+        VoterFault.detect(
+            status, node.isSignerConnected().getAsBoolean(), node.ballotHealth().get());
+    Snapshot snapshot = reachability.epoch().snapshot();
+    List<Absence> absences = new ArrayList<>();
+    for (int index = 0; index < snapshot.nodeCount(); index++) {
+      NodeInfo info = snapshot.getNode(index);
+      boolean hasAnswered = reachability.nodes().contains(index);
+      VoterFault fault =
+          info.nodeId().equals(node.nodeId())
+              ? ownFault
+              : node.peerHealth().findFault(info.nodeId()).orElse(VoterFault.NONE);
+      // Only a ready node answers, and its answer is newer than its report.
+      if (!hasAnswered || (fault != VoterFault.NONE && fault != VoterFault.NOT_READY)) {
+        absences.add(new Absence(info, hasAnswered, fault));
+      }
+    }
+    absences.sort(Comparator.comparingInt(absence -> -absence.node().weight()));
+    return absences;
+  }
+
   private static ClusterStatus.Threshold createThreshold(
-      String name, long requiredWeight, long reachableWeight) {
+      String name, long requiredWeight, Snapshot snapshot, List<Absence> absences) {
+    long presentWeight =
+        snapshot.totalWeight()
+            - absences.stream().mapToLong(absence -> absence.node().weight()).sum();
     return new ClusterStatus.Threshold(
-        name, requiredWeight, Math.max(0, requiredWeight - reachableWeight));
+        name, requiredWeight, Math.max(0, requiredWeight - presentWeight));
+  }
+
+  private String describePeerFaults(List<Absence> absences) {
+    return absences.stream()
+        .filter(
+            absence ->
+                absence.fault() != VoterFault.NONE
+                    && !absence.node().nodeId().equals(node.nodeId()))
+        .limit(MAX_NAMED_NODE_COUNT)
+        .map(
+            absence ->
+                " Node %s %s, because %s."
+                    .formatted(
+                        absence.node().nodeId(),
+                        absence.fault().allowsBlockVotes() ? "withholds ballots" : "does not vote",
+                        absence.fault().getDescription()))
+        .collect(Collectors.joining());
   }
 
   private String explainOwnFaults(ReplicaStatus status) {
@@ -110,14 +167,8 @@ final class StatusRoute {
   }
 
   private String explainProgress(
-      ReplicaStatus status,
-      List<ClusterStatus.Threshold> thresholds,
-      List<ClusterStatus.MissingNode> missingNodes)
+      ReplicaStatus status, List<ClusterStatus.Threshold> thresholds, List<Absence> absences)
       throws InterruptedException {
-    if (thresholds.getFirst().missingWeight() > 0) {
-      return "Nothing can commit among the nodes that this node reaches. "
-          + describeRemedy(thresholds.getFirst().missingWeight(), missingNodes);
-    }
     if (isStalled(status)) {
       return "Proposals wait here and no block commits, although enough weight answers. Some of those nodes do not vote;"
           + " /v1/ready or /v1/status of each names the cause, such as its clock, its signer or its disk.";
@@ -130,7 +181,7 @@ final class StatusRoute {
     return "The reachable nodes form a commit quorum, but these types cannot pass: "
         + String.join(", ", Lists.transform(blocked, ClusterStatus.Threshold::name))
         + ". "
-        + describeRemedy(blocked.getLast().missingWeight(), missingNodes);
+        + describeRemedy(blocked.getLast().missingWeight(), absences);
   }
 
   /** An idle ledger has no recent commit either, so a new proposal gets time for its block. */
@@ -142,20 +193,37 @@ final class StatusRoute {
         && monitor.getProgress().commitTimeMs() == commitTimeMs;
   }
 
-  private static String describeRemedy(
-      long missingWeight, List<ClusterStatus.MissingNode> missingNodes) {
+  private String describeRemedy(long missingWeight, List<Absence> absences) {
+    // This node comes first, because the sentences before have named its fault.
+    long ownWeight =
+        absences.stream()
+            .map(Absence::node)
+            .filter(info -> info.nodeId().equals(node.nodeId()))
+            .mapToLong(NodeInfo::weight)
+            .sum();
     List<String> nodeIds = new ArrayList<>();
-    for (long weight = 0; weight < missingWeight; ) {
-      ClusterStatus.MissingNode missing = missingNodes.get(nodeIds.size());
-      nodeIds.add(missing.nodeId());
-      weight += missing.weight();
+    long weight = ownWeight;
+    for (Absence absence : absences) {
+      if (weight < missingWeight && !absence.node().nodeId().equals(node.nodeId())) {
+        nodeIds.add(absence.node().nodeId());
+        weight += absence.node().weight();
+      }
+    }
+    List<String> remedies = new ArrayList<>();
+    if (ownWeight > 0) {
+      remedies.add("the votes of this node");
+    }
+    if (!nodeIds.isEmpty()) {
+      remedies.add(
+          "the return of "
+              + (nodeIds.size() <= MAX_NAMED_NODE_COUNT
+                  ? String.join(", ", nodeIds)
+                  : "the " + nodeIds.size() + " heaviest missing nodes"));
     }
     return "A further weight of "
         + missingWeight
-        + " is needed, which the return of "
-        + (nodeIds.size() <= MAX_NAMED_NODE_COUNT
-            ? String.join(", ", nodeIds)
-            : "the " + nodeIds.size() + " heaviest missing nodes")
+        + " is needed, which "
+        + String.join(" and ", remedies)
         + " would supply.";
   }
 }

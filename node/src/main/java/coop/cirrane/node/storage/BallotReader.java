@@ -48,6 +48,7 @@ final class BallotReader {
         fromHeight,
         lastHeight + 1,
         height -> {
+          store.countBallotBlockRead();
           collector.addBlock(height, getBallots(height));
           return collector.getByteCount() <= maxByteCount;
         });

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -52,6 +53,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private volatile Manifest manifest;
   private volatile long oldestReferencedHeight;
   private volatile boolean hasUnsyncedBackfill;
+  private final LongAdder ballotBlockReadCount = new LongAdder();
   private final Runnable requestRebuild;
 
   /** {@code requestRebuild} makes the next start rebuild the index. */
@@ -355,6 +357,15 @@ public final class DiskLedgerStore implements LedgerStore {
   /** Returns a lower bound on the heights that the state and a backfill need. */
   long getOldestReferencedHeight() {
     return oldestReferencedHeight;
+  }
+
+  void countBallotBlockRead() {
+    ballotBlockReadCount.increment();
+  }
+
+  /** Returns how many times a receipt or a tally has searched a block for ballots. */
+  public long getBallotBlockReadCount() {
+    return ballotBlockReadCount.sum();
   }
 
   Manifest getManifest() {

@@ -35,6 +35,18 @@ class BallotHealthTest {
           "the node is not ready", () -> cluster.get(0, "/v1/ready").statusCode() == 503);
       assertTrue(cluster.get(0, "/v1/ready").body().contains("its policy file is invalid"));
       assertEquals(200, cluster.get(0, "/v1/health").statusCode());
+      TestSupport.waitUntil(
+          "another node names the cause",
+          () ->
+              cluster
+                  .get(1, "/v1/status")
+                  .body()
+                  .contains("Node node-0 withholds ballots, because its policy file is invalid"));
+      String peerStatus = cluster.get(1, "/v1/status").body();
+      assertFalse(peerStatus.contains("can pass every type"), peerStatus);
+      TestSupport.waitUntil(
+          "another node's metric lacks the weight",
+          () -> cluster.get(1, "/metrics").body().contains("cirrane_ballot_weight 70"));
 
       assertEquals(
           202, cluster.post(0, "/v1/proposals", cluster.createProposal("open", "1")).statusCode());

@@ -60,7 +60,8 @@ class OpenProposalSearchTest {
                 EmptyHttpHeaders.INSTANCE,
                 Map.of(),
                 new QueryStringDecoder("/?" + query).parameters(),
-                new byte[0]));
+                new byte[0],
+                new Cancellation()));
     return search.readPage(search.listBatches(chain.getState()));
   }
 

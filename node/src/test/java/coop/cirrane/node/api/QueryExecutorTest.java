@@ -3,8 +3,10 @@ package coop.cirrane.node.api;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.net.InetAddress;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,6 +16,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class QueryExecutorTest {
+  private static ApiRequest createRequest() {
+    return new ApiRequest(
+        InetAddress.getLoopbackAddress(),
+        EmptyHttpHeaders.INSTANCE,
+        Map.of(),
+        Map.of(),
+        new byte[0],
+        new Cancellation());
+  }
+
   @Test
   void runsNoMoreQueriesAtOnceThanItHasThreads() throws Exception {
     AtomicInteger runningCount = new AtomicInteger();
@@ -22,7 +34,7 @@ class QueryExecutorTest {
       Callable<Integer> reader =
           () ->
               queries.run(
-                  InetAddress.getLoopbackAddress(),
+                  createRequest(),
                   () -> {
                     int count = runningCount.incrementAndGet();
                     LockSupport.parkNanos(1_000);
@@ -40,7 +52,7 @@ class QueryExecutorTest {
     try (QueryExecutor queries = new QueryExecutor()) {
       assertThrows(
           NumberFormatException.class,
-          () -> queries.run(InetAddress.getLoopbackAddress(), () -> Integer.valueOf("x")));
+          () -> queries.run(createRequest(), () -> Integer.valueOf("x")));
     }
   }
 }

@@ -73,7 +73,8 @@ class RefusalTest {
             real.peerReleases(),
             real.fetchReceiptFromPeers(),
             real.ballotHealth(),
-            real.isSignerConnected());
+            real.isSignerConnected(),
+            real.peerHealth());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =
         new ProposalIntake(

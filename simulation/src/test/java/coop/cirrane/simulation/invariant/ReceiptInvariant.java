@@ -4,8 +4,10 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -19,7 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Every decision has a receipt that verifies. */
+/** Every decision has a receipt that verifies, and that no faulty node can make costly to build. */
 public final class ReceiptInvariant {
   private ReceiptInvariant() {}
 
@@ -39,7 +41,7 @@ public final class ReceiptInvariant {
         storage
             .getArchive()
             .findLatestHead()
-            .ifPresent(head -> checkReceipts(cluster, storage.getArchive(), head));
+            .ifPresent(head -> checkReceipts(cluster, storage, head));
       } finally {
         LedgerStorage.deleteDirectory(directory);
       }
@@ -64,12 +66,26 @@ public final class ReceiptInvariant {
     }
   }
 
-  private static void checkReceipts(SimulatedCluster cluster, LedgerArchive archive, Head head) {
+  private static void checkReceipts(SimulatedCluster cluster, LedgerStorage storage, Head head) {
+    LedgerArchive archive = storage.getArchive();
     ReceiptVerifier verifier = new ReceiptVerifier(cluster.getScheme(), cluster.getGenesis());
     for (long index = 0; index < head.header().ledgerSize(); index++) {
       if (archive.readEntries(index, 1).getFirst().content() instanceof Entry.Decision decision) {
         try {
-          Entry entry = verifier.verify(archive.createReceipt(index, head, 0)).entry();
+          long initialReadCount = storage.getStore().getBallotBlockReadCount();
+          Receipt receipt = archive.createReceipt(index, head, 0);
+          long readCount = storage.getStore().getBallotBlockReadCount() - initialReadCount;
+          VerifiedReceipt verified = verifier.verify(receipt);
+          // However many records a batch has, a node adds at most one block and one proof.
+          Violation.check(
+              readCount <= receipt.ballots().size()
+                  && receipt.ballots().size() <= verified.snapshot().nodeCount(),
+              Kind.RECEIPT_COST,
+              "the receipt of entry %d searched %d blocks for %d proofs",
+              index,
+              readCount,
+              receipt.ballots().size());
+          Entry entry = verified.entry();
           Violation.check(
               cluster
                   .getInvariants()

@@ -20,6 +20,7 @@ public final class Violation extends AssertionError {
     MEMORY,
     WORK,
     BALLOT_RATE,
+    RECEIPT_COST,
     INVALID_RECEIPT,
     LATE_PASS,
     PROPOSAL_DELAY,
