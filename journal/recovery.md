@@ -18,7 +18,7 @@ and the ledger accused it. The same kind of fault stood in four more places, and
 | Always 4 s | Safe, but each start of a whole network takes 4 s longer. |
 | No wait once all nodes have answered and no quorum reports ready | Every honest answer is in. But faulty nodes that hold the only copy of a lost vote can report recovery and go on voting, where a rejoin would have been safe. `resume.pml` shows it. |
 | **No wait once all nodes have answered and a commit quorum was recovering** | More than a third of that quorum is honest, so the stall is real. A whole simulated network still restarts in under 1 s. |
-| Keep checking answers after resuming, and stop if one exposes the journal | Not built. A late answer holds the node's new votes, which hide the lost one, and the conflict is signed by then. |
+| Keep checking answers after resuming, and stop if one exposes the journal | First rejected, on the guess that the conflict is signed by then. That was wrong; see [restart-permission.md](restart-permission.md). |
 
 The cost: when some nodes are down and the others restart, the ledger continues 3.5 s later than before.
 
@@ -49,6 +49,7 @@ The tolerance is the operator's choice, not the maximum: at the maximum, one wit
 No protocol can tell a new ledger from one whose disks were all lost, and restarting the second from its genesis contradicts the
 receipts that clients hold. So the operator must say it. A plain flag would stay in a manifest for years. `--first-start-until`
 expires, and until then the missing journal is treated as one rolled back to its first state, with all the checks of a resume.
+That option could still fork the ledger, and a [one-time command](restart-permission.md#the-first-start) has replaced it.
 
 ## The checkpoint of another branch
 

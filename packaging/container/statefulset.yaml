@@ -22,7 +22,7 @@ spec:
       containers:
         - name: node
           image: cirrane
-          # For a new ledger, append --first-start-until and the time by which the nodes will have started.
+          # For a new ledger, run 'cirrane recover --new-ledger' once against the started pod.
           args: [node, --config, /etc/cirrane/node.json, --data-dir, /var/lib/cirrane/data]
           ports:
             - { name: peer, containerPort: 7400 }

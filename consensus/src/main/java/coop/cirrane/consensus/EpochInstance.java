@@ -199,7 +199,7 @@ final class EpochInstance {
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
     claimExchange.restoreClaims();
-    recovery.onEpochStarted(context, certificates, tree, submissions);
+    recovery.onEpochStarted(context, certificates, tree, submissions, voter::disable);
     if (recovery.isComplete()) {
       enableSigning(0);
     }

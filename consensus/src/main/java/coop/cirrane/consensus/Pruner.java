@@ -2,6 +2,7 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -21,11 +22,13 @@ final class Pruner {
 
   private final ReplicaContext replica;
   private final OwnBallots ownBallots;
+  private final Recovery recovery;
   private EpochView blockFloor = EpochView.FIRST;
   private EpochView journalFloor = EpochView.FIRST;
   private boolean isSyncing;
 
-  Pruner(ReplicaContext replica, OwnBallots ownBallots) {
+  Pruner(ReplicaContext replica, OwnBallots ownBallots, Recovery recovery) {
+    this.recovery = recovery;
     this.replica = replica;
     this.ownBallots = ownBallots;
   }
@@ -58,7 +61,10 @@ final class Pruner {
               isSyncing = false;
               blockFloor = floor;
               replica.host().pruneBlocks(floor);
-              request.ifPresent(raise -> replica.host().sign(raise, _ -> {}));
+              // A new floor would make a journal usable that has turned out stale meanwhile.
+              if (recovery.isComplete()) {
+                request.ifPresent(raise -> replica.host().sign(raise, _ -> {}));
+              }
             });
   }
 

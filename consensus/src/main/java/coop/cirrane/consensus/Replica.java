@@ -128,9 +128,12 @@ public final class Replica {
     return getLoop().computeInStep(() -> getLoop().getShared().recovery.force(toleratedPercent));
   }
 
-  /** Lets a node without a journal take part in a ledger's first block, until a wall time. */
-  public void allowFirstStart(long untilMs) {
-    getLoop().runStep(() -> getLoop().getShared().recovery.allowFirstStart(untilMs));
+  /**
+   * Takes the operator's statement that the ledger is new, which lets a node without a journal sign
+   * the first block. Returns the reason for a refusal.
+   */
+  public Optional<String> allowFirstStart() {
+    return getLoop().computeInStep(getLoop().getShared().recovery::allowFirstStart);
   }
 
   /**

@@ -43,11 +43,16 @@ final class StepLoop {
   StepLoop(
       ReplicaContext given, List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
     this.storedBlocks = new ArrayList<>(storedBlocks);
-    replica = given.withHost(new SteppingHost(given.host(), this::runStep));
+    replica =
+        given.withHost(
+            new SteppingHost(
+                given.host(),
+                this::runStep,
+                request -> getShared().recovery.onSigningRequest(request)));
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
     router = new MessageRouter(shared, committer);
-    pruner = new Pruner(replica, shared.ownBallots);
+    pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
     claimServices =
         new ClaimExchange.Services(
             shared.retentionClock,

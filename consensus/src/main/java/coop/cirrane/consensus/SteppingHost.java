@@ -13,7 +13,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs each callback of a {@link Host} as one step of the {@link StepLoop}. */
-record SteppingHost(Host host, Consumer<Runnable> runStep) implements Host {
+record SteppingHost(
+    Host host, Consumer<Runnable> runStep, Consumer<SigningRequest> onSigningRequest)
+    implements Host {
   @Override
   public long getMonotonicTimeMs() {
     return host.getMonotonicTimeMs();
@@ -46,6 +48,7 @@ record SteppingHost(Host host, Consumer<Runnable> runStep) implements Host {
 
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    onSigningRequest.accept(request);
     host.sign(request, result -> runStep.accept(() -> onResult.accept(result)));
   }
 

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
@@ -10,7 +9,9 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -202,35 +203,26 @@ class LostJournalsTest extends ClusterTest {
     assertTrue(forceRecovery(cluster.getNode(0), 31).orElseThrow().contains("0..30"));
   }
 
-  private void startOnEmptyDisks(List<SimulatedNode> nodes, Duration firstStartPeriod) {
-    long untilMs = cluster.getWallTimeMs() + firstStartPeriod.toMillis();
-    nodes.forEach(SimulatedNode::wipeDisk);
-    for (SimulatedNode node : nodes) {
-      node.start();
-      node.execute(replica -> replica.allowFirstStart(untilMs));
-    }
-  }
-
   @Test
-  void aNewLedgerStartsOnEmptyDisksOnlyDuringItsFirstStartPeriod() {
-    start(new ClusterOptions(1, WEIGHTS));
-    startOnEmptyDisks(cluster.getNodes(), Duration.ofMillis(-1));
-    advanceSeconds(30);
-    assertTrue(getRecoveryStatus(cluster.getNode(0)).description().contains("--first-start-until"));
+  void anOverstatedWindowThatTheWitnessesDoNotNeedCostsNoTime() {
+    Behavior liar =
+        new Behavior() {
+          @Override
+          public void send(NodeProcess process, List<String> peerIds, Message message) {
+            process.transmit(
+                peerIds,
+                message instanceof Message.RecoveryReply reply
+                    ? new Message.RecoveryReply(
+                        reply.epoch(), reply.nonce(), true, 60, List.of(), List.of(), List.of())
+                    : message);
+          }
+        };
+    start(new ClusterOptions(1, List.of(18, 18, 20, 20, 20, 4)).setBehavior(5, liar));
+    assertProposalPasses();
+    wipeLostNodes();
+    getLostNodes().forEach(node -> assertEquals(Optional.empty(), forceRecovery(node, 26)));
 
-    startOnEmptyDisks(cluster.getNodes(), Duration.ofHours(1));
     cluster.runUntilReady(TIMEOUT);
     assertProposalPasses();
-  }
-
-  @Test
-  void aFirstStartDoesNotReplaceJournalsOnALedgerThatHasBlocks() {
-    start(new ClusterOptions(1, WEIGHTS));
-    cluster.getNode(0).pause(); // No certificate holds its signature.
-    assertProposalPasses();
-    startOnEmptyDisks(getLostNodes(), Duration.ofHours(1));
-    advanceSeconds(30);
-    assertFalse(getRecoveryStatus(cluster.getNode(0)).hasJournal());
-    assertFalse(getRecoveryStatus(cluster.getNode(1)).hasJournal());
   }
 }

@@ -20,6 +20,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +49,11 @@ class ResumeTest extends ClusterTest {
 
   /** The faulty leader wins a notarize vote, which reaches only {@code holderIndex} and is lost. */
   private void rollBackAfterVote(int holderIndex) {
-    start(new ClusterOptions(1, WEIGHTS).setBehavior(1, liar));
+    rollBackAfterVote(WEIGHTS, holderIndex);
+  }
+
+  private void rollBackAfterVote(List<Integer> weights, int holderIndex) {
+    start(new ClusterOptions(1, weights).setBehavior(1, liar));
     assertProposalPasses();
     advanceSeconds(2);
     rotateLeaderUntil(leader -> leader.getIndex() == 1);
@@ -120,6 +125,33 @@ class ResumeTest extends ClusterTest {
     advanceSeconds(8);
     assertFalse(victim.isReady());
     assertVictimRejoins();
+  }
+
+  @ParameterizedTest(name = "the holder answers after {0} ms")
+  @ValueSource(ints = {5_200, 20_000})
+  void aLostVoteThatArrivesAfterTheResumeStopsTheNode(int delayMs) {
+    // The node is too light to be a monitor, whose nullify votes would end the window.
+    rollBackAfterVote(
+        Stream.concat(Stream.of(2, 27, 11, 10, 8, 6, 6), Stream.generate(() -> 3).limit(10))
+            .toList(),
+        HOLDER_INDEX);
+    long answerTimeMs = cluster.getWallTimeMs() + delayMs;
+    delayHolderUntil(answerTimeMs);
+    victim.start();
+    cluster.runUntil("the node resumes", Duration.ofMillis(5_100), victim::isReady);
+    cluster.runUntil("the node stops", Duration.ofMillis(delayMs + 1_000), () -> !victim.isReady());
+
+    assertTrue(cluster.getWallTimeMs() >= answerTimeMs);
+    assertTrue(victim.getProcess().getReplica().findRecoveryStatus().isPresent());
+    cluster.getNode(1).getProcess().transmit(List.of(victim.getId()), rivalBlock);
+    advanceSeconds(1);
+    cluster.getNetwork().heal();
+    cluster.runUntilReady(TIMEOUT);
+    assertProposalPasses();
+    advanceSeconds(10);
+    assertTrue(
+        cluster.getInvariants().getOffenses().stream()
+            .noneMatch(offense -> offense.nodeId().equals(victim.getId())));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package coop.cirrane.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
@@ -14,10 +16,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The operator's side of a forced recovery. docs/recovery.md is the runbook. */
+/**
+ * The operator's side of a first start and of a forced recovery. docs/recovery.md is the runbook.
+ */
 @Command(
     name = "recover",
-    description = "Show what a recovering node waits for, or force it to vote without its journal.",
+    description = "Show what a recovering node waits for, or let it vote without a journal.",
     footer =
         "%nForce a node only if a third of the weight has lost its journals. See docs/recovery.md.")
 public final class RecoverCommand implements Callable<Integer> {
@@ -30,6 +34,13 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @ArgGroup(exclusive = false)
   private @Nullable Consent consent;
+
+  @Option(
+      names = "--new-ledger",
+      description =
+          "Start a new ledger on empty volumes. Run it once, by hand: on a ledger that has"
+              + " started, it can make the node sign a second chain.")
+  private boolean isNewLedger;
 
   private static final class Consent {
     @Option(names = "--force", required = true, description = "Vote without a journal.")
@@ -45,12 +56,8 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    OperatorOptions.Responses responses =
-        operator.callAllNodes(
-            RecoveryRoutes.PATH,
-            consent != null && consent.isForced
-                ? Output.createObject().put("tolerated_percent", consent.toleratedPercent)
-                : null);
+    checkArgument(consent == null || !isNewLedger, "--new-ledger and --force exclude each other");
+    OperatorOptions.Responses responses = operator.callAllNodes(RecoveryRoutes.PATH, createBody());
     ObjectNode result = responses.createResult();
     ObjectNode nodes = result.putObject("nodes");
     for (JsonNode answer : responses.answers()) {
@@ -61,5 +68,14 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     output.printResult(result);
     return responses.getExitCode(ExitCode.SUCCESS);
+  }
+
+  private @Nullable ObjectNode createBody() {
+    if (isNewLedger) {
+      return Output.createObject().put("new_ledger", true);
+    }
+    return consent != null && consent.isForced
+        ? Output.createObject().put("tolerated_percent", consent.toleratedPercent)
+        : null;
   }
 }

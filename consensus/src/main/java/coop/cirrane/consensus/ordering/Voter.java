@@ -92,6 +92,10 @@ public final class Voter {
     }
   }
 
+  public void disable() {
+    votes.disable();
+  }
+
   public boolean isEnabled() {
     return votes.isSignable(certificates.getCurrentView());
   }

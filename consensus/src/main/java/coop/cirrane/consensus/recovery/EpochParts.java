@@ -11,10 +11,17 @@ record EpochParts(
     EpochContext context,
     CertificateStore certificates,
     BlockTree tree,
-    SubmissionRouter submissions) {
+    SubmissionRouter submissions,
+    Runnable disableVoting) {
   RestartRules.Quorum getQuorum() {
     return new RestartRules.Quorum(
         context.epoch.snapshot().totalWeight(), context.epoch.getCommitQuorum());
+  }
+
+  boolean isLedgerNew() {
+    return RestartRules.isLedgerNew(
+        context.replica.getFinalizedState().height(),
+        certificates.findHighestNotarization().isPresent());
   }
 
   boolean isCaughtUp() {

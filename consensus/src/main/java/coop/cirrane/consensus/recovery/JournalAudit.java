@@ -3,6 +3,7 @@ package coop.cirrane.consensus.recovery;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
@@ -11,22 +12,28 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
  * Compares the journal with this node's signatures in one epoch's chain, certificates and answers,
- * and marks it stale if it lacks one. Only {@link #checkSheets} may follow this process's first
- * vote.
+ * and reports each one that neither the journal nor this process accounts for. It goes on after the
+ * recovery, for the windows that an earlier process can have reached.
  */
 final class JournalAudit {
   private final EpochParts parts;
@@ -34,7 +41,23 @@ final class JournalAudit {
   private final Supplier<SigningHistory> getHistory;
   private final ExposedSheets exposedSheets = new ExposedSheets();
 
-  JournalAudit(EpochParts parts, Supplier<SigningHistory> getHistory) {
+  private final Runnable onStale;
+
+  /** No earlier process has seen a block with a later time. */
+  private final long lastEarlierTimeMs;
+
+  /** What this process has signed up to {@link #lastAuditedWindow}. */
+  private final Set<Statement> ownStatements = new HashSet<>();
+
+  private final Map<Digest, ChoiceVector> ownChoicesByBatch = new HashMap<>();
+  private long lastAuditedWindow = Long.MAX_VALUE;
+
+  /** {@code startTimeMs} is the wall time at which this process started. */
+  JournalAudit(
+      EpochParts parts, Supplier<SigningHistory> getHistory, long startTimeMs, Runnable onStale) {
+    this.onStale = onStale;
+    // The clocks of the leader and of this node can each be off by the skew.
+    lastEarlierTimeMs = startTimeMs + 2 * Tuning.MAX_CLOCK_SKEW_MS;
     this.parts = parts;
     this.getHistory = getHistory;
     context = parts.context();
@@ -51,6 +74,25 @@ final class JournalAudit {
         .fillBlanks(exposed == null ? blank : exposed.resize(batch.size()));
   }
 
+  /** Returns whether an earlier process can have signed in the window of {@code view}. */
+  boolean isAudited(long view) {
+    return Views.getWindow(view) <= lastAuditedWindow;
+  }
+
+  /** Notes a request of this process, before any peer can hold its signature. */
+  void onSigningRequest(SigningRequest request) {
+    if (request instanceof SigningRequest.SignVote vote && isAudited(vote.statement().view())) {
+      ownStatements.add(vote.statement());
+    } else if (request instanceof SigningRequest.SignBallots ballots) {
+      for (SigningRequest.BatchChoices batch : ballots.batches()) {
+        if (isAudited(batch.opening().getOpeningView(context.getEpochNumber()).view())) {
+          ownChoicesByBatch.merge(
+              batch.opening().computeHash(), batch.choices(), ChoiceVector::fillBlanks);
+        }
+      }
+    }
+  }
+
   void checkStoredState() {
     context.replica.getFinalizedState().getBatches().forEach(this::checkBatch);
     parts.certificates().getHighestCertificates().forEach(this::checkCertificate);
@@ -58,6 +100,10 @@ final class JournalAudit {
 
   void checkBlock(ExecutedBlock executed) {
     Block block = executed.block();
+    if (block.header().timestampMs() > lastEarlierTimeMs) {
+      // A leader of release 0.1.0 proposed one window early.
+      lastAuditedWindow = Math.min(lastAuditedWindow, Views.getWindow(block.view()) + 1);
+    }
     if (block.header().leaderIndex() == context.selfIndex) {
       checkStatement(new Statement(VoteKind.PROPOSE, block.view(), block.hash()));
     }
@@ -98,7 +144,7 @@ final class JournalAudit {
       List<Sheet> missingSheets =
           set.leaves().stream()
               .map(leaf -> leaf.toSheet(leaf.choices().getEndPosition()))
-              .filter(sheet -> !getHistory.get().contains(context.getEpochNumber(), sheet))
+              .filter(sheet -> !isKnown(sheet))
               .toList();
       if (set.signerIndex() == context.selfIndex
           && !missingSheets.isEmpty()
@@ -115,21 +161,44 @@ final class JournalAudit {
         .getChoicesByBatch()
         .forEach(
             (openingHash, choices) ->
-                tip.findBatch(openingHash).ifPresent(batch -> checkChoices(batch, choices)));
+                tip.findBatch(openingHash)
+                    .filter(this::isAudited)
+                    .ifPresent(batch -> checkChoices(batch, choices)));
   }
 
   private void checkBatch(Batch batch) {
-    checkChoices(batch, batch.getRecordedChoices(context.selfIndex));
+    if (isAudited(batch)) {
+      checkChoices(batch, batch.getRecordedChoices(context.selfIndex));
+    }
+  }
+
+  private boolean isAudited(Batch batch) {
+    return isAudited(batch.getOpeningView(context.getEpochNumber()).view());
   }
 
   private void checkChoices(Batch batch, ChoiceVector signedChoices) {
     SigningHistory history = getHistory.get();
-    if (signedChoices.countBallots() > 0
-        && history.covers(batch.getOpeningView(context.getEpochNumber()), batch.openingHash())
-        && !history.contains(
-            context.getEpochNumber(), new Sheet(batch.openingHash(), signedChoices))) {
+    if (history.covers(batch.getOpeningView(context.getEpochNumber()), batch.openingHash())
+        && !isKnown(new Sheet(batch.openingHash(), signedChoices))) {
       markStale("a sheet for the batch of view " + batch.openingHeader().view());
     }
+  }
+
+  /** Returns whether the journal and this process account for all ballots of {@code sheet}. */
+  private boolean isKnown(Sheet sheet) {
+    ChoiceVector choices = sheet.choices();
+    ChoiceVector own = ownChoicesByBatch.get(sheet.openingHash());
+    if (own != null) {
+      ChoiceVector ownPrefix = own.resize(choices.size());
+      if (ownPrefix.conflictsWith(choices)) {
+        return false;
+      }
+      choices = choices.subtract(ownPrefix);
+    }
+    return choices.countBallots() == 0
+        || getHistory
+            .get()
+            .contains(context.getEpochNumber(), new Sheet(sheet.openingHash(), choices));
   }
 
   private void checkStatement(Statement statement) {
@@ -141,7 +210,9 @@ final class JournalAudit {
   private boolean isMissing(Statement statement) {
     SigningHistory history = getHistory.get();
     long epochNumber = context.getEpochNumber();
-    return history.covers(new EpochView(epochNumber, statement.view()))
+    return isAudited(statement.view())
+        && !ownStatements.contains(statement)
+        && history.covers(new EpochView(epochNumber, statement.view()))
         && !history.contains(epochNumber, statement);
   }
 
@@ -149,5 +220,6 @@ final class JournalAudit {
     context.log("the signing journal is stale: it lacks " + missingSignature);
     getHistory.get().add(new JournalRecord.Stale());
     context.replica.host().sign(new SigningRequest.MarkStale(), _ -> {});
+    onStale.run();
   }
 }

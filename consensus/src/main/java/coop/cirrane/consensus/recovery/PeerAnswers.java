@@ -7,15 +7,21 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.RestartRules;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Queries the nodes of one epoch in rounds, and keeps what they report about themselves. Waits are
  * counted in rounds, so that a pause of this process does not count as time to answer.
  */
 final class PeerAnswers {
-  /** Ready nodes are asked again only this often, to notice those that have restarted. */
+  /**
+   * Ready nodes are asked again only this often, to notice those that have restarted. So are the
+   * silent nodes after a recovery, since they may hold a lost signature.
+   */
   private static final int FULL_ROUND_PERIOD = 10;
 
   /**
@@ -54,8 +60,12 @@ final class PeerAnswers {
     if (hasQuorumAnswered()) {
       roundsSinceQuorum++;
     }
-    boolean isFullRound = ++roundCount % FULL_ROUND_PERIOD == 0 && isStalled();
-    BitSet skippedNodes = isReady ? answeredNodes : isFullRound ? new BitSet() : readyNodes;
+    boolean isFullRound = ++roundCount % FULL_ROUND_PERIOD == 0;
+    if (isReady && !isFullRound && !isAnswerOutstanding()) {
+      return true;
+    }
+    BitSet skippedNodes =
+        isReady ? answeredNodes : isFullRound && isStalled() ? new BitSet() : readyNodes;
     context.send(
         context.schedule.streamNodesByWeight().filter(index -> !skippedNodes.get(index)),
         new Message.RecoveryQuery(context.getEpochNumber(), nonce, isReady));
@@ -71,6 +81,10 @@ final class PeerAnswers {
 
   boolean isAnswerToOwnQuery(Message.RecoveryReply reply) {
     return reply.nonce() == nonce;
+  }
+
+  boolean hasAnswered(int nodeIndex) {
+    return answeredNodes.get(nodeIndex);
   }
 
   void addAnswer(int senderIndex, Message.RecoveryReply reply) {
@@ -119,20 +133,25 @@ final class PeerAnswers {
 
   /** A witness votes, has a journal, and has reported the highest window that it has entered. */
   long getWitnessWeight(long currentWindow) {
-    return sumWeight(index -> isWitness(index, currentWindow));
+    return sumWitnessWeight(currentWindow + MAX_WITNESS_WINDOW_LEAD);
   }
 
-  long getHighestWitnessWindow(long currentWindow) {
-    return IntStream.range(0, highestWindows.length)
-        .filter(index -> isWitness(index, currentWindow))
-        .mapToLong(index -> highestWindows[index])
-        .reduce(currentWindow, Math::max);
+  /**
+   * Returns the lowest window such that the witnesses which report no higher one satisfy {@code
+   * isWitnessSet}. A report that the set does not need thus costs no time.
+   */
+  OptionalLong findWitnessedWindow(long currentWindow, LongPredicate isWitnessSet) {
+    return LongStream.rangeClosed(currentWindow, currentWindow + MAX_WITNESS_WINDOW_LEAD)
+        .filter(window -> isWitnessSet.test(sumWitnessWeight(window)))
+        .findFirst();
   }
 
-  private boolean isWitness(int nodeIndex, long currentWindow) {
-    return readyNodes.get(nodeIndex)
-        && highestWindows[nodeIndex] >= 0
-        && highestWindows[nodeIndex] <= currentWindow + MAX_WITNESS_WINDOW_LEAD;
+  private long sumWitnessWeight(long maxWindow) {
+    return sumWeight(
+        index ->
+            readyNodes.get(index)
+                && highestWindows[index] != Message.RecoveryReply.NO_JOURNAL
+                && highestWindows[index] <= maxWindow);
   }
 
   private long sumWeight(IntPredicate isIncluded) {

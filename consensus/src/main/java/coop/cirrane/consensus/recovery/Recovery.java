@@ -1,5 +1,9 @@
 package coop.cirrane.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -13,6 +17,8 @@ import coop.cirrane.consensus.recovery.RecoveryState.Rejoined;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.RestartRules;
+import coop.cirrane.consensus.safety.RestartRules.Basis;
+import coop.cirrane.consensus.safety.RestartRules.Permission;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -43,7 +49,7 @@ public final class Recovery {
 
   private static final int LOGGED_ROUND_PERIOD = 60;
 
-  /** What recovery keeps for an epoch in which this node has a vote and has not recovered. */
+  /** What recovery keeps for an epoch in which an earlier process of this node may have signed. */
   private record Attempt(
       EpochParts parts, PeerAnswers answers, JournalAudit audit, RejoinSubmitter rejoins) {}
 
@@ -52,8 +58,13 @@ public final class Recovery {
   private SigningHistory history;
   private @Nullable Attempt attempt;
 
-  /** Present while {@link #history} is that of a new key, and the signer has no journal yet. */
-  private OptionalLong firstStartUntilMs = OptionalLong.empty();
+  /** The epoch of the floor that the journal had at the start. */
+  private final long journalEpoch;
+
+  private final long startTimeMs;
+
+  /** Holds while {@link #history} is that of a new key, and the signer has no journal yet. */
+  private boolean isFirstStart;
 
   /** The last view whose batch an earlier process may have voted on. */
   private long lastEarlierView = Views.BASE_VIEW;
@@ -61,10 +72,22 @@ public final class Recovery {
   public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
     this.replica = replica;
     history = new SigningHistory(journalRecords);
+    journalEpoch =
+        Streams.stream(Iterables.filter(journalRecords, JournalRecord.Floor.class))
+            .mapToLong(record -> record.floor().epoch())
+            .max()
+            .orElse(0);
+    startTimeMs = replica.host().getWallTimeMs();
   }
 
+  /** Returns whether this node may cast ballots and answer read barriers. */
   public boolean isComplete() {
-    return state instanceof Complete;
+    return getPermission(state.basis(), history.isUsable()) == Permission.SIGN_AND_ANSWER;
+  }
+
+  private Permission getPermission(Basis basis, boolean isJournalUsable) {
+    return RestartRules.decidePermission(
+        basis, isJournalUsable, journalEpoch, replica.getFinalizedState().epoch().number());
   }
 
   /** Returns what this node signed before it started. */
@@ -101,19 +124,33 @@ public final class Recovery {
     return attempt == null || isComplete()
         ? Optional.empty()
         : Optional.of(
-            RecoveryStatus.create(state, attempt.parts, attempt.answers, history.isUsable()));
+            RecoveryStatus.create(
+                state, attempt.parts, attempt.answers, history.isUsable(), journalEpoch));
   }
 
   /**
-   * Treats a missing journal as that of a key that has never signed, until the wall time {@code
-   * untilMs}, and for as long as the ledger has no notarized block.
+   * Takes the operator's statement that the ledger is new, for this process alone. The node then
+   * treats its missing journal as that of a key that has never signed. Returns the reason for a
+   * refusal.
    */
-  public void allowFirstStart(long untilMs) {
-    if (history.toRecords().isEmpty() && state instanceof Querying) {
-      firstStartUntilMs = OptionalLong.of(untilMs);
-      history = new SigningHistory(JournalRecord.NEW_JOURNAL);
-      endFirstStartIfOver();
+  public Optional<String> allowFirstStart() {
+    if (attempt == null) {
+      return Optional.of("this node is not recovering");
     }
+    if (isFirstStart && history.isUsable()) {
+      return Optional.empty();
+    }
+    if (!history.toRecords().isEmpty()) {
+      return Optional.of(
+          "this node has a signing journal, or a peer has proved that it has signed");
+    }
+    if (!attempt.parts.isLedgerNew()) {
+      return Optional.of("the ledger is not new: it has a notarized block");
+    }
+    isFirstStart = true;
+    history = new SigningHistory(JournalRecord.NEW_JOURNAL);
+    restartQuerying(attempt); // No journal was compared with the answers so far.
+    return Optional.empty();
   }
 
   /** Takes the operator's consent to a forced recovery. Returns the reason for a refusal. */
@@ -141,32 +178,64 @@ public final class Recovery {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      SubmissionRouter submissions) {
+      SubmissionRouter submissions,
+      Runnable disableVoting) {
     if (state instanceof Forced forced) {
       // An earlier process may have entered this epoch too.
       state = new ForcePending(forced.toleratedPercent());
     }
+    boolean mayHaveSigned =
+        !isComplete() || (attempt != null && attempt.audit.isAudited(Views.MAX_VIEW));
     attempt = null;
-    if (!isComplete() && context.selfIndex >= 0) {
-      EpochParts parts = new EpochParts(context, certificates, tree, submissions);
+    if (mayHaveSigned && context.selfIndex >= 0) {
+      EpochParts parts = new EpochParts(context, certificates, tree, submissions, disableVoting);
       attempt =
           new Attempt(
               parts,
               new PeerAnswers(context),
-              new JournalAudit(parts, this::getHistory),
+              new JournalAudit(parts, this::getHistory, startTimeMs, this::onJournalStale),
               new RejoinSubmitter(parts));
       attempt.audit.checkStoredState();
     }
   }
 
+  /** Must see each request of this process before the signer does. */
+  public void onSigningRequest(SigningRequest request) {
+    if (attempt != null) {
+      attempt.audit.onSigningRequest(request);
+    }
+  }
+
+  private void onJournalStale() {
+    if (state instanceof Complete) {
+      Attempt current = requireNonNull(attempt);
+      current.parts.disableVoting().run();
+      restartQuerying(current);
+    }
+  }
+
+  /** Discards the answers and the rejoin nonces, which say nothing about later signatures. */
+  private void restartQuerying(Attempt current) {
+    state = new Querying();
+    attempt =
+        new Attempt(
+            current.parts,
+            new PeerAnswers(current.parts.context()),
+            current.audit,
+            new RejoinSubmitter(current.parts));
+  }
+
   /** Must be called before the block's epoch is closed. */
   public void onCommitted(ExecutedBlock executed, Optional<Head> head) {
-    if (attempt == null || isComplete()) {
+    if (attempt == null) {
       return;
     }
-    endFirstStartIfOver();
+    endFirstStartIfOver(attempt);
     attempt.answers.onCommitted();
     attempt.audit.checkBlock(executed);
+    if (state instanceof Complete) {
+      return;
+    }
     attempt.rejoins.onCommitted(executed.block());
     if (attempt.rejoins.isCommitted() && head.isPresent() && !(state instanceof Rejoined)) {
       state = new Rejoined(head.get().header().epochView());
@@ -175,7 +244,7 @@ public final class Recovery {
 
   /** Requires a verified certificate of the current epoch. */
   public void checkCertificate(Certificate certificate) {
-    if (attempt != null && !isComplete()) {
+    if (attempt != null) {
       attempt.audit.checkCertificate(certificate);
     }
   }
@@ -198,15 +267,21 @@ public final class Recovery {
    * Requires a reply of the current epoch. Returns whether the caller must add its certificates.
    */
   public boolean onReply(int senderIndex, Message.RecoveryReply reply) {
-    if (attempt == null || !isQuerying(attempt) || !attempt.answers.isAnswerToOwnQuery(reply)) {
+    Attempt current = attempt;
+    if (current == null
+        || !current.answers.isAnswerToOwnQuery(reply)
+        || (isComplete() && current.answers.hasAnswered(senderIndex))) {
       return false;
     }
-    if (!isComplete() && !attempt.audit.checkVotes(reply)) {
-      attempt.parts.context().ignoreNode(senderIndex, "invalid signature in a recovery reply");
+    if (!current.audit.checkVotes(reply)) {
+      current.parts.context().ignoreNode(senderIndex, "invalid signature in a recovery reply");
       return false;
     }
-    attempt.audit.checkSheets(reply);
-    attempt.answers.addAnswer(senderIndex, reply);
+    current.audit.checkSheets(reply);
+    if (isComplete()) {
+      current.audit.checkExposedSheets();
+    }
+    current.answers.addAnswer(senderIndex, reply);
     return true;
   }
 
@@ -248,12 +323,15 @@ public final class Recovery {
       return OptionalLong.empty();
     }
     startJournalIfUnusable(attempt, rejoinView);
-    complete(attempt, "rejoined at " + firstView);
-    return OptionalLong.of(firstView.epoch() == epochNumber ? firstView.view() : 0);
+    return complete(attempt, Basis.REJOINED, "rejoined at " + firstView)
+        ? OptionalLong.of(firstView.epoch() == epochNumber ? firstView.view() : 0)
+        : OptionalLong.empty();
   }
 
   private boolean isQuerying(Attempt current) {
-    return !isComplete() || current.answers.isAnswerOutstanding();
+    return !isComplete()
+        || current.answers.isAnswerOutstanding()
+        || current.audit.isAudited(current.parts.certificates().getCurrentView());
   }
 
   private void onRoundStarted(Attempt current) {
@@ -266,7 +344,7 @@ public final class Recovery {
   }
 
   private OptionalLong resumeIfAllowed(Attempt current) {
-    endFirstStartIfOver();
+    endFirstStartIfOver(current);
     current.audit.checkExposedSheets();
     if (!RestartRules.mayResume(
         current.parts.getQuorum(),
@@ -276,16 +354,16 @@ public final class Recovery {
         current.answers.isStalled())) {
       return OptionalLong.empty();
     }
-    if (firstStartUntilMs.isPresent()) {
-      firstStartUntilMs = OptionalLong.empty();
+    String description =
+        "resuming from the signing journal, because the cluster cannot progress without this node";
+    if (isFirstStart) {
+      isFirstStart = false;
       startJournal(EpochView.FIRST);
-      complete(current, "starting a new signing journal, because the ledger is new");
-    } else {
-      complete(
-          current,
-          "resuming from the signing journal, because the cluster cannot progress without this node");
+      description = "starting a new signing journal, because the ledger is new";
     }
-    return OptionalLong.of(0);
+    return complete(current, Basis.RESUMED, description)
+        ? OptionalLong.of(0)
+        : OptionalLong.empty();
   }
 
   /** A journal that starts at the rejoin lets the node sign only nullify votes in that window. */
@@ -310,13 +388,16 @@ public final class Recovery {
     long toleratedWeight =
         LongMath.divide(
             parts.getQuorum().totalWeight() * toleratedPercent, 100, RoundingMode.CEILING);
+    OptionalLong witnessedWindow =
+        current.answers.findWitnessedWindow(
+            window,
+            weight -> RestartRules.isWitnessSet(parts.getQuorum(), weight, toleratedWeight));
     if (!current.answers.isStalled()
-        || !RestartRules.isWitnessSet(
-            parts.getQuorum(), current.answers.getWitnessWeight(window), toleratedWeight)) {
+        || witnessedWindow.isEmpty()
+        || getPermission(Basis.FORCED, history.isUsable()) == Permission.NONE) {
       return OptionalLong.empty();
     }
-    long firstView =
-        RestartRules.computeFirstForcedView(current.answers.getHighestWitnessWindow(window));
+    long firstView = RestartRules.computeFirstForcedView(witnessedWindow.getAsLong());
     EpochContext context = parts.context();
     EpochView floor =
         new EpochView(context.getEpochNumber(), parts.certificates().getCommittedView() + 1);
@@ -328,13 +409,10 @@ public final class Recovery {
     return OptionalLong.of(firstView);
   }
 
-  private void endFirstStartIfOver() {
-    if (firstStartUntilMs.isPresent()
-        && (replica.host().getWallTimeMs() > firstStartUntilMs.getAsLong()
-            || replica.getFinalizedState().height() > 0
-            || (attempt != null
-                && attempt.parts.certificates().findHighestNotarization().isPresent()))) {
-      firstStartUntilMs = OptionalLong.empty();
+  /** The journal may lack votes that no peer has shown, if the ledger is not new after all. */
+  private void endFirstStartIfOver(Attempt current) {
+    if (isFirstStart && !current.parts.isLedgerNew()) {
+      isFirstStart = false;
       history = new SigningHistory(List.of());
     }
   }
@@ -344,12 +422,17 @@ public final class Recovery {
     history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
   }
 
-  private void complete(Attempt current, String description) {
-    state = new Complete();
+  /** Returns false if the rules do not allow it. */
+  private boolean complete(Attempt current, Basis basis, String description) {
+    if (getPermission(basis, history.isUsable()) != Permission.SIGN_AND_ANSWER) {
+      return false;
+    }
+    state = new Complete(basis);
     lastEarlierView =
         Math.max(
             current.parts.certificates().getNotarizedView(),
             current.parts.tree().getTipState().view());
     current.parts.context().log(description);
+    return true;
   }
 }

@@ -1,10 +1,10 @@
 package coop.cirrane.consensus.recovery;
 
+import coop.cirrane.consensus.safety.RestartRules.Basis;
 import coop.cirrane.core.vote.EpochView;
 
 /**
- * The states of {@link Recovery}. A process starts in {@link Querying} and ends in {@link
- * Complete}.
+ * The states of {@link Recovery}. A process starts in {@link Querying}.
  *
  * <pre>
  * Querying      -> Rejoined       a finalization covers a nonce of this process
@@ -16,9 +16,14 @@ import coop.cirrane.core.vote.EpochView;
  * Forced        -> Rejoined       as from Querying
  * Rejoined      -> Complete       the window of that finalization ends, or it stalls and
  *                                 RestartRules.mayResume holds
+ * Complete      -> Querying       a signature that the journal lacks is exposed
  * </pre>
  */
 sealed interface RecoveryState {
+  default Basis basis() {
+    return this instanceof Forced ? Basis.FORCED : Basis.NONE;
+  }
+
   /** The node signs only rejoin records, and asks its peers what they hold of its signatures. */
   record Querying() implements RecoveryState {}
 
@@ -32,5 +37,5 @@ sealed interface RecoveryState {
   record Rejoined(EpochView rejoinView) implements RecoveryState {}
 
   /** The node signs, and answers read barriers. */
-  record Complete() implements RecoveryState {}
+  record Complete(Basis basis) implements RecoveryState {}
 }

@@ -26,7 +26,12 @@ public record RecoveryStatus(
   private static final int MAX_TOLERATED_PERCENT = 33;
 
   static RecoveryStatus create(
-      RecoveryState state, EpochParts parts, PeerAnswers answers, boolean hasJournal) {
+      RecoveryState state,
+      EpochParts parts,
+      PeerAnswers answers,
+      boolean hasJournal,
+      long journalEpoch) {
+    boolean isLedgerBehind = parts.context().getEpochNumber() < journalEpoch;
     RestartRules.Quorum quorum = parts.getQuorum();
     RestartRules.Answers weights = answers.getWeights();
     long toleratedWeight =
@@ -34,6 +39,7 @@ public record RecoveryStatus(
             quorum, answers.getWitnessWeight(parts.certificates().getCurrentWindow()));
     boolean isForceable =
         !hasJournal
+            && !isLedgerBehind
             && answers.isStalled()
             && toleratedWeight >= 0
             && !(state instanceof RecoveryState.Rejoined);
@@ -42,7 +48,10 @@ public record RecoveryStatus(
             ? (int) Math.min(MAX_TOLERATED_PERCENT, 100 * toleratedWeight / quorum.totalWeight())
             : -1;
     return new RecoveryStatus(
-        describeWait(state, parts, answers, hasJournal),
+        isLedgerBehind
+            ? "The signing journal is of epoch %s, and the ledger of epoch %s. The node waits for a peer that has the later blocks."
+                .formatted(journalEpoch, parts.context().getEpochNumber())
+            : describeWait(state, parts, answers, hasJournal),
         hasJournal,
         state instanceof RecoveryState.ForcePending || state instanceof RecoveryState.Forced,
         quorum.totalWeight(),
@@ -103,8 +112,8 @@ public record RecoveryStatus(
     if (quorum.totalWeight() - answers.getLostJournalWeight() >= quorum.commitWeight()) {
       return wait + "Start the missing nodes.";
     }
-    return parts.context().replica.getFinalizedState().height() == 0 && weights.readyWeight() == 0
-        ? wait + "If the ledger is new, start the nodes with --first-start-until."
+    return parts.isLedgerNew() && weights.readyWeight() == 0
+        ? wait + "If the ledger is new, run 'cirrane recover --new-ledger' once on each node."
         : wait + "Too many journals are lost for that; see 'cirrane recover'.";
   }
 }

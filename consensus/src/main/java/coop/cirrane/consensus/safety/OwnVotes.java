@@ -26,6 +26,11 @@ public final class OwnVotes {
     firstSignableView = firstView;
   }
 
+  /** Allows no further vote until {@link #enable}. */
+  public void disable() {
+    firstSignableView = Long.MAX_VALUE;
+  }
+
   public boolean isSignable(long view) {
     return view >= firstSignableView;
   }

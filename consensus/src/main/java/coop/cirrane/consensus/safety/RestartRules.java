@@ -20,7 +20,54 @@ public final class RestartRules {
    */
   public record Answers(long answeredWeight, long readyWeight, long recoveringWeight) {}
 
+  /** What a started node has learned about the signatures of its earlier processes. */
+  public enum Basis {
+    NONE,
+    /** The operator has consented, and {@link #isWitnessSet} holds for the answers. */
+    FORCED,
+    /** Its rejoin record is final, and {@link #computeFirstViewAfterRejoin} has been reached. */
+    REJOINED,
+    /** {@link #mayResume} has held. */
+    RESUMED
+  }
+
+  /** What a started node may do besides signing rejoin records. */
+  public enum Permission {
+    NONE,
+    /** Vote on ordering. */
+    ORDER,
+    /** Also cast ballots and answer read barriers. */
+    SIGN_AND_ANSWER
+  }
+
   private RestartRules() {}
+
+  /**
+   * Decides whether a node may sign or answer, at all times and on every path through a recovery.
+   *
+   * @param isJournalUsable whether it exists, and no signature that it lacks has been exposed
+   * @param journalEpoch that of the journal's floor, or 0 without one. The journal has dropped the
+   *     votes of earlier epochs, so in those the node would deny commits that it has signed.
+   */
+  public static Permission decidePermission(
+      Basis basis, boolean isJournalUsable, long journalEpoch, long ledgerEpoch) {
+    if (ledgerEpoch < journalEpoch) {
+      return Permission.NONE;
+    }
+    return switch (basis) {
+      case NONE -> Permission.NONE;
+      case FORCED -> Permission.ORDER;
+      case REJOINED, RESUMED -> isJournalUsable ? Permission.SIGN_AND_ANSWER : Permission.NONE;
+    };
+  }
+
+  /**
+   * Returns whether the operator's statement that the ledger is new can still be true. The node
+   * then resumes as from a journal that was rolled back to its first state.
+   */
+  public static boolean isLedgerNew(long height, boolean hasNotarization) {
+    return height == 0 && !hasNotarization;
+  }
 
   /**
    * Returns the view from which a new journal is complete. The finalization at {@code rejoinView}

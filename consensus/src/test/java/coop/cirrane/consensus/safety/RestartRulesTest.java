@@ -68,4 +68,32 @@ class RestartRulesTest {
     assertEquals(64, RestartRules.computeFirstForcedView(0));
     assertEquals(224, RestartRules.computeFirstForcedView(5));
   }
+
+  @ParameterizedTest(name = "basis={0} isJournalUsable={1} journalEpoch={2}")
+  @CsvSource({
+    "NONE, true, 3, NONE",
+    "FORCED, false, 3, ORDER",
+    "FORCED, false, 4, NONE",
+    "REJOINED, true, 3, SIGN_AND_ANSWER",
+    "REJOINED, false, 3, NONE",
+    "REJOINED, true, 4, NONE",
+    "RESUMED, true, 2, SIGN_AND_ANSWER",
+    "RESUMED, true, 3, SIGN_AND_ANSWER",
+    "RESUMED, false, 3, NONE",
+    "RESUMED, true, 4, NONE"
+  })
+  void permitsSigningOnlyFromAUsableJournalThatTheLedgerHasReached(
+      RestartRules.Basis basis,
+      boolean isJournalUsable,
+      long journalEpoch,
+      RestartRules.Permission expected) {
+    assertEquals(expected, RestartRules.decidePermission(basis, isJournalUsable, journalEpoch, 3));
+  }
+
+  @Test
+  void aLedgerIsNewUntilItsFirstNotarization() {
+    assertTrue(RestartRules.isLedgerNew(0, false));
+    assertFalse(RestartRules.isLedgerNew(0, true));
+    assertFalse(RestartRules.isLedgerNew(1, false));
+  }
 }

@@ -3,13 +3,14 @@ package coop.cirrane.node.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.recovery.RecoveryStatus;
 import coop.cirrane.core.json.Json;
 import java.util.Optional;
 
-/** Shows what a recovering node waits for, and takes the operator's consent to force it. */
+/** Shows what a recovering node waits for, and takes the operator's consent to end the wait. */
 public final class RecoveryRoutes {
   public static final String PATH = "/v1/operator/recovery";
 
@@ -23,7 +24,7 @@ public final class RecoveryRoutes {
 
   void register(Router router) {
     router.addOperatorRoute("GET", PATH, _ -> describeRecovery());
-    router.addOperatorRoute("POST", PATH, this::forceRecovery);
+    router.addOperatorRoute("POST", PATH, this::takeConsent);
   }
 
   private ApiResponse describeRecovery() {
@@ -52,14 +53,21 @@ public final class RecoveryRoutes {
     }
   }
 
-  private ApiResponse forceRecovery(ApiRequest request) {
+  private ApiResponse takeConsent(ApiRequest request) {
     JsonNode body = request.parseBody(JsonNode.class);
     JsonNode percent = body.path("tolerated_percent");
+    boolean isNewLedger = body.path("new_ledger").equals(BooleanNode.TRUE);
     checkArgument(
-        percent.isInt() && body.size() == 1,
-        "the body must have one field, the integer tolerated_percent");
+        (percent.isInt() || isNewLedger) && body.size() == 1,
+        "the body must have one field: the integer tolerated_percent, or new_ledger set to true");
     Optional<String> refusal =
-        gateway.call(replica -> replica.forceRecovery(percent.intValue())).join();
+        gateway
+            .call(
+                replica ->
+                    isNewLedger
+                        ? replica.allowFirstStart()
+                        : replica.forceRecovery(percent.intValue()))
+            .join();
     if (refusal.isPresent()) {
       throw new IllegalArgumentException(refusal.get());
     }

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.epoch.RulesVersion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -177,6 +178,15 @@ public final class SimulatedNode {
     log("is rolled back");
     disk = image.copy();
     cluster.getInvariants().onRollback(this);
+  }
+
+  /** Replaces the ledger and the stored blocks with those of an image. The journal survives. */
+  public void restoreLedger(SimulatedDisk image) {
+    crash();
+    log("restores an older ledger");
+    List<JournalRecord> journalRecords = disk.load();
+    disk = image.copy();
+    disk.replace(journalRecords);
   }
 
   public void setClockOffsetMs(long clockOffsetMs) {
