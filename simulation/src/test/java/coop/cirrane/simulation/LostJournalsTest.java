@@ -156,8 +156,8 @@ class LostJournalsTest extends ClusterTest {
     assertProposalPasses();
   }
 
-  @Test
-  void aForcedRecoveryRepeatsInTheEpochThatANotarizedBoundaryStarts() {
+  /** Returns the proposal that the boundary applies. */
+  private SignedProposal wipeLostNodesAtNotarizedBoundary() {
     start(new ClusterOptions(1, WEIGHTS));
     List<Message.BlockProposal> boundaries = new ArrayList<>();
     List<Certificate> notarizations = new ArrayList<>();
@@ -182,7 +182,38 @@ class LostJournalsTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(100));
     wipeLostNodes();
     assertEquals(0, getEpoch().number());
+    return change;
+  }
 
+  @Test
+  void aForcedNodeNeedsASetOfWitnessesInEachEpoch() {
+    wipeLostNodesAtNotarizedBoundary();
+    List<Message> votes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              if (message.epoch() == 1
+                  && getLostNodes().contains(sender)
+                  && message instanceof Message.Vote) {
+                votes.add(message);
+              }
+              return !(message.epoch() == 1
+                  && message instanceof Message.RecoveryReply
+                  && sender.getIndex() == 5);
+            });
+    forceLostNodes();
+    cluster.runUntil("epoch 1", RECOVERY_TIMEOUT, () -> getEpoch().number() == 1);
+    advanceSeconds(60);
+
+    assertEquals(List.of(), votes);
+    String description = getRecoveryStatus(cluster.getNode(0)).description();
+    assertTrue(description.contains("waits for enough voting nodes"), description);
+  }
+
+  @Test
+  void aForcedRecoveryRepeatsInTheEpochThatANotarizedBoundaryStarts() {
+    SignedProposal change = wipeLostNodesAtNotarizedBoundary();
     forceLostNodes();
     cluster.runUntilReady(RECOVERY_TIMEOUT);
     assertEquals(1, getEpoch().number());
