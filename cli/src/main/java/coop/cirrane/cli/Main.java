@@ -140,7 +140,10 @@ public final class Main {
     } catch (Error e) {
       exitCode = errorReporter.handleError(e, commandLine);
     }
-    stdout.flush();
+    if (stdout.checkError()) {
+      stderr.println("cirrane: a write to standard output failed, so the output is incomplete");
+      exitCode = ExitCode.UNAVAILABLE;
+    }
     stderr.flush();
     return exitCode;
   }

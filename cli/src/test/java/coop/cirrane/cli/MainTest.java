@@ -4,6 +4,11 @@ import static coop.cirrane.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,5 +49,16 @@ class MainTest {
     assertEquals(
         "cirrane: a\\x1b[2J\\x0ab: no such file or directory\n",
         runCommand("weights", "analyze", "a\u001b[2J\nb").stderr());
+  }
+
+  @Test
+  void failsIfStandardOutputCannotBeWritten() throws IOException {
+    StringWriter stderr = new StringWriter();
+    try (PrintWriter stdout = new PrintWriter(Files.newBufferedWriter(Path.of("/dev/full")))) {
+      assertEquals(
+          ExitCode.UNAVAILABLE,
+          Main.execute(stdout, new PrintWriter(stderr), "membership", "remove-node", "a"));
+    }
+    assertTrue(stderr.toString().contains("standard output"), stderr.toString());
   }
 }
