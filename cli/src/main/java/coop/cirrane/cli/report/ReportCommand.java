@@ -9,6 +9,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.ExitCode;
@@ -18,19 +19,25 @@ import coop.cirrane.cli.member.FilterOptions;
 import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import java.io.Console;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,6 +112,8 @@ public final class ReportCommand implements Callable<Integer> {
   private final Map<String, Long> countsByOutcome = new TreeMap<>();
   private final ArrayNode decisions = Output.createArray();
   private final CsvLines decisionLines = new CsvLines(DECISION_COLUMNS);
+  private final boolean isTerminal =
+      Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
   private int maxListedCount;
   private long decisionCount;
 
@@ -133,9 +142,7 @@ public final class ReportCommand implements Callable<Integer> {
           ledgerSize,
           session.getTimeout(),
           (item, epoch) -> addEntry(item, epoch, query));
-      if (decisionCount == 0) {
-        participation.addMembers(session.getCurrentEpoch().snapshot());
-      }
+      addMembers(session, period);
     }
     if (csvSection == null) {
       printReport(period);
@@ -145,6 +152,27 @@ public final class ReportCommand implements Callable<Integer> {
       participation.listRows().forEach(row -> output.getStdout().print(lines.formatRow(row)));
     }
     return ExitCode.SUCCESS;
+  }
+
+  /**
+   * Lists the members of each epoch that overlaps {@code period}, whether or not it has decisions.
+   */
+  private void addMembers(ClientSession session, TimeRange period) {
+    CirraneClient client = session.getClient();
+    Snapshot snapshot = session.getGenesis().snapshot();
+    for (EpochTransition transition :
+        ClientSession.await(
+            client.getTransitions(session.getCurrentEpoch().number(), session.getTimeout()))) {
+      long endMs = transition.closingHead().header().timestampMs();
+      if (endMs >= period.untilMs()) {
+        break;
+      }
+      if (endMs >= period.sinceMs()) {
+        participation.addMembers(snapshot);
+      }
+      snapshot = SnapshotChange.applyAll(snapshot, snapshot.epoch() + 1, transition.changes());
+    }
+    participation.addMembers(snapshot);
   }
 
   private void addEntry(ProvenEntry item, Epoch epoch, EntryQuery query) {
@@ -159,7 +187,10 @@ public final class ReportCommand implements Callable<Integer> {
             requireNonNull(item.ballots()),
             epoch.snapshot());
     countsByOutcome.merge(Json.toName(decision.outcome()), 1L, Long::sum);
-    decisionCount++;
+    if (++decisionCount % ApiLimits.MAX_PAGE_SIZE == 0 && output.getStdout().checkError()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, "the report ends after " + decisionCount + " decisions");
+    }
     if (csvSection == null ? decisions.size() == maxListedCount : csvSection != Section.DECISIONS) {
       return;
     }
@@ -208,9 +239,11 @@ public final class ReportCommand implements Callable<Integer> {
     decisions.add(row);
   }
 
-  /** The line can reach a terminal, so a member's text is escaped as in a table. */
+  /** A file or a pipe gets the signed text. On a terminal it is escaped as in a table. */
   private void printCsvLine(String line) {
-    output.getStdout().print(Output.escapeControlCharacters(line.stripTrailing()) + "\r\n");
+    output
+        .getStdout()
+        .print(isTerminal ? Output.escapeControlCharacters(line.stripTrailing()) + "\r\n" : line);
   }
 
   @CanIgnoreReturnValue

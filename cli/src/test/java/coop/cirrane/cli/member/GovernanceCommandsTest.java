@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.cli.Main;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.KeyList;
@@ -14,12 +15,18 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
+import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -383,6 +390,52 @@ class GovernanceCommandsTest {
           List.of("node-0 node-1 node-2", "node-3"),
           Stream.of("yes_nodes", "late_no_nodes").map(rows.getLast()::get).toList());
     }
+  }
+
+  @Test
+  void reportWritesTheSignedTextAsCsv() throws IOException {
+    String value = "{\n  \"mw\": 40\n}";
+    String rationale = "First\nSecond: 5\u00a0%";
+    propose(0, "dispatch_rule", "rule", value, "--rationale", rationale);
+    StringWriter stdout = new StringWriter();
+    String[] arguments = {
+      "report",
+      "--from=2020-01-01",
+      "--to=2999-01-01",
+      "--csv=decisions",
+      "--timeout=90s",
+      "--node=" + cluster.getUrl(0),
+      "--genesis=" + cluster.getGenesisFile()
+    };
+    assertEquals(
+        0, Main.execute(new PrintWriter(stdout), new PrintWriter(new StringWriter()), arguments));
+    try (CSVParser parser =
+        CSVFormat.DEFAULT.builder().setHeader().get().parse(new StringReader(stdout.toString()))) {
+      CSVRecord row = parser.getRecords().getFirst();
+      assertEquals(List.of(value, rationale), List.of(row.get("value"), row.get("rationale")));
+    }
+  }
+
+  @Test
+  void reportListsTheMembersOfItsPeriod() throws IOException {
+    String value =
+        "{\"action\":\"add_member\",\"key\":\"%s\"}"
+            .formatted(
+                HexFormat.of().formatHex(MemberKey.generate("new").toMemberInfo().key().toBytes()));
+    propose(0, "membership_change", "new", value);
+    awaitEpoch(1);
+    BiFunction<String, String, Boolean> listsNewMember =
+        (start, end) ->
+            listColumn(
+                    run(0, "report", "--from", start, "--to", end, "--key", "none").get("members"),
+                    "member_id")
+                .contains("new");
+    assertEquals(
+        List.of(false, true, true),
+        List.of(
+            listsNewMember.apply("2020-01-01", "2020-12-31"),
+            listsNewMember.apply("2020-01-01", "2999-01-01"),
+            listsNewMember.apply("2998-01-01", "2999-01-01")));
   }
 
   private void vote(int nodeIndex, String proposalId, String choice) throws IOException {
