@@ -6,6 +6,9 @@
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
 // the journal. With a database, put both in one transaction. With --once, the program ends at the
 // end of the ledger.
+//
+// A change is to be applied at its effective_ms, unless a later change of its key lists its
+// ledger_index under "cancels". Changes that are already due apply in ledger order.
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,10 +24,14 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.ValueSchedule;
 
 static final int PAGE_SIZE = 1_000;
 static final Duration POLL_WAIT = Duration.ofSeconds(10);
 static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+/** The ledger indexes of the scheduled changes, by type and key. */
+final Map<List<String>, ValueSchedule<Long>> schedules = new HashMap<>();
 
 void main(String[] arguments) throws IOException, InterruptedException {
   boolean isOnce = arguments.length == 4 && arguments[3].equals("--once");
@@ -67,7 +74,7 @@ void main(String[] arguments) throws IOException, InterruptedException {
   }
 }
 
-/** Returns the changes of the passed decisions. Each is in force from its effective_ms on. */
+/** Returns the changes of the passed decisions. */
 ArrayNode listChanges(EntryList page) {
   ArrayNode changes = Json.MAPPER.createArrayNode();
   for (ProvenEntry item : page.entries()) {
@@ -75,17 +82,35 @@ ArrayNode listChanges(EntryList page) {
         && decision.outcome() == Outcome.PASSED) {
       Proposal proposal = item.proposal().proposal();
       for (KeyChange change : proposal.changes()) {
-        changes
-            .addObject()
-            .put("ledger_index", item.entry().index())
-            .put("type", change.type())
-            .put("key", change.key())
-            .put("value", change.value())
-            .put("effective_ms", proposal.effectiveMs().orElse(item.entry().timestampMs()));
+        ObjectNode row =
+            changes
+                .addObject()
+                .put("ledger_index", item.entry().index())
+                .put("type", change.type())
+                .put("key", change.key())
+                .put("value", change.value())
+                .put("passed_ms", item.entry().timestampMs())
+                .put("effective_ms", proposal.effectiveMs().orElse(item.entry().timestampMs()));
+        scheduleChange(row).forEach(row.putArray("cancels")::add);
       }
     }
   }
   return changes;
+}
+
+/** Returns the ledger indexes of the scheduled changes that {@code change} cancels. */
+List<Long> scheduleChange(JsonNode change) {
+  List<String> key = List.of(change.get("type").asText(), change.get("key").asText());
+  ValueSchedule<Long> schedule = schedules.computeIfAbsent(key, _ -> new ValueSchedule<>());
+  List<Long> cancelledIndexes =
+      schedule.addVersion(
+          change.get("ledger_index").longValue(),
+          OptionalLong.of(change.get("effective_ms").longValue()),
+          change.path("passed_ms").longValue());
+  if (schedule.isEmpty()) {
+    schedules.remove(key);
+  }
+  return cancelledIndexes;
 }
 
 void appendRecord(RandomAccessFile journal, ArrayNode changes, long nextIndex) throws IOException {
@@ -97,18 +122,23 @@ void appendRecord(RandomAccessFile journal, ArrayNode changes, long nextIndex) t
   journal.getFD().sync();
 }
 
-/** Drops a record that a crash left without its newline, and returns the next ledger index. */
+/**
+ * Drops a record that a crash left without its newline, restores the schedules, and returns the
+ * next ledger index.
+ */
 long recoverJournal(RandomAccessFile journal) throws IOException {
-  long endOffset = findLineStart(journal, journal.length());
-  journal.setLength(endOffset);
-  if (endOffset == 0) {
-    return 0;
+  journal.setLength(findLineStart(journal, journal.length()));
+  journal.seek(0);
+  // Closing any descriptor of the journal would release its lock, so this reader stays open.
+  BufferedReader reader =
+      new BufferedReader(Channels.newReader(journal.getChannel(), StandardCharsets.UTF_8));
+  long nextIndex = 0;
+  for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+    JsonNode record = Json.parse(line, JsonNode.class);
+    record.get("changes").forEach(this::scheduleChange);
+    nextIndex = record.get("next_index").longValue();
   }
-  long startOffset = findLineStart(journal, endOffset - 1);
-  byte[] line = new byte[Math.toIntExact(endOffset - startOffset)];
-  journal.seek(startOffset);
-  journal.readFully(line);
-  return Json.parse(line, JsonNode.class).get("next_index").longValue();
+  return nextIndex;
 }
 
 /** Returns the offset after the last newline before {@code endOffset}, or 0. */

@@ -3,11 +3,17 @@
 //   node examples/dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
 //
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
-// the journal. With a database, put both in one transaction. Run one process per journal. With
-// --once, the program ends at the end of the ledger.
+// the journal. With a database, put both in one transaction. With --once, the program ends at the
+// end of the ledger.
+//
+// A change is to be applied at its effective_ms, unless a later change of its key lists its
+// ledger_index under "cancels". Changes that are already due apply in ledger order.
+import { spawnSync } from "node:child_process";
 import { appendFileSync, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
-import { listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
+import { addScheduledVersion, listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
+
+/** @typedef {{ledger_index: number, type: string, key: string, passed_ms?: number, effective_ms: number}} Change */
 
 const PAGE_SIZE = 1000;
 const POLL_WAIT_MS = 10_000;
@@ -21,15 +27,40 @@ if (process.argv.length !== (isOnce ? 6 : 5)) {
 const [genesisFile, journalFile, nodeUrlList] = process.argv.slice(2);
 const genesis = parseGenesis(readFileSync(genesisFile));
 const journal = openSync(journalFile, "a+");
+// Node.js has no file locks. flock(1) locks the inherited open file, which stays locked until this process ends.
+const lock = spawnSync("flock", ["--nonblock", "3"], { stdio: ["ignore", "ignore", "inherit", journal] });
+if (lock.status !== 0) {
+  console.error(lock.error ? `cannot run flock: ${lock.error.message}` : `another process writes to ${journalFile}`);
+  process.exit(3);
+}
 
-/** Drops a record that a crash left without its newline, and returns the next ledger index. */
+/** @type {Map<string, Change[]>} the scheduled changes, by type and key */
+const schedules = new Map();
+
+/**
+ * Returns the ledger indexes of the scheduled changes that `change` cancels.
+ *
+ * @param {Change} change
+ */
+function scheduleChange(change) {
+  const key = `${change.type} ${change.key}`;
+  const { schedule, cancelled } = addScheduledVersion(schedules.get(key) ?? [], change, change.passed_ms ?? 0);
+  if (schedule.length > 0) schedules.set(key, schedule);
+  else schedules.delete(key);
+  return cancelled.map(({ ledger_index }) => ledger_index);
+}
+
+/** Drops a record that a crash left without its newline, restores the schedules, and returns the next ledger index. */
 function recoverJournal() {
   const bytes = readFileSync(journalFile);
-  const endOffset = bytes.lastIndexOf("\n") + 1;
-  ftruncateSync(journal, endOffset);
-  if (endOffset === 0) return 0;
-  const startOffset = bytes.lastIndexOf("\n", endOffset - 2) + 1;
-  return JSON.parse(bytes.toString("utf8", startOffset, endOffset)).next_index;
+  ftruncateSync(journal, bytes.lastIndexOf("\n") + 1);
+  let nextIndex = 0;
+  for (let offset = 0, endOffset; (endOffset = bytes.indexOf("\n", offset)) >= 0; offset = endOffset + 1) {
+    const record = JSON.parse(bytes.toString("utf8", offset, endOffset));
+    record.changes.forEach(scheduleChange);
+    nextIndex = record.next_index;
+  }
+  return nextIndex;
 }
 
 /** @param {object} record */
@@ -81,18 +112,19 @@ async function fetchPageFromAnyNode(fromIndex) {
 
 for (let nextIndex = recoverJournal(); ;) {
   const page = await fetchPageFromAnyNode(nextIndex);
-  // Each change is in force from its effective_ms on.
   const changes = page.entries
     .filter(({ entry }) => entry.outcome === "passed")
     .flatMap(({ entry, proposal }) =>
       listChanges(proposal).map(({ type, key, value }) => {
-        return {
+        const change = {
           ledger_index: entry.index,
           type,
           key,
           value,
+          passed_ms: entry.timestamp_ms,
           effective_ms: proposal.effective_ms ?? entry.timestamp_ms,
         };
+        return { ...change, cancels: scheduleChange(change) };
       }),
     );
   nextIndex += page.entries.length;

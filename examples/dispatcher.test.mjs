@@ -54,7 +54,7 @@ async function createFixture(context, getPage) {
       child = spawn(process.execPath, [PROGRAM_PATH, genesisFile, journalFile, nodeUrl, "--once"], { stdio: "ignore" });
       return (await once(child, "exit"))[0];
     },
-    /** @returns {{ledger_index: number, key: string, effective_ms: number}[]} */
+    /** @returns {{ledger_index: number, key: string, effective_ms: number, cancels: number[]}[]} */
     readChanges: () =>
       readFileSync(journalFile, "utf8")
         .split("\n")
@@ -94,6 +94,24 @@ test("applies all changes of one decision, with its effective time", async (cont
     fixture.readChanges().map((change) => `${change.key} ${change.effective_ms}`),
     ["key-0 0", "key-1 0", "key-2 0"],
   );
+});
+
+test("names the scheduled change that a decision cancels, after a restart", async (context) => {
+  const { entry, proposal } = receipts[1];
+  const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 2)[index]));
+  const scheduled = { ledger_index: 0, type: proposal.type, key: proposal.key, effective_ms: entry.timestamp_ms + 1 };
+  appendFileSync(fixture.journalFile, `${JSON.stringify({ next_index: 1, changes: [scheduled] })}\n`);
+  assert.equal(await fixture.runDispatcher(), 0);
+  assert.deepEqual(fixture.readChanges()[1].cancels, [0]);
+});
+
+test("refuses a journal that another process has locked", async (context) => {
+  const fixture = await createFixture(context, (index) => createPage(receipts[index]));
+  const holder = spawn("flock", [fixture.journalFile, "-c", "echo locked; cat"]);
+  context.after(() => holder.stdin.end());
+  await once(holder.stdout, "data");
+  assert.equal(await fixture.runDispatcher(), 3);
+  assert.deepEqual(fixture.readChanges(), []);
 });
 
 const [first, second] = receipts;

@@ -133,6 +133,7 @@
         <targetPath>coop/cirrane/node/explorer/verifier-js</targetPath>
         <includes>
           <include>src/text.js</include>
+          <include>src/schedule.js</include>
           <include>src/json.js</include>
           <include>src/errors.js</include>
         </includes>

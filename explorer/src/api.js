@@ -18,6 +18,16 @@
  * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[]}, transitions: Transition[]}} EpochResponse
  * @typedef {{value: string, version: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
  * @typedef {{type: string, key: string, in_force: KeyVersion | null, latest: KeyVersion | null}} Key
+ * @typedef {{versions: {value: string, ledger_index: number, effective_ms: number}[], is_complete: boolean}} Schedule
+ * @typedef {object} HistoryVersion
+ * @property {number} ledger_index
+ * @property {"scheduled" | "in_force" | "replaced" | "cancelled"} status
+ * @property {number} start_ms
+ * @property {number | null} end_ms
+ * @property {string} proposal_id
+ * @property {string} member_id
+ * @property {string} value
+ * @property {string} rationale
  * @typedef {{proposal_id: string, proposal: Proposal}} OpenProposal
  * @typedef {{proposals: OpenProposal[], next_cursor: number | null}} OpenProposalList
  * @typedef {object} Status
@@ -35,6 +45,7 @@ const API_URL = new URL("../../v1/", import.meta.url);
 const ANSWER_TIMEOUT_MS = 4000;
 const BODY_TIMEOUT_MS = 60_000;
 const NEWEST = Number.MAX_SAFE_INTEGER;
+const MAX_SCHEDULE_COUNT = 512;
 const MAX_CACHED_EPOCH_COUNT = 32;
 /** Omits every epoch transition from an answer. */
 const WITHOUT_TRANSITIONS = { known_epoch: Number.MAX_SAFE_INTEGER };
@@ -48,12 +59,14 @@ export function encodeQuery(parameters) {
 /**
  * @param {string} path relative to /v1/
  * @param {Parameters} parameters
+ * @param {RequestInit} options
  */
-export async function fetchBlob(path, parameters = {}) {
+export async function fetchBlob(path, parameters = {}, options = {}) {
   const url = new URL(`${path}?${encodeQuery(parameters)}`, API_URL);
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), ANSWER_TIMEOUT_MS);
   const response = await fetch(url, {
+    ...options,
     signal: AbortSignal.any([controller.signal, AbortSignal.timeout(BODY_TIMEOUT_MS)]),
   })
     .catch((cause) => {
@@ -81,9 +94,10 @@ function describeRefusal(status, error) {
 /**
  * @param {string} path
  * @param {Parameters} [parameters]
+ * @param {RequestInit} [options]
  */
-async function fetchJson(path, parameters) {
-  return JSON.parse(await (await fetchBlob(path, parameters)).text());
+async function fetchJson(path, parameters, options) {
+  return JSON.parse(await (await fetchBlob(path, parameters, options)).text());
 }
 
 /** @param {string} proposalId from the page's URL */
@@ -96,8 +110,8 @@ function getProposalPath(proposalId) {
 export const fetchHead = () => fetchJson("head", WITHOUT_TRANSITIONS);
 /** @type {() => Promise<Status>} */
 export const fetchStatus = () => fetchJson("status");
-/** @type {(parameters: Parameters) => Promise<{keys: Key[], next_cursor: string | null}>} */
-export const fetchKeys = (parameters) => fetchJson("keys", parameters);
+/** @type {(parameters: Parameters) => Promise<{versions: HistoryVersion[], next_index: number | null}>} */
+export const fetchHistory = (parameters) => fetchJson("history", parameters);
 /** @type {(parameters: Parameters) => Promise<OpenProposalList>} newest first */
 export const fetchOpenProposals = (parameters) =>
   fetchJson("proposals/open", { ...parameters, before: parameters.before ?? NEWEST });
@@ -105,6 +119,32 @@ export const fetchOpenProposals = (parameters) =>
 export const fetchTally = (proposalId) => fetchJson(`${getProposalPath(proposalId)}/tally`, WITHOUT_TRANSITIONS);
 /** @type {(proposalId: string) => Promise<Blob>} */
 export const fetchReceipt = (proposalId) => fetchBlob(`${getProposalPath(proposalId)}/receipt`);
+
+/**
+ * @param {{type: string, key: string}[]} keys
+ * @returns {Promise<Schedule[]>}
+ */
+export async function fetchSchedules(keys) {
+  const schedules = [];
+  while (schedules.length < keys.length) {
+    const part = keys.slice(schedules.length, schedules.length + MAX_SCHEDULE_COUNT);
+    const body = JSON.stringify(part.map(({ type, key }) => ({ type, key })));
+    const options = { method: "POST", headers: { "content-type": "application/json" }, body };
+    schedules.push(...(await fetchJson("schedules", {}, options)).schedules);
+  }
+  return schedules;
+}
+
+/**
+ * @param {Parameters} parameters
+ * @returns {Promise<{keys: (Key & {schedule?: Schedule})[], next_cursor: string | null}>}
+ */
+export async function fetchKeys(parameters) {
+  const page = await fetchJson("keys", parameters);
+  const scheduledKeys = page.keys.filter((/** @type {Key} */ { latest }) => latest);
+  (await fetchSchedules(scheduledKeys)).forEach((schedule, index) => (scheduledKeys[index].schedule = schedule));
+  return page;
+}
 
 /**
  * @param {Parameters} parameters

@@ -1,4 +1,5 @@
-import { createCode, createElement, createGroup, createLink } from "./dom.js";
+import { createElement, createGroup, createInlineProse, createLink, createNote } from "./dom.js";
+import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
 /** @import { Proposal } from "./api.js" */
@@ -25,6 +26,17 @@ export function createKeyLink({ type, key }) {
 }
 
 /**
+ * Isolates the content of each string, so that it reads in its own direction and the tokens stay in order.
+ *
+ * @param {string} line of JSON text, which can end within a string
+ */
+function splitStrings(line) {
+  return line
+    .split(/("(?:[^"\\]|\\.?)*)("?)/s)
+    .flatMap((part, index) => (index % 3 === 1 ? ['"', createInlineProse(part.slice(1))] : [part]));
+}
+
+/**
  * Returns JSON text on one line. A line break or tab can stand only between tokens there.
  *
  * @param {string} value
@@ -32,7 +44,7 @@ export function createKeyLink({ type, key }) {
 export function createValueSummary(value) {
   const characters = [...value.slice(0, 8 * MAX_SUMMARY_LENGTH).replace(/[\t\r\n]\s*/g, " ")];
   const isCut = characters.length > MAX_SUMMARY_LENGTH || value.length > 8 * MAX_SUMMARY_LENGTH;
-  return createCode(characters.slice(0, MAX_SUMMARY_LENGTH).join("") + (isCut ? "…" : ""));
+  return createElement("code", {}, ...splitStrings(characters.slice(0, MAX_SUMMARY_LENGTH).join("")), isCut && "…");
 }
 
 /**
@@ -44,7 +56,18 @@ export function createValueBlock(value) {
   return createElement(
     "code",
     { className: "value" },
-    ...value.split(/\r\n?|\n/).map((line) => createGroup(line.replaceAll("\t", "  "))),
+    ...value.split(/\r\n?|\n/).map((line) => createGroup(...splitStrings(line.replaceAll("\t", "  ")))),
+  );
+}
+
+/** @param {import("./api.js").Schedule} [schedule] */
+export function createScheduleList(schedule) {
+  if (!schedule?.versions.length) return undefined;
+  return createGroup(
+    ...schedule.versions.map(({ value, effective_ms }) =>
+      createGroup(createValueSummary(value), ` from ${formatTime(effective_ms)}`),
+    ),
+    !schedule.is_complete && createNote("Others may be missing here. The key's history has all."),
   );
 }
 

@@ -1,16 +1,18 @@
-import { escapeText } from "../../verifier-js/src/text.js";
+import { escapeProse, escapeText } from "../../verifier-js/src/text.js";
 import { encodeQuery } from "./api.js";
 import { formatInteger } from "./format.js";
 
 /** @typedef {Node | string | number | false | null | undefined} Content */
 
-const RIGHT_TO_LEFT_LETTERS =
-  "[\\u0590-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]+";
-const RIGHT_TO_LEFT_WORDS = new RegExp(`(${RIGHT_TO_LEFT_LETTERS}(?: ${RIGHT_TO_LEFT_LETTERS})*)`, "u");
+const RIGHT_TO_LEFT_LETTER =
+  "[\\u0590-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]";
+const PHRASE = `${RIGHT_TO_LEFT_LETTER}(?:(?:(?!${RIGHT_TO_LEFT_LETTER})\\P{L})*${RIGHT_TO_LEFT_LETTER})*`;
+/** Right-to-left words with the numbers and punctuation between them, and after them if the text ends there. */
+const RIGHT_TO_LEFT_PHRASE = new RegExp(`(${PHRASE}(?:\\P{L}+$)?)`, "u");
 
 /**
- * The only way in which text enters the page. Strings become text nodes with their control characters escaped. Right-to-left
- * words are isolated, so that they cannot move the numbers around them.
+ * With {@link createProse}, the only way in which text enters the page. Strings become text nodes with their control characters
+ * escaped. Right-to-left phrases are isolated, so that they cannot move the text around them.
  *
  * @template {keyof HTMLElementTagNameMap} T
  * @param {T} tagName
@@ -30,7 +32,7 @@ export function createElement(tagName, properties, ...children) {
 
 /** @param {string} text */
 function createText(text) {
-  const parts = text.split(RIGHT_TO_LEFT_WORDS);
+  const parts = text.split(RIGHT_TO_LEFT_PHRASE);
   if (parts.length === 1) return text;
   const span = document.createElement("span");
   span.append(
@@ -39,6 +41,30 @@ function createText(text) {
     ),
   );
   return span;
+}
+
+/**
+ * One line of a member's writing, in the direction of its first letter. It cannot move the text around it.
+ *
+ * @param {string} line
+ */
+export function createInlineProse(line) {
+  return createElement("bdi", { textContent: escapeProse(line) });
+}
+
+/**
+ * A member's writing, with its lines.
+ *
+ * @param {string | null | undefined} text
+ */
+export function createProse(text) {
+  if (!text) return undefined;
+  const lines = text.replaceAll("\t", "  ").split(/\r\n?|\n/);
+  return createElement(
+    "div",
+    { className: "prose" },
+    ...lines.map((line) => createElement("div", { dir: "auto", textContent: escapeProse(line) })),
+  );
 }
 
 /**

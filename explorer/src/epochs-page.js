@@ -1,6 +1,6 @@
 import { fetchEntries, fetchEpoch } from "./api.js";
-import { getTitle, listChanges } from "./changes.js";
-import { createControls, createElement, createHeading, createLink, createSection } from "./dom.js";
+import { createValueSummary, getTitle, listChanges } from "./changes.js";
+import { createControls, createElement, createGroup, createHeading, createLink, createSection } from "./dom.js";
 import { createPager } from "./form.js";
 import { formatInteger, formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -119,7 +119,8 @@ function describeChange(change, { snapshot }, banReasonByNodeId) {
       return `${change.node_id}: ${oldNode ? describeNodeUpdate(oldNode, change) : `added for ${change.member_id}, with weight ${formatInteger(change.weight)}`}`;
     case "remove_node": {
       const reason = banReasonByNodeId.get(change.node_id);
-      return `${change.node_id}: ${reason ? `banned for ${reason}` : "removed"}; its weight was ${oldWeight}`;
+      const cause = reason ? ["banned for ", createValueSummary(reason)] : ["removed"];
+      return createGroup(`${change.node_id}: `, ...cause, `; its weight was ${oldWeight}`);
     }
     case "put_member":
       return `${change.member_id}: ${snapshot.members.some(({ member_id }) => member_id === change.member_id) ? "new member key" : "joined"}`;

@@ -1,12 +1,24 @@
-import { fetchEntries, fetchKeys, fetchOpenProposals } from "./api.js";
-import { createValueBlock, createValueSummary, listChanges } from "./changes.js";
+import { fetchHistory, fetchKeys, fetchOpenProposals } from "./api.js";
+import { createScheduleList, createValueBlock, createValueSummary } from "./changes.js";
 import { createStepChart } from "./chart.js";
-import { createControls, createElement, createFields, createHeading, createLink, createSection } from "./dom.js";
+import {
+  createBadge,
+  createControls,
+  createElement,
+  createFields,
+  createHeading,
+  createLink,
+  createNote,
+  createProse,
+  createSection,
+} from "./dom.js";
 import { createPager } from "./form.js";
 import { formatTime } from "./format.js";
-import { createEntryLink, createOpenProposalTable } from "./listings.js";
+import { createOpenProposalTable } from "./listings.js";
 import { createTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
+
+/** @import { HistoryVersion } from "./api.js" */
 
 const PAGE_SIZE = 50;
 const MAX_CHART_COUNT = 4;
@@ -17,48 +29,43 @@ export function createKeyPage(query, signal) {
   const pager = createPager("key", query);
 
   async function render() {
-    const [{ keys }, history, openList] = await Promise.all([
+    const [{ keys }, { versions, next_index }, openList] = await Promise.all([
       fetchKeys({ type, prefix: key, limit: 1 }),
-      fetchEntries({ type, key, outcome: "passed", before: pager.cursor, limit: PAGE_SIZE }),
+      fetchHistory({ type, key, before: pager.cursor, limit: PAGE_SIZE }),
       fetchOpenProposals({ type, key, limit: PAGE_SIZE }),
     ]);
-    const { in_force, latest } = keys.find((item) => item.key === key) ?? {};
-    const versions = history.entries.flatMap(({ entry, proposal }) => {
-      const change = proposal && listChanges(proposal).find((item) => item.type === type && item.key === key);
-      return change
-        ? [{ entry, proposal, value: change.value, timeMs: proposal.effective_ms ?? entry.timestamp_ms }]
-        : [];
-    });
+    const { in_force, schedule } = keys.find((item) => item.key === key) ?? {};
     const table = createTable(
       versions,
       [
-        ["Index", ({ entry }) => createEntryLink(entry)],
+        ["Index", ({ proposal_id, ledger_index }) => createLink("proposal", { id: proposal_id }, ledger_index)],
         ["Value", ({ value }) => createValueSummary(value), "wrapped"],
-        ["In force from", ({ timeMs }) => formatTime(timeMs)],
-        ["Member", ({ proposal }) => proposal.member_id],
-        ["Rationale", ({ proposal }) => proposal.rationale, "wrapped"],
+        ["Status", ({ status }) => createBadge(status)],
+        ["In force", describePeriod, "wrapped"],
+        ["Member", ({ member_id }) => member_id],
+        ["Rationale", ({ rationale }) => createProse(rationale), "wrapped"],
       ],
-      ({ entry }) => entry.index,
+      ({ ledger_index }) => ledger_index,
     );
     const fields = {
       Type: type,
       "Value in force": in_force ? createValueBlock(in_force.value) : "None",
       Version: in_force?.version,
-      "Coming value": latest && createValueBlock(latest.value),
-      "Coming from": latest?.effective_ms && formatTime(latest.effective_ms),
+      Scheduled: createScheduleList(schedule),
     };
+    const charts = createCharts(versions);
+    const isPartial = pager.cursor !== undefined || next_index !== null;
     return [
       createSection("Now", createFields(fields)),
       openList.proposals.length > 0 && createSection("Open proposals", createOpenProposalTable(openList.proposals)),
       createSection(
         "History, newest first",
-        createElement(
-          "div",
-          { className: "columns" },
-          ...createCharts(versions, pager.cursor === undefined ? Date.now() : 0),
-        ),
+        createElement("div", { className: "columns" }, ...charts),
+        charts.length > 0 &&
+          isPartial &&
+          createNote(`The chart has only the ${versions.length} versions of this page.`),
         table,
-        pager.createControls(versions.length, history.next_index),
+        pager.createControls(versions.length, next_index),
         createControls(createLink("search", { type, key }, "All proposals for this key, whatever their outcome")),
       ),
     ];
@@ -67,28 +74,36 @@ export function createKeyPage(query, signal) {
   return [createHeading(key), createLiveRegion(signal, render).element];
 }
 
+/** @param {HistoryVersion} version */
+function describePeriod({ status, start_ms, end_ms }) {
+  if (status === "cancelled") return `Never; it was set for ${formatTime(start_ms)}`;
+  return `From ${formatTime(start_ms)}${end_ms === null ? "" : ` until ${formatTime(end_ms)}`}`;
+}
+
 /**
  * Charts a value that is a number, or each numeric field of an object.
  *
- * @param {{value: string, timeMs: number}[]} versions highest first
- * @param {number} minEndTimeMs
+ * @param {HistoryVersion[]} versions highest first
  */
-function createCharts(versions, minEndTimeMs) {
-  /** @type {Map<string, import("./chart.js").Point[]>} */
-  const pointsByName = new Map();
-  let earliestTimeMs = Infinity;
-  for (const { value, timeMs } of versions) {
-    // A version never comes into force if a higher one does so first.
-    if (timeMs >= earliestTimeMs) continue;
-    earliestTimeMs = timeMs;
+function createCharts(versions) {
+  const periods = versions.filter(({ status }) => status !== "cancelled").reverse();
+  const lastPeriod = periods.at(-1);
+  if (!lastPeriod) return [];
+  const endTimeMs = lastPeriod.end_ms ?? Math.max(Date.now(), lastPeriod.start_ms);
+  const numbersByPeriod = periods.map(({ value }) => {
     const parsed = JSON.parse(value);
+    /** @type {[string, number][]} */
     const fields = typeof parsed === "object" && parsed ? Object.entries(parsed) : [["Value", parsed]];
-    for (const [name, number] of fields.filter(([, field]) => Number.isFinite(field))) {
-      pointsByName.set(name, [{ timeMs, number }, ...(pointsByName.get(name) ?? [])]);
-    }
-  }
-  return [...pointsByName]
-    .filter(([, points]) => points.length > 1)
+    return new Map(fields.filter(([, field]) => Number.isFinite(field)));
+  });
+  return [...new Set(numbersByPeriod.toReversed().flatMap((numbers) => [...numbers.keys()]))]
+    .filter((name) => numbersByPeriod.filter((numbers) => numbers.has(name)).length > 1)
     .slice(0, MAX_CHART_COUNT)
-    .map(([name, points]) => createStepChart(name, points, Math.max(minEndTimeMs, points[points.length - 1].timeMs)));
+    .map((name) => {
+      const points = periods.map(({ start_ms }, index) => ({
+        timeMs: start_ms,
+        number: numbersByPeriod[index].get(name),
+      }));
+      return createStepChart(name, points, endTimeMs);
+    });
 }

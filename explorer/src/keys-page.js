@@ -1,6 +1,6 @@
 import { fetchKeys } from "./api.js";
-import { createKeyLink, createValueSummary } from "./changes.js";
-import { createGroup, createHeading, createSection } from "./dom.js";
+import { createKeyLink, createScheduleList, createValueSummary } from "./changes.js";
+import { createHeading, createSection } from "./dom.js";
 import { createPager, createQueryForm } from "./form.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -27,20 +27,14 @@ export function createKeysPage(query, signal) {
   return [createHeading("Keys"), createQueryForm("keys", query, fields, region.refresh), region.element];
 }
 
-/** @param {import("./api.js").Key[]} keys */
+/** @param {Awaited<ReturnType<typeof fetchKeys>>["keys"]} keys */
 export function createKeyTable(keys) {
   return createTable(
     keys,
     [
       ["Key", createKeyLink, "wrapped"],
       ["Value", ({ in_force }) => (in_force ? createValueSummary(in_force.value) : "Not in force yet"), "wrapped"],
-      [
-        "Coming",
-        ({ latest }) =>
-          latest?.effective_ms &&
-          createGroup(createValueSummary(latest.value), ` from ${formatTime(latest.effective_ms)}`),
-        "wrapped",
-      ],
+      ["Scheduled", ({ schedule }) => createScheduleList(schedule), "wrapped"],
       ["Type", ({ type }) => type],
       ["Version", ({ in_force }) => in_force?.version, "numeric"],
       ["Decided", ({ in_force }) => in_force?.changed_ms && formatTime(in_force.changed_ms)],

@@ -1,5 +1,5 @@
 import { createTallyChart } from "./bars.js";
-import { createBadge, createCode, createFields } from "./dom.js";
+import { createBadge, createCode, createFields, createProse } from "./dom.js";
 import { createChangeTable } from "./changes.js";
 import { formatTime } from "./format.js";
 
@@ -19,7 +19,7 @@ export function describeProof(result) {
       Reason: result.reason,
       "Proposal ID": createCode(result.proposal_id),
       Member: result.member_id,
-      Rationale: result.rationale,
+      Rationale: createProse(result.rationale),
       Effective: result.effective && formatTime(Date.parse(result.effective)),
       "Ledger index": result.ledger_index,
       Epoch: result.epoch,

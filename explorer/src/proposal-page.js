@@ -1,7 +1,9 @@
-import { fetchReceipt, fetchTally, fetchTypes } from "./api.js";
+import { addScheduledVersion } from "../../verifier-js/src/schedule.js";
+import { fetchHistory, fetchReceipt, fetchSchedules, fetchTally, fetchTypes } from "./api.js";
 import { createTallyChart } from "./bars.js";
-import { createChangeTable, getTitle, listChanges } from "./changes.js";
+import { createChangeTable, createKeyLink, createScheduleList, getTitle, listChanges } from "./changes.js";
 import {
+  createAlert,
   createBadge,
   createCode,
   createControls,
@@ -10,10 +12,11 @@ import {
   createHeading,
   createLink,
   createNote,
+  createProse,
   createSection,
 } from "./dom.js";
 import { formatPercent, formatTime } from "./format.js";
-import { createFilteredTable } from "./table.js";
+import { createFilteredTable, createTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
 
 /** @import { TallyResponse, Vote } from "./api.js" */
@@ -49,10 +52,50 @@ export function createProposalPage(query, signal) {
         .map((vote) => ({ ...vote, share: formatPercent(vote.weight, total_weight) })),
     );
     voteSection.hidden = false;
-    return createSummary(proposalId, response, await fetchTypes(response.tally.epoch));
+    const [heading, ...sections] = createSummary(proposalId, response, await fetchTypes(response.tally.epoch));
+    return [heading, await createCancellationNotice(response), ...sections];
   }
 
   return [createLiveRegion(signal, render).element, voteSection];
+}
+
+/**
+ * Names the scheduled values that an open proposal would cancel, or says that a passed value has been cancelled.
+ *
+ * @param {TallyResponse} response
+ */
+async function createCancellationNotice({ receipt, open_ballots }) {
+  if (open_ballots) {
+    const changes = listChanges(open_ballots.proposal);
+    const version = { value: "", ledger_index: 0, effective_ms: open_ballots.proposal.effective_ms ?? 0 };
+    const rows = (await fetchSchedules(changes))
+      .map((schedule, index) => ({
+        ...changes[index],
+        ...schedule,
+        versions: addScheduledVersion(schedule.versions, version, 0).cancelled,
+      }))
+      .filter(({ versions }) => versions.length > 0);
+    const table = createTable(
+      rows,
+      [
+        ["Key", createKeyLink, "wrapped"],
+        ["Cancelled", createScheduleList, "wrapped"],
+      ],
+      ({ type, key }) => `${type} ${key}`,
+    );
+    return rows.length > 0 && createSection("If it passes, these scheduled values never come into force", table);
+  }
+  if (receipt?.entry.outcome !== "passed" || !("key" in receipt.proposal)) return undefined;
+  const { type, key } = receipt.proposal;
+  // The notice is optional on a node that lacks the later entries.
+  const history = await fetchHistory({ type, key, before: receipt.entry.index + 1, limit: 1 }).catch(() => undefined);
+  return (
+    history?.versions[0]?.status === "cancelled" &&
+    createAlert(
+      "cancelled",
+      "This value is never in force: a later decision set the key for the same or an earlier time.",
+    )
+  );
 }
 
 /** @param {Vote} vote */
@@ -83,7 +126,7 @@ function createSummary(proposalId, { tally, receipt, open_ballots }, types) {
       "Proposal",
       createFields({
         Reason: receipt?.entry.reason,
-        Rationale: proposal.rationale,
+        Rationale: createProse(proposal.rationale),
         Member: createLink("search", { member_id: proposal.member_id }, proposal.member_id),
         Effective: proposal.effective_ms && formatTime(proposal.effective_ms),
         Deadline: formatTime(proposal.deadline_ms),

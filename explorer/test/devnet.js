@@ -68,11 +68,14 @@ export async function startDevnet() {
     /** @type {(type: string, key: string, value: string, ...options: string[]) => Promise<{proposal_id: string}>} */
     submitProposal: (type, key, value, ...options) =>
       propose(`--type=${type}`, `--key=${key}`, `--value=${value}`, ...options),
-    /** @param {{type: string, key: string, value: unknown}[]} changes */
-    submitChanges(changes) {
+    /**
+     * @param {{type: string, key: string, value: unknown}[]} changes
+     * @param {string[]} options
+     */
+    submitChanges(changes, ...options) {
       const path = join(rootDirectory, "changes.json");
       writeFileSync(path, JSON.stringify(changes));
-      return propose(`--file=${path}`, "--atomic");
+      return propose(`--file=${path}`, "--atomic", ...options);
     },
     /**
      * @param {number} nodeIndex

@@ -132,7 +132,7 @@ test("shows a key's value, its coming value and a chart of its history", async (
   await openPage("keys");
   await page.getByRole("link", { name: "peak" }).click();
   await waitForText("Fuel costs");
-  assert.match(await page.locator(".fields").innerText(), /Value in force\s+104\s+Version\s+2\s+Coming value\s+110/);
+  assert.match(await page.locator(".fields").innerText(), /Value in force\s+104\s+Version\s+2\s+Scheduled\s+110/);
   assert.match((await page.locator(".chart path").getAttribute("d")) ?? "", /^M0 100 H[\d.e-]+ V60 H97 V0 H100$/);
 });
 
@@ -340,6 +340,60 @@ test("explains a malformed hash and another ledger's receipt, and removes a gene
   await waitForText("the genesis does not have the hash that you entered");
   await page.getByRole("button", { name: "Remove genesis.json" }).click();
   await waitForText(/^Invalid.*another ledger/);
+});
+
+test("lists every scheduled value, and names a cancelled one before and after the vote", async () => {
+  /** @type {(value: string, date: string, ...options: string[]) => Promise<{proposal_id: string}>} */
+  const propose = (value, date, ...options) =>
+    devnet.submitProposal("tariff_parameter", "season", value, `--effective=${date}`, ...options);
+  await propose("0.22", "2130-04-01");
+  const july = await propose("0.24", "2130-07-01");
+  await openPage("keys?part=season");
+  await findRow("season")
+    .getByText(/0\.22 from 2130-04-01.*0\.24 from 2130-07-01/)
+    .first()
+    .waitFor();
+  const changes = ["season", "manual/season"].map((key) => ({ type: "tariff_parameter", key, value: 0.23 }));
+  const { proposal_id } = await devnet.submitChanges(changes, "--effective=2130-06-01", "--no-wait");
+  await openPage(`proposal?id=${proposal_id}`);
+  await page.locator("section", { hasText: "never come into force" }).getByText("0.24 from 2130-07-01").waitFor();
+  for (const nodeIndex of [0, 1, 2, 3]) await devnet.castBallot(nodeIndex, proposal_id, "yes");
+  await openPage(`proposal?id=${july.proposal_id}`);
+  await waitForText("This value is never in force");
+  await openPage("key?type=tariff_parameter&key=season");
+  await findRow("0.24").waitFor();
+  assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["scheduled", "cancelled", "scheduled"]);
+});
+
+test("shows right-to-left writing in its order, with its lines, joiners and emoji", async () => {
+  // "From 10 to 20 dinars" in Arabic, and "from 10 to 20" in Hebrew.
+  const [arabic, hebrew] = [
+    "\u0645\u0646 10 \u0625\u0644\u0649 20 \u062f\u064a\u0646\u0627\u0631",
+    "\u05de 10 \u05e2\u05d3 20",
+  ];
+  const otherLine = "5\u00a0% \u0645\u06cc\u200c\u0634\u0648\u062f \u26a0\ufe0f \u{1f469}\u200d\u{1f527}";
+  const rationale = `--rationale=${arabic}\n${hebrew}\n${otherLine}\u202e`;
+  const { proposal_id } = await devnet.submitProposal("dispatch_rule", hebrew, `["${arabic}"]`, rationale);
+  await openPage(`proposal?id=${proposal_id}`);
+  await waitForText("Download receipt");
+  const orders = await page.locator("main").evaluate((main) => {
+    const walker = document.createTreeWalker(main, NodeFilter.SHOW_TEXT);
+    const results = [];
+    for (let node; (node = walker.nextNode());) {
+      const text = node.nodeValue ?? "";
+      if (!/[\u05de\u0646] 10 .* 20/.test(text)) continue;
+      const [firstX, secondX] = ["10", "20"].map((number) => {
+        const range = new Range();
+        range.setStart(node, text.indexOf(number));
+        return range.getBoundingClientRect().x;
+      });
+      results.push(firstX > secondX);
+    }
+    return results;
+  });
+  // The heading, the key, the value and two lines of the rationale.
+  assert.deepEqual(orders, [true, true, true, true, true]);
+  assert.equal(await page.locator(".prose > div").last().textContent(), `${otherLine}\\u{202e}`);
 });
 
 test("shows a light node as missing without a reload", async () => {

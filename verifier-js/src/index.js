@@ -11,6 +11,7 @@ export { FormatError, MissingProofError, UnsupportedRulesError, VerificationErro
 export { parseGenesis } from "./genesis.js";
 export { MAX_DOCUMENT_BYTES } from "./json.js";
 export { listChanges } from "./proposal.js";
+export { addScheduledVersion } from "./schedule.js";
 
 /** @import { Genesis } from "./genesis.js" */
 /** @import { ConsistencyProof, EpochChain } from "./head.js" */

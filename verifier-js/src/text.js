@@ -9,3 +9,22 @@ export function escapeText(value) {
     (text) => `\\u{${text.codePointAt(0)?.toString(16)}}`,
   );
 }
+
+/** A well-formed emoji, a no-break space, or a joiner between two letters of a script that is written with joiners. */
+const PROSE_SEQUENCE = new RegExp(
+  "(\\p{RGI_Emoji}|[\\u00a0\\u202f]|(?<=[[\\p{L}\\p{M}]--[\\0-\\u05ff]])[\\u200c\\u200d](?=[\\p{L}--[\\0-\\u05ff]]))",
+  "v",
+);
+
+/**
+ * Like {@link escapeText}, but keeps the invisible characters of ordinary writing. They cannot reorder text. Two texts can
+ * then look the same, so this is not for keys.
+ *
+ * @param {string} line
+ */
+export function escapeProse(line) {
+  return line
+    .split(PROSE_SEQUENCE)
+    .map((part, index) => (index % 2 === 0 ? escapeText(part) : part))
+    .join("");
+}

@@ -11,7 +11,9 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.api.OpenProposalList;
@@ -34,6 +36,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
 import java.net.URI;
@@ -383,6 +386,40 @@ public final class CirraneClient implements AutoCloseable {
             .add("from", cursor)
             .add("limit", pageSize),
         KeyList.class,
+        timeout,
+        Function.identity());
+  }
+
+  /** Returns a node's report on the scheduled values of the first keys, which has no proof. */
+  public CompletableFuture<KeySchedule.Page> getSchedules(
+      List<KeySchedule.Key> keys, Duration timeout) {
+    return requests.execute(
+        HttpTransport.Request.createPost("/v1/schedules", keys, false),
+        Duration.ZERO,
+        timeout,
+        body -> {
+          KeySchedule.Page page = Json.parse(body, KeySchedule.Page.class);
+          VerificationException.check(
+              !page.schedules().isEmpty() && page.schedules().size() <= keys.size(),
+              "expected 1 to %s schedules",
+              keys.size());
+          return page;
+        });
+  }
+
+  /**
+   * Returns a node's report on when the versions before {@code endIndex} are in force, which has no
+   * proof.
+   */
+  public CompletableFuture<KeyHistory> getHistory(
+      String type, String key, long endIndex, int pageSize, Duration timeout) {
+    return get(
+        new RequestTarget("/v1/history")
+            .add("type", type)
+            .add("key", key)
+            .add("before", endIndex)
+            .add("limit", pageSize),
+        KeyHistory.class,
         timeout,
         Function.identity());
   }

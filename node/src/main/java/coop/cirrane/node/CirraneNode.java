@@ -211,7 +211,8 @@ public final class CirraneNode implements AutoCloseable {
     api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
     ExplorerRoutes.register(api.getRouter());
-    new BallotRoutes(config.nodeId(), policy, api.getGateway(), decidedProposals)
+    new BallotRoutes(
+            config.nodeId(), policy, api.getGateway(), decidedProposals, storage.getArchive())
         .register(api.getRouter());
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));

@@ -1,15 +1,19 @@
 package coop.cirrane.cli.member;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Times;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.cli.weights.Concentration;
 import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -18,100 +22,172 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
-import coop.cirrane.ledger.governance.Governance;
+import coop.cirrane.ledger.governance.PendingChanges;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** Shows what proposals would do. It sends no signature, so that no node can submit them. */
-record DryRun(ClientSession session, DominanceOptions dominance, Output output) {
+final class DryRun {
+  private final ClientSession session;
+  private final DominanceOptions dominance;
+  private final Output output;
+
+  /** A node's forecast for one proposal by itself, and the report's row of each change. */
+  private record Preview(Proposal proposal, DryRunResult result, List<ObjectNode> rows) {}
+
+  DryRun(ClientSession session, DominanceOptions dominance, Output output) {
+    this.session = session;
+    this.dominance = dominance;
+    this.output = output;
+  }
+
   int checkOne(Proposal proposal) {
     DryRunResult result =
         session.call((client, timeout) -> client.previewProposal(proposal, timeout));
-    ObjectNode report = Output.createObject();
-    describeStatus(result, report);
-    report
-        .put("epoch", result.epoch())
-        .put("required_weight", result.requiredWeight())
-        .put("total_weight", result.totalWeight());
+    ObjectNode report =
+        Output.createObject()
+            .put("status", "valid")
+            .put("epoch", result.epoch())
+            .put("required_weight", result.requiredWeight())
+            .put("total_weight", result.totalWeight());
+    List<ObjectNode> rows = new ArrayList<>();
     if (result.keys() == null) {
-      report
-          .put("current_version", result.currentVersion())
-          .put("current_value", result.currentValue());
+      rows.add(
+          report
+              .put("current_version", result.currentVersion())
+              .put("current_value", result.currentValue()));
     } else {
-      ArrayNode rows = report.putArray("changes");
       Streams.forEachPair(
           result.keys().stream(),
           proposal.changes().stream(),
           (key, change) ->
               rows.add(Json.MAPPER.<ObjectNode>valueToTree(key).put("value", change.value())));
+      report.putArray("changes").addAll(rows);
     }
-    boolean isValid =
-        result.supersededReason() == null && addNextSnapshot(report, proposal.changes());
+    describeTerms(proposal, report);
+    Forecast forecast = new Forecast(List.of(proposal));
+    Optional<String> supersededReason = forecast.applyProposal(new Preview(proposal, result, rows));
+    describeStatus(supersededReason, report);
+    boolean isValid = supersededReason.isEmpty() && forecast.addNextSnapshot(report);
     output.printResult(report);
     return isValid ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
   }
 
   int checkAll(List<Row<Proposal>> rows) throws IOException, InterruptedException {
-    ObjectNode report =
-        new RowRunner<Proposal, DryRunResult>(
-                output, RowRunner.MAX_REQUEST_COUNT, Function.identity())
-            .run(
-                rows,
-                proposal -> session.getClient().previewProposal(proposal, session.getTimeout()),
-                (result, results) -> {
-                  for (int index = 0; index < results.size(); index++) {
-                    ObjectNode row = results.get(index);
-                    row.remove("proposal_id"); // A real run chooses another nonce and deadline.
-                    describeStatus(result, row);
-                    row.put("current_version", result.getVersion(index));
-                  }
-                });
+    IdentityHashMap<Proposal, Preview> previews = new IdentityHashMap<>();
+    RowRunner<Proposal, Map.Entry<Proposal, DryRunResult>> runner =
+        new RowRunner<>(output, RowRunner.MAX_REQUEST_COUNT, Function.identity());
+    runner.run(
+        rows,
+        proposal ->
+            session
+                .getClient()
+                .previewProposal(proposal, session.getTimeout())
+                .thenApply(result -> Map.entry(proposal, result)),
+        (answer, results) ->
+            previews.put(
+                answer.getKey(), new Preview(answer.getKey(), answer.getValue(), results)));
+    List<Proposal> proposals = rows.stream().map(Row::value).filter(previews::containsKey).toList();
+    Forecast forecast = new Forecast(proposals);
+    for (Proposal proposal : proposals) {
+      Preview preview = requireNonNull(previews.get(proposal));
+      Optional<String> supersededReason = forecast.applyProposal(preview);
+      for (ObjectNode row : preview.rows) {
+        row.remove("proposal_id"); // A real run chooses another nonce and deadline.
+        describeStatus(supersededReason, row);
+        describeTerms(proposal, row);
+      }
+    }
+    ObjectNode report = runner.createReport();
     int exitCode = RowRunner.getExitCode(report);
-    if (exitCode == ExitCode.SUCCESS
-        && !addNextSnapshot(
-            report, rows.stream().flatMap(row -> row.value().changes().stream()).toList())) {
+    if (exitCode == ExitCode.SUCCESS && !forecast.addNextSnapshot(report)) {
       exitCode = ExitCode.NEGATIVE_RESULT;
     }
     output.printResult(report);
     return exitCode;
   }
 
-  private static void describeStatus(DryRunResult result, ObjectNode report) {
-    report.put("status", result.supersededReason() == null ? "valid" : "would_be_superseded");
-    if (result.supersededReason() != null) {
-      report.put("message", result.supersededReason());
+  private static void describeStatus(Optional<String> supersededReason, ObjectNode report) {
+    report.put("status", supersededReason.isEmpty() ? "valid" : "would_be_superseded");
+    supersededReason.ifPresent(reason -> report.put("message", reason));
+  }
+
+  private static void describeTerms(Proposal proposal, ObjectNode report) {
+    proposal.effectiveMs().ifPresent(timeMs -> report.put("effective", Times.formatTime(timeMs)));
+    if (!proposal.rationale().isEmpty()) {
+      report.put("rationale", proposal.rationale());
     }
   }
 
-  /** Adds the snapshot that all governance changes would leave, and returns whether it is fit. */
-  private boolean addNextSnapshot(ObjectNode report, List<KeyChange> changes) {
-    if (changes.stream()
-        .noneMatch(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))) {
-      return true;
+  /** Applies approved proposals in order, with the rules that the ledger applies them with. */
+  private final class Forecast {
+    private final Map<KeySchedule.Key, Long> changedVersions = new HashMap<>();
+    private final Cancellations cancellations;
+    private final PendingChanges pendingChanges;
+    private final List<KeyChange> governanceChanges = new ArrayList<>();
+
+    Forecast(List<Proposal> proposals) {
+      cancellations =
+          new Cancellations(
+              Schedules.fetchSchedules(
+                  session, Schedules.listKeys(proposals), session.getTimeout(), output));
+      pendingChanges =
+          new PendingChanges(
+              session.getCurrentEpoch().snapshot(), List.of(), NativeSignatureScheme.INSTANCE);
     }
-    Epoch epoch = session.getCurrentEpoch();
-    Snapshot next;
-    try {
-      next =
-          Governance.applyChanges(
-                  epoch.snapshot(), changes, epoch.rulesVersion(), NativeSignatureScheme.INSTANCE)
-              .snapshot();
-    } catch (IllegalArgumentException e) {
-      report.put("status", "would_be_superseded").put("message", e.getMessage());
-      return false;
+
+    /** Returns why the proposal would be superseded. */
+    Optional<String> applyProposal(Preview preview) {
+      List<KeyChange> changes = preview.proposal.changes();
+      List<KeySchedule.Key> keys = Lists.transform(changes, Schedules::toKey);
+      long[] versions = new long[changes.size()];
+      for (int index = 0; index < versions.length; index++) {
+        versions[index] =
+            changedVersions.getOrDefault(keys.get(index), preview.result.getVersion(index));
+        preview.rows.get(index).put("current_version", versions[index]);
+      }
+      // A real run waits only for the earlier rows of the same keys. Without any, the node's state
+      // applies.
+      Optional<String> reason =
+          Optional.ofNullable(preview.result.supersededReason())
+              .filter(_ -> keys.stream().noneMatch(changedVersions::containsKey))
+              .or(() -> pendingChanges.applyChanges(changes, index -> versions[index]));
+      for (int index = 0; reason.isEmpty() && index < versions.length; index++) {
+        KeyChange change = changes.get(index);
+        ObjectNode row = preview.rows.get(index);
+        changedVersions.put(keys.get(index), versions[index] + 1);
+        cancellations.applyChange(preview.proposal, change).ifPresent(result -> result.addTo(row));
+        if (ProposalType.isGovernance(change.type(), RulesVersion.LATEST)) {
+ governanceChanges.add(change);
+}
+      }
+      return reason;
     }
-    Optional<String> versionProblem = RulesVersionCheck.findProblem(session, changes);
-    if (versionProblem.isPresent()) {
-      report.put("status", "would_not_pass").put("message", versionProblem.get());
-      return false;
+
+    /** Adds the snapshot that all governance changes would leave, and returns whether it is fit. */
+    boolean addNextSnapshot(ObjectNode report) {
+      if (governanceChanges.isEmpty()) {
+        return true;
+      }
+      Optional<String> versionProblem = RulesVersionCheck.findProblem(session, governanceChanges);
+      if (versionProblem.isPresent()) {
+        report.put("status", "would_not_pass").put("message", versionProblem.get());
+        return false;
+      }
+      Epoch epoch = session.getCurrentEpoch();
+      Snapshot next = pendingChanges.getSnapshot();
+      Concentration.addComparison(report, epoch, new Epoch(epoch.genesis(), next));
+      List<String> errors = dominance.listErrors(epoch.snapshot(), next);
+      if (!errors.isEmpty()) {
+        report.put("status", "refused").put("message", String.join("; ", errors));
+      }
+      return errors.isEmpty();
     }
-    Concentration.addComparison(report, epoch, new Epoch(epoch.genesis(), next));
-    List<String> errors = dominance.listErrors(epoch.snapshot(), next);
-    if (!errors.isEmpty()) {
-      report.put("status", "refused").put("message", String.join("; ", errors));
-    }
-    return errors.isEmpty();
   }
 }

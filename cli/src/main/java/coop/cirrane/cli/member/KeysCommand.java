@@ -9,8 +9,11 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Times;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.api.KeySchedule;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "keys",
     description =
-        "List the keys that start with a prefix, with the values in force. `value` proves one.")
+        "List the keys that start with a prefix, with the values in force and the scheduled ones. `value` proves one.")
 public final class KeysCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -61,7 +64,18 @@ public final class KeysCommand implements Callable<Integer> {
                 session
                     .getClient()
                     .listKeys(type, prefix, cursor, pageSize, session.getRemainingTime()));
-        page.keys().forEach(item -> rows.add(describeKey(item)));
+        Map<KeySchedule.Key, KeySchedule> schedules =
+            Schedules.fetchSchedules(
+                session,
+                page.keys().stream()
+                    .filter(item -> item.latest() != null)
+                    .map(KeysCommand::toKey)
+                    .toList(),
+                session.getTimeout(),
+                output);
+        for (KeyList.Item item : page.keys()) {
+          rows.add(describeKey(item, schedules.getOrDefault(toKey(item), KeySchedule.EMPTY)));
+        }
         cursor = page.nextCursor();
       } while (cursor != null && rows.size() < limit && PageOptions.hasTimeForPage(session));
       output.printResult(report.put("next_from", cursor));
@@ -69,7 +83,11 @@ public final class KeysCommand implements Callable<Integer> {
     }
   }
 
-  private static ObjectNode describeKey(KeyList.Item item) {
+  private static KeySchedule.Key toKey(KeyList.Item item) {
+    return new KeySchedule.Key(item.type(), item.key());
+  }
+
+  private ObjectNode describeKey(KeyList.Item item, KeySchedule schedule) {
     KeyList.Version inForce = item.inForce();
     ObjectNode row =
         Output.createObject()
@@ -78,8 +96,11 @@ public final class KeysCommand implements Callable<Integer> {
             .put("version", inForce == null ? null : inForce.version())
             .put("ledger_index", inForce == null ? null : inForce.ledgerIndex())
             .put("value", inForce == null ? null : inForce.value());
+    if (!schedule.versions().isEmpty()) {
+      addSchedule(row, schedule);
+    }
     KeyList.Version latest = item.latest();
-    if (latest != null) {
+    if (latest != null && (output.isJson() || schedule.versions().isEmpty())) {
       row.put("latest_version", latest.version())
           .put(
               "latest_effective",
@@ -87,5 +108,28 @@ public final class KeysCommand implements Callable<Integer> {
           .put("latest_value", latest.value());
     }
     return row;
+  }
+
+  private void addSchedule(ObjectNode row, KeySchedule schedule) {
+    if (output.isJson()) {
+      ArrayNode versions = row.putArray("scheduled");
+      for (KeySchedule.Version version : schedule.versions()) {
+        versions
+            .addObject()
+            .put("version", version.version())
+            .put("ledger_index", version.ledgerIndex())
+            .put("effective", Times.formatTime(version.effectiveMs()))
+            .put("value", version.value());
+      }
+    } else {
+      row.put(
+          "scheduled",
+          schedule.versions().stream()
+              .map(version -> version.value() + " from " + Times.formatTime(version.effectiveMs()))
+              .collect(Collectors.joining(", ")));
+    }
+    if (!schedule.isComplete()) {
+      row.put("may_have_others", true);
+    }
   }
 }

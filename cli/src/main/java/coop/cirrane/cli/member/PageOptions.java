@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
@@ -15,6 +14,7 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.TimeRange;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,6 +56,15 @@ final class PageOptions {
   }
 
   int printEntries(ClientSession session, EntryQuery filter, Output output) {
+    return printEntries(session, filter, output, UnaryOperator.identity());
+  }
+
+  /** {@code annotateRows} gets the rows of each entry of one page. */
+  int printEntries(
+      ClientSession session,
+      EntryQuery filter,
+      Output output,
+      UnaryOperator<List<List<ObjectNode>>> annotateRows) {
     EntryQuery query =
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
     return printRows(
@@ -68,9 +77,9 @@ final class PageOptions {
                   (client, timeout) ->
                       client.listEntries(query.withRange(index, pageSize), timeout));
           return new Page(
-              Lists.transform(
-                  isNewestFirst ? list.entries().reversed() : list.entries(),
-                  item -> EntryFormat.listRows(item, query)),
+              annotateRows.apply(
+                  (isNewestFirst ? list.entries().reversed() : list.entries())
+                      .stream().map(item -> EntryFormat.listRows(item, query)).toList()),
               list.nextIndex());
         });
   }

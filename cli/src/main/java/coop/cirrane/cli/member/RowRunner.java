@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
@@ -65,6 +66,7 @@ final class RowRunner<T, R> {
   }
 
   /** Returns the report. After a row times out, no further row starts. */
+  @CanIgnoreReturnValue
   ObjectNode run(
       List<Row<T>> rows, Function<T, CompletableFuture<R>> startCall, ResultWriter<R> writer)
       throws IOException, InterruptedException {
@@ -150,7 +152,8 @@ final class RowRunner<T, R> {
     }
   }
 
-  private ObjectNode createReport() {
+  /** Counts the statuses that the results have now. */
+  ObjectNode createReport() {
     ObjectNode report = Output.createObject();
     ArrayNode results = report.putArray("rows");
     resultsByRow.stream()

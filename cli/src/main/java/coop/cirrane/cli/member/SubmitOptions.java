@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
@@ -54,6 +55,7 @@ final class SubmitOptions {
     checkArgument(
         receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
     checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
+    Schedules.warnOfCancellations(session, List.of(signed.proposal()), output);
     if (isNoWait) {
       return Outcomes.printReceived(
           output, session.call((client, timeout) -> client.submit(signed, timeout)));
@@ -81,6 +83,8 @@ final class SubmitOptions {
       checkArgument(
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
+    Schedules.warnOfCancellations(
+        session, Lists.transform(rows, row -> row.value().proposal()), output);
     ObjectNode report = runRows(session, rows, output);
     output.printResult(report);
     return RowRunner.getExitCode(report);

@@ -92,11 +92,11 @@ final class BallotsListCommand implements Callable<Integer> {
       // A table would be too wide, and a shortened value could hide what is being voted on.
       ballotsById.forEach(
           (id, ballot) -> {
-            formatTime(ballot, "deadline");
             ballot.remove(List.of("proposal_id", "cursor"));
-            formatTime(ballot, "effective");
-            formatTime(ballot, "current_changed");
-            formatTime(ballot, "current_effective");
+            for (String name :
+                List.of("deadline", "effective", "current_changed", "current_effective")) {
+              formatTimes(ballot, name);
+            }
             if (ballot.remove("changes") instanceof ArrayNode changes) {
               for (int index = 0; index < changes.size(); index++) {
                 ballot.set("change " + (index + 1), changes.get(index));
@@ -109,10 +109,11 @@ final class BallotsListCommand implements Callable<Integer> {
     return responses.getExitCode(ExitCode.SUCCESS);
   }
 
-  private static void formatTime(ObjectNode ballot, String name) {
-    JsonNode timeMs = ballot.remove(name + "_ms");
-    if (timeMs != null) {
-      ballot.put(name, Instant.ofEpochMilli(timeMs.asLong()).toString());
+  /** Replaces the field at every depth, so in the changes and their cancelled values too. */
+  private static void formatTimes(JsonNode node, String name) {
+    node.forEach(child -> formatTimes(child, name));
+    if (node instanceof ObjectNode object && object.has(name + "_ms")) {
+      object.put(name, Instant.ofEpochMilli(object.remove(name + "_ms").asLong()).toString());
     }
   }
 }

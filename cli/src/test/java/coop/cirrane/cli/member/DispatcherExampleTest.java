@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,9 @@ class DispatcherExampleTest {
         CirraneClient client = cluster.createClient(cluster.getUrl(0))) {
       MemberSigner signer = MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0));
       for (int round = 0; round < 2; round++) {
+        // The second round's earlier time cancels the changes of the first.
+        Instant effectiveTime =
+            Instant.parse(round == 0 ? "2130-07-01T00:00:00Z" : "2130-04-01T00:00:00Z");
         long oldLength = Files.size(journal);
         Process process = startDispatcher(cluster, journal);
         try {
@@ -65,7 +69,7 @@ class DispatcherExampleTest {
             VerifiedReceipt receipt =
                 client
                     .propose(
-                        signer.signProposal(changes, "", null, Duration.ofMinutes(5)),
+                        signer.signProposal(changes, "", effectiveTime, Duration.ofMinutes(5)),
                         ApiCluster.TIMEOUT)
                     .join();
             assertEquals(
@@ -95,6 +99,12 @@ class DispatcherExampleTest {
         Files.readAllLines(journal).stream()
             .flatMap(line -> Json.parse(line, JsonNode.class).get("changes").valueStream())
             .map(change -> change.get("ledger_index") + change.get("key").asText())
+            .toList());
+    assertEquals(
+        List.of("[]", "[]", "[]", "[0]", "[2]", "[2]"),
+        Files.readAllLines(journal).stream()
+            .flatMap(line -> Json.parse(line, JsonNode.class).findValues("cancels").stream())
+            .map(JsonNode::toString)
             .toList());
   }
 }

@@ -1,6 +1,8 @@
 package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.core.api.KeyHistory;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -100,6 +102,16 @@ public interface LedgerArchive {
    */
   Optional<KeyValue> findValueInForce(
       String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs);
+
+  /**
+   * Returns the versions that come into force after {@code nowMs}.
+   *
+   * @param latest the result of {@link #findLatestValue}
+   */
+  KeySchedule readSchedule(String type, String key, KeyValue latest, long nowMs);
+
+  /** Returns up to {@code maxCount} versions with a ledger index below {@code endIndex}. */
+  KeyHistory readHistory(String type, String key, long endIndex, int maxCount, long nowMs);
 
   /** Returns all ballots that the chain holds for a decision, late ones included, by node index. */
   ChoiceVector readRecordedChoices(long ledgerIndex);

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Utf8;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
@@ -13,6 +15,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The routes that return the values of keys. */
@@ -28,6 +31,8 @@ final class ValueRoutes {
   void register(Router router) {
     router.addPublicRoute("GET", "/v1/values", this::getValue);
     router.addPublicRoute("GET", "/v1/keys", this::listKeys);
+    router.addPublicRoute("GET", "/v1/history", this::getHistory);
+    router.addPublicRoute("POST", "/v1/schedules", this::getSchedules);
   }
 
   private ApiResponse getValue(ApiRequest request) throws InterruptedException {
@@ -82,6 +87,46 @@ final class ValueRoutes {
         request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
     return gateway.runQuery(
         request, () -> ApiResponse.createJson(search.findPage(types, request.findText("from"))));
+  }
+
+  private ApiResponse getHistory(ApiRequest request) throws InterruptedException {
+    String type = request.getText("type");
+    String key = checkKey("key", request.getText("key"));
+    long endIndex = request.getIndex("before", Limits.MAX_JSON_INTEGER);
+    int pageSize = request.getPageSize();
+    gateway.awaitBarrier();
+    gateway.readState(LedgerState::epoch).getType(type);
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                archive.readHistory(type, key, endIndex, pageSize, System.currentTimeMillis())));
+  }
+
+  private ApiResponse getSchedules(ApiRequest request) throws InterruptedException {
+    KeySchedule.Key[] keys = request.parseBody(KeySchedule.Key[].class);
+    checkArgument(
+        keys.length >= 1 && keys.length <= ApiLimits.MAX_ITEMS_PER_REQUEST,
+        "the body must be an array of 1 to %s keys",
+        ApiLimits.MAX_ITEMS_PER_REQUEST);
+    for (KeySchedule.Key key : keys) {
+      checkArgument(
+          key != null && key.type() != null && key.key() != null,
+          "each element must have type and key");
+      Limits.checkIdentifier("type", key.type());
+      var _ = checkKey("key", key.key());
+    }
+    gateway.awaitBarrier();
+    return gateway.runQuery(
+        request,
+        () -> {
+          ScheduleReader reader = new ScheduleReader(archive);
+          List<KeySchedule> schedules = new ArrayList<>();
+          for (int index = 0; index < keys.length && reader.hasCapacity(); index++) {
+            schedules.add(reader.readSchedule(keys[index].type(), keys[index].key()));
+          }
+          return ApiResponse.createJson(new KeySchedule.Page(schedules));
+        });
   }
 
   private static String checkKey(String parameterName, String key) {

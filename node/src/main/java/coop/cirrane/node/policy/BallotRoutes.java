@@ -10,25 +10,33 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.Router;
+import coop.cirrane.node.api.ScheduleReader;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.PolicyJson;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
-    String nodeId, PolicyEngine engine, ReplicaGateway gateway, DecidedProposals decidedProposals) {
+    String nodeId,
+    PolicyEngine engine,
+    ReplicaGateway gateway,
+    DecidedProposals decidedProposals,
+    LedgerArchive archive) {
   public static final String PATH = "/v1/operator/ballots";
 
   public void register(Router router) {
@@ -57,9 +65,33 @@ public record BallotRoutes(
           Optional.ofNullable(status.webhookError())
               .ifPresent(error -> response.put("webhook_error", error));
           listing.next().ifPresent(cursor -> response.put("next_cursor", cursor.toString()));
+          ScheduleReader schedules = new ScheduleReader(archive);
+          listing.ballots().forEach(ballot -> addCancelledValues(ballot, schedules));
           response.putArray("ballots").addAll(listing.ballots());
           return ApiResponse.createJson(response);
         });
+  }
+
+  /** Adds to each change the scheduled values that it would keep from ever being in force. */
+  private static void addCancelledValues(ObjectNode ballot, ScheduleReader schedules) {
+    OptionalLong effectiveMs =
+        ballot.has("effective_ms")
+            ? OptionalLong.of(ballot.get("effective_ms").longValue())
+            : OptionalLong.empty();
+    for (JsonNode node : ballot.has("changes") ? ballot.get("changes") : List.of(ballot)) {
+      if (node instanceof ObjectNode change && change.has("current_effective_ms")) {
+        KeySchedule cancelled =
+            schedules
+                .readSchedule(change.get("type").asText(), change.get("key").asText())
+                .selectCancelled(effectiveMs);
+        if (!cancelled.versions().isEmpty()) {
+          change.set("cancels", Json.MAPPER.valueToTree(cancelled.versions()));
+        }
+        if (!cancelled.isComplete()) {
+          change.put("may_cancel_others", true);
+        }
+      }
+    }
   }
 
   /** Waits until the policy has been told of every open proposal that a client has seen. */

@@ -6,6 +6,8 @@ import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.core.api.KeyHistory;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -202,6 +204,16 @@ final class DiskLedgerArchive implements LedgerArchive {
       String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
     return new ValueHistory(store, type, key, getLedgerSize())
         .findInForce(latest, maxEntryTimeMs, maxEffectiveMs);
+  }
+
+  @Override
+  public KeySchedule readSchedule(String type, String key, KeyValue latest, long nowMs) {
+    return new ValueHistory(store, type, key, getLedgerSize()).readSchedule(latest, nowMs);
+  }
+
+  @Override
+  public KeyHistory readHistory(String type, String key, long endIndex, int maxCount, long nowMs) {
+    return new ValueHistory(store, type, key, getLedgerSize()).readPage(endIndex, maxCount, nowMs);
   }
 
   @Override

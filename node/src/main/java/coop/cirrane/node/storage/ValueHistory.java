@@ -1,22 +1,34 @@
 package coop.cirrane.node.storage;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
+import coop.cirrane.core.api.KeyHistory;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
- * Finds the version of a key that is in force at a time. Versions without an effective time come
- * into force in ledger order, so a search backward finds them. Each other version has an index row.
- * Not thread-safe.
+ * Finds when the versions of a key are in force. Versions without an effective time come into force
+ * in ledger order, so a search backward finds them. Each other version has an index row. Not
+ * thread-safe.
  */
 final class ValueHistory {
+  private static final int SEARCH_PAGE_SIZE = 16;
+
   private final DiskLedgerStore store;
   private final EntryReader reader;
   private final String type;
@@ -56,21 +68,157 @@ final class ValueHistory {
     return ledgerIndex < 0 ? Optional.empty() : Optional.of(readValue(ledgerIndex));
   }
 
+  /** See {@link LedgerArchive#readSchedule}. */
+  KeySchedule readSchedule(KeyValue latest, long nowMs) {
+    if (latest.effectiveMs().orElse(0) <= nowMs) {
+      return KeySchedule.EMPTY;
+    }
+    try {
+      long inForceIndex =
+          findInForce(latest, Long.MAX_VALUE, nowMs).map(KeyValue::ledgerIndex).orElse(-1L);
+      // The scan goes from the latest time to the earliest, and the queue keeps the earliest.
+      EvictingQueue<Long> indexes = EvictingQueue.create(KeySchedule.MAX_VERSION_COUNT - 1);
+      long[] endMs = {latest.effectiveMs().getAsLong()};
+      boolean[] isComplete = {true};
+      scanDatedVersions(
+          inForceIndex + 1,
+          Math.min(ledgerSize, latest.ledgerIndex()),
+          (ledgerIndex, effectiveMs) -> {
+            if (!ValueSchedule.isCancelled(effectiveMs, endMs[0])) {
+              endMs[0] = effectiveMs;
+              isComplete[0] &= indexes.remainingCapacity() > 0;
+              indexes.add(ledgerIndex);
+            }
+            return true;
+          });
+      return new KeySchedule(
+          Stream.concat(
+                  List.copyOf(indexes).reversed().stream().map(this::readValue), Stream.of(latest))
+              .map(KeyValue::toScheduledVersion)
+              .toList(),
+          isComplete[0]);
+    } catch (HistoryUnavailableException _) {
+      return new KeySchedule(List.of(latest.toScheduledVersion()), false);
+    }
+  }
+
+  /** See {@link LedgerArchive#readHistory}. */
+  KeyHistory readPage(long endIndex, int maxCount, long nowMs) {
+    EntryPage page =
+        new ReverseEntrySearch(store, reader, EntryFilter.forKeyHistory(type, key), maxCount)
+            .findPage(0, Math.min(endIndex, ledgerSize));
+    List<KeyHistory.Version> versions = new ArrayList<>();
+    Successors successors = page.entries().isEmpty() ? Successors.NONE : findSuccessors(endIndex);
+    for (EntryDetails details : page.entries().reversed()) {
+      KeyValue value = toValue(details);
+      SignedProposal signed = details.proposal().orElseThrow();
+      versions.add(
+          new KeyHistory.Version(
+              value.version(),
+              value.ledgerIndex(),
+              successors.getStatus(value, nowMs),
+              value.effectiveMs().orElse(value.changedMs()),
+              successors.equals(Successors.NONE) ? null : successors.getStartMs(),
+              signed.id(),
+              signed.proposal().memberId(),
+              value.value(),
+              signed.proposal().rationale()));
+      successors = successors.addVersion(value);
+    }
+    return new KeyHistory(
+        versions, page.nextIndex().isPresent() ? page.nextIndex().getAsLong() : null);
+  }
+
+  /** The earliest times of the higher versions with and without an effective time. */
+  private record Successors(long datedMs, long undatedMs) {
+    static final Successors NONE = new Successors(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    long getStartMs() {
+      return Math.min(datedMs, undatedMs);
+    }
+
+    Successors addVersion(KeyValue value) {
+      return value.effectiveMs().isPresent()
+          ? new Successors(Math.min(datedMs, value.effectiveMs().getAsLong()), undatedMs)
+          : new Successors(datedMs, value.changedMs());
+    }
+
+    /** An undated version counts at once, even if its block's time is ahead of {@code nowMs}. */
+    KeyHistory.Status getStatus(KeyValue value, long nowMs) {
+      boolean isReplaced = undatedMs < Long.MAX_VALUE || datedMs <= nowMs;
+      if (!isReplaced && value.effectiveMs().orElse(0) <= nowMs) {
+        return KeyHistory.Status.IN_FORCE;
+      }
+      if (ValueSchedule.isCancelled(value.effectiveMs().orElse(value.changedMs()), getStartMs())) {
+        return KeyHistory.Status.CANCELLED;
+      }
+      return isReplaced ? KeyHistory.Status.REPLACED : KeyHistory.Status.SCHEDULED;
+    }
+  }
+
+  private Successors findSuccessors(long startIndex) {
+    if (startIndex >= ledgerSize) {
+      return Successors.NONE;
+    }
+    reader.checkHeld(startIndex, ledgerSize);
+    long[] datedMs = {Long.MAX_VALUE};
+    scanDatedVersions(
+        startIndex,
+        ledgerSize,
+        (_, effectiveMs) -> {
+          datedMs[0] = Math.min(datedMs[0], effectiveMs);
+          return true;
+        });
+    for (OptionalLong nextIndex = OptionalLong.of(startIndex); nextIndex.isPresent(); ) {
+      EntryPage page =
+          new EntrySearch(
+                  store,
+                  EntryFilter.forKeyHistory(type, key),
+                  nextIndex.getAsLong(),
+                  SEARCH_PAGE_SIZE)
+              .findPage(ledgerSize);
+      for (EntryDetails details : page.entries()) {
+        // Times never fall, so no later entry can start earlier than this one.
+        if (details.entry().timestampMs() > datedMs[0]) {
+          return new Successors(datedMs[0], Long.MAX_VALUE);
+        }
+        if (details.proposal().orElseThrow().proposal().effectiveMs().isEmpty()) {
+          return new Successors(datedMs[0], details.entry().timestampMs());
+        }
+      }
+      nextIndex = page.nextIndex();
+    }
+    return new Successors(datedMs[0], Long.MAX_VALUE);
+  }
+
   /** Returns the last entry whose effective time is at most {@code maxEffectiveMs}, or -1. */
   private long findDatedIndex(long maxEffectiveMs) {
-    long[] ledgerIndex = {-1};
-    store
-        .getIndex()
-        .scanState(
-            IndexKeys.forDatedVersion(type, key, ledgerSize - 1),
-            IndexKeys.forDatedVersion(type, key, -1),
-            (rowKey, value) -> {
-              if (Longs.fromByteArray(value) <= maxEffectiveMs) {
-                ledgerIndex[0] = IndexKeys.readDatedIndex(rowKey);
-              }
-              return ledgerIndex[0] < 0;
-            });
-    return ledgerIndex[0];
+    long[] foundIndex = {-1};
+    scanDatedVersions(
+        0,
+        ledgerSize,
+        (ledgerIndex, effectiveMs) -> {
+          if (effectiveMs <= maxEffectiveMs) {
+            foundIndex[0] = ledgerIndex;
+          }
+          return foundIndex[0] < 0;
+        });
+    return foundIndex[0];
+  }
+
+  /**
+   * Passes ledger indexes and effective times, highest first, until {@code visitor} returns false.
+   */
+  private void scanDatedVersions(long startIndex, long endIndex, BiPredicate<Long, Long> visitor) {
+    if (startIndex < endIndex) {
+      store
+          .getIndex()
+          .scanState(
+              IndexKeys.forDatedVersion(type, key, endIndex - 1),
+              IndexKeys.forDatedVersion(type, key, startIndex - 1),
+              (rowKey, value) ->
+                  visitor.test(IndexKeys.readDatedIndex(rowKey), Longs.fromByteArray(value)));
+    }
   }
 
   /** Returns the last entry of the range that set the key without an effective time, or -1. */
@@ -90,14 +238,17 @@ final class ValueHistory {
   }
 
   private KeyValue readValue(long ledgerIndex) {
-    EntryDetails details = reader.getDetails(ledgerIndex);
+    return toValue(reader.getDetails(ledgerIndex));
+  }
+
+  private KeyValue toValue(EntryDetails details) {
     Proposal proposal = details.proposal().orElseThrow().proposal();
     KeyChange change = proposal.findChange(type, key).orElseThrow();
     return new KeyValue(
         change.value(),
         ((Entry.Decision) details.entry().content())
             .getKeyVersion(proposal.changes().indexOf(change)),
-        ledgerIndex,
+        details.entry().index(),
         details.entry().timestampMs(),
         proposal.effectiveMs());
   }

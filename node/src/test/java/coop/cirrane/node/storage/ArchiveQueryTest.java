@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.ImmutableList;
+import coop.cirrane.core.api.KeyHistory;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -23,8 +25,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -174,6 +178,55 @@ class ArchiveQueryTest {
         }
       }
     }
+  }
+
+  @Test
+  void schedulesAndHistoriesAgreeWithTheValueInForce() {
+    for (String type : TYPES) {
+      for (String key : KEYS) {
+        List<KeyValue> versions = listVersions(type, key);
+        for (int trial = 0; trial < 5 && !versions.isEmpty(); trial++) {
+          checkHistory(
+              type,
+              key,
+              versions,
+              Math.max(nextTimeMs(), versions.getLast().changedMs()),
+              1 + 3 * trial);
+        }
+      }
+    }
+  }
+
+  private void checkHistory(
+      String type, String key, List<KeyValue> versions, long nowMs, int pageSize) {
+    LongFunction<Optional<KeyValue>> findAt =
+        timeMs -> archive.findValueInForce(type, key, versions.getLast(), timeMs, timeMs);
+    List<KeyHistory.Status> expected = new ArrayList<>();
+    List<KeySchedule.Version> scheduled = new ArrayList<>();
+    for (KeyValue value : versions) {
+      long startMs = value.effectiveMs().orElse(value.changedMs());
+      if (!findAt.apply(startMs).equals(Optional.of(value))) {
+        expected.add(KeyHistory.Status.CANCELLED);
+      } else if (startMs > nowMs) {
+        expected.add(KeyHistory.Status.SCHEDULED);
+        scheduled.add(value.toScheduledVersion());
+      } else {
+        expected.add(
+            findAt.apply(nowMs).equals(Optional.of(value))
+                ? KeyHistory.Status.IN_FORCE
+                : KeyHistory.Status.REPLACED);
+      }
+    }
+    List<KeyHistory.Status> actual = new ArrayList<>();
+    for (Long endIndex = Long.MAX_VALUE; endIndex != null; ) {
+      KeyHistory page = archive.readHistory(type, key, endIndex, pageSize, nowMs);
+      page.versions().forEach(version -> actual.add(version.status()));
+      endIndex = page.nextIndex();
+    }
+    assertEquals(expected, actual.reversed());
+    assertEquals(
+        new KeySchedule(scheduled, true),
+        archive.readSchedule(type, key, versions.getLast(), nowMs));
   }
 
   private static List<KeyValue> listVersions(String type, String key) {

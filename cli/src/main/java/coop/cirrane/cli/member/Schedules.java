@@ -1,0 +1,102 @@
+package coop.cirrane.cli.member;
+
+import com.google.common.collect.Comparators;
+import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads and describes the scheduled values of keys. */
+final class Schedules {
+  /** A check before a submission must not keep it from a node that has no quorum. */
+  private static final Duration MAX_CHECK_TIME = Duration.ofSeconds(5);
+
+  private static final int MAX_WARNING_COUNT = 100;
+
+  private Schedules() {}
+
+  /**
+   * {@code timeout} applies to each request. A node of an earlier release has no schedules, and
+   * gives none.
+   */
+  static Map<KeySchedule.Key, KeySchedule> fetchSchedules(
+      ClientSession session, List<KeySchedule.Key> keys, Duration timeout, Output output) {
+    Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
+    try {
+      for (int index = 0; index < keys.size(); ) {
+        List<KeySchedule.Key> part =
+            keys.subList(index, Math.min(keys.size(), index + ApiLimits.MAX_ITEMS_PER_REQUEST / 2));
+        for (KeySchedule schedule :
+            ClientSession.await(session.getClient().getSchedules(part, timeout)).schedules()) {
+          schedules.put(keys.get(index++), schedule);
+        }
+      }
+    } catch (ApiException e) {
+      reportMissingRoute(e, output);
+    }
+    return schedules;
+  }
+
+  /** Throws {@code failure} unless it says that the node lacks the route. */
+  static void reportMissingRoute(ApiException failure, Output output) {
+    if (failure.getError().code() != ErrorCode.NOT_FOUND) {
+      throw failure;
+    }
+    output.printProgress(
+        "warning: the node's release does not report scheduled and cancelled values");
+  }
+
+  static List<KeySchedule.Key> listKeys(List<Proposal> proposals) {
+    return proposals.stream()
+        .flatMap(proposal -> proposal.changes().stream())
+        .filter(change -> !ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
+        .map(Schedules::toKey)
+        .distinct()
+        .toList();
+  }
+
+  static KeySchedule.Key toKey(KeyChange change) {
+    return new KeySchedule.Key(change.type(), change.key());
+  }
+
+  /** Names the scheduled values that {@code proposals} cancel if they pass in order. */
+  static void warnOfCancellations(ClientSession session, List<Proposal> proposals, Output output) {
+    Cancellations cancellations;
+    try {
+      Duration timeout = Comparators.min(MAX_CHECK_TIME, session.getRemainingTime().dividedBy(4));
+      cancellations =
+          new Cancellations(fetchSchedules(session, listKeys(proposals), timeout, output));
+    } catch (ApiException e) {
+      output.printProgress("warning: no check for cancelled values: " + e.getMessage());
+      return;
+    }
+    int warningCount = 0;
+    for (Proposal proposal : proposals) {
+      for (KeyChange change : proposal.changes()) {
+        Optional<String> message =
+            cancellations.applyChange(proposal, change).map(Cancellations.Result::describe);
+        if (message.isPresent() && ++warningCount <= MAX_WARNING_COUNT) {
+          output.printProgress(
+              "warning: if it passes, the change of %s %s %s"
+                  .formatted(change.type(), change.key(), message.get()));
+        }
+      }
+    }
+    if (warningCount > MAX_WARNING_COUNT) {
+      output.printProgress(
+          "warning: %d more changes cancel scheduled values; --dry-run lists all"
+              .formatted(warningCount - MAX_WARNING_COUNT));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package coop.cirrane.cli.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Every command agrees on scheduled values. The tests share a cluster, and each has its own key.
+ */
+class ScheduleCommandsTest {
+  private static final String APRIL = "2130-04-01T00:00:00Z";
+  private static final String JULY = "2130-07-01T00:00:00Z";
+
+  @TempDir private static Path directory;
+  private static ApiCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new ApiCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static CommandResult runOnline(Object... arguments) {
+    return CommandResult.runCommand(
+        List.of(arguments),
+        "--genesis",
+        cluster.getGenesisFile(),
+        "--node",
+        cluster.getUrl(0),
+        "--timeout",
+        "90s");
+  }
+
+  /** Each row has the cells key, value, effective and expected_version. */
+  private static CommandResult proposeRows(List<String> rows, Object... options)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            rows.stream()
+                .collect(
+                    Collectors.joining(
+                        "\ntariff_parameter,",
+                        "type,key,value,effective,expected_version\ntariff_parameter,",
+                        "\n")));
+    return runOnline(
+        Stream.concat(
+                Stream.of("propose", "--member-key", cluster.getMemberKeyFile(0), "--file", file),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static List<String> listColumn(JsonNode rows, String name) {
+    return rows.valueStream().map(row -> row.path(name).asText()).toList();
+  }
+
+  private static JsonNode readHistory(String key, Object... options) {
+    return runOnline(
+            Stream.concat(
+                    Stream.of("history", "--type", "tariff_parameter", "--key", key),
+                    Stream.of(options))
+                .toArray())
+        .getJson()
+        .get("entries");
+  }
+
+  @Test
+  void tellsTheProposerAndTheHistoryOfACancelledValue() throws IOException {
+    List<String> rows = List.of("cancel,0.24," + JULY + ",", "cancel,0.22," + APRIL + ",");
+    assertEquals(
+        JULY, proposeRows(rows, "--dry-run").getJson().at("/rows/1/cancels/0/effective").asText());
+    proposeRows(rows.subList(0, 1)).assertExitCode(0);
+    assertEquals(
+        "0.24",
+        proposeRows(rows.subList(1, 2), "--dry-run", "--atomic")
+            .getJson()
+            .at("/cancels/0/value")
+            .asText());
+    CommandResult result = proposeRows(rows.subList(1, 2));
+    assertTrue(
+        result.stderr().contains("cancels the scheduled 0.24 from " + JULY), result.stderr());
+    assertEquals(List.of("cancelled", "scheduled"), listColumn(readHistory("cancel"), "status"));
+    assertEquals(List.of("cancelled"), listColumn(readHistory("cancel", "--limit", 1), "status"));
+  }
+
+  @Test
+  void tellsAVoterWhatAProposalCancels() throws IOException {
+    proposeRows(List.of("voter,0.24," + JULY + ",")).assertExitCode(0);
+    proposeRows(
+            List.of("voter,0.22," + APRIL + ",", "open,1," + APRIL + ","), "--atomic", "--no-wait")
+        .assertExitCode(0);
+    Path tokenFile = directory.resolve("node-0").resolve("operator.token");
+    Supplier<JsonNode> listBallots =
+        () -> runOnline("ballots", "list", "--token-file", tokenFile).getJson().get("ballots");
+    TestSupport.waitUntil("the proposal awaits a vote", () -> !listBallots.get().isEmpty());
+    JsonNode changes = listBallots.get().at("/0/changes");
+    assertEquals("0.24", changes.at("/0/cancels/0/value").asText());
+    assertFalse(changes.get(1).has("cancels"));
+  }
+
+  @Test
+  void listsEveryScheduledValueInOrder() throws IOException {
+    proposeRows(List.of("order,0.2,,", "order,0.22," + APRIL + ",", "order,0.24," + JULY + ","))
+        .assertExitCode(0);
+    JsonNode key = runOnline("keys", "--prefix", "order").getJson().at("/keys/0");
+    assertEquals(List.of(APRIL, JULY), listColumn(key.path("scheduled"), "effective"));
+    assertEquals(
+        List.of("in_force", "scheduled", "scheduled"), listColumn(readHistory("order"), "status"));
+    assertEquals(List.of(APRIL, JULY, "null"), listColumn(readHistory("order"), "until"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "current, current, valid, passed",
+    "0, 1, valid, passed",
+    "'', 0, would_be_superseded, superseded",
+    "7, 0, valid, passed"
+  })
+  void dryRunOfARepeatedKeyAgreesWithTheRealRun(
+      String firstVersion, String secondVersion, String forecast, String outcome)
+      throws IOException {
+    String key = "repeat-" + firstVersion;
+    List<String> rows =
+        List.of(
+            key + ",0.22," + APRIL + "," + firstVersion,
+            key + ",0.24," + JULY + "," + secondVersion);
+    assertEquals(
+        forecast,
+        Json.parse(proposeRows(rows, "--dry-run").stdout(), JsonNode.class)
+            .at("/rows/1/status")
+            .asText());
+    assertEquals(
+        outcome,
+        Json.parse(proposeRows(rows).stdout(), JsonNode.class).at("/rows/1/status").asText());
+  }
+}
