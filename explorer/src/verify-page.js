@@ -97,8 +97,16 @@ export function createVerifyPage(query, signal) {
           describeReadFailure,
         );
         if (runNumber !== runCount) return;
-        results.push({ name, response });
+        results.push({ name, bytes, response });
       }
+      // A head without transitions uses those of the valid files.
+      const otherFiles = await Promise.all(
+        results.filter(({ response }) => response.status === "valid").map(({ bytes }) => bytes),
+      );
+      for (const result of results.filter(({ response }) => response.status === "incomplete")) {
+        result.response = await verifyInWorker({ ledgerId, genesisBytes, proofBytes: await result.bytes, otherFiles });
+      }
+      if (runNumber !== runCount) return;
       output.replaceChildren(createResults(results));
     } catch (error) {
       if (runNumber === runCount) output.replaceChildren(createErrorAlert(error));

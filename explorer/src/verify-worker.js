@@ -1,8 +1,15 @@
-import { parseGenesis, VerificationError, verifyProof } from "../../verifier-js/src/index.js";
+import {
+  MissingProofError,
+  NotAProofError,
+  parseGenesis,
+  parseTransitions,
+  VerificationError,
+  verifyProof,
+} from "../../verifier-js/src/index.js";
 
 /**
- * @typedef {{ledgerId: string, genesisBytes: Uint8Array, proofBytes: Uint8Array}} Request
- * @typedef {{status: "invalid" | "unverified", summary: string, detail?: string}} Refusal
+ * @typedef {{ledgerId: string, genesisBytes: Uint8Array, proofBytes: Uint8Array, otherFiles?: Uint8Array[]}} Request
+ * @typedef {{status: "invalid" | "unverified" | "incomplete", summary: string, detail?: string}} Refusal
  * @typedef {{status: "valid", result: ReturnType<typeof verifyProof>} | Refusal} Response
  */
 
@@ -10,7 +17,7 @@ import { parseGenesis, VerificationError, verifyProof } from "../../verifier-js/
  * @param {Request} request
  * @returns {Response}
  */
-function handleRequest({ ledgerId, genesisBytes, proofBytes }) {
+function handleRequest({ ledgerId, genesisBytes, proofBytes, otherFiles = [] }) {
   let summary = "Not verified: the genesis file cannot be read.";
   try {
     const genesis = parseGenesis(genesisBytes);
@@ -18,9 +25,20 @@ function handleRequest({ ledgerId, genesisBytes, proofBytes }) {
     if (genesis.ledgerId !== ledgerId)
       return { status: "unverified", summary: "Not verified: the genesis does not have the hash that you entered." };
     summary = "Not verified: this file is not a complete proof that this page can read.";
-    return { status: "valid", result: verifyProof(genesis, proofBytes) };
+    return {
+      status: "valid",
+      result: verifyProof(genesis, proofBytes, undefined, undefined, findTransitions(otherFiles)),
+    };
   } catch (error) {
     const detail = /** @type {Error} */ (error).message;
+    if (error instanceof NotAProofError)
+      return { status: "unverified", summary: "Not verified: this file is not a proof.", detail };
+    if (error instanceof MissingProofError)
+      return {
+        status: "incomplete",
+        summary:
+          "Not verified: drop this head together with a receipt or a newly saved head of its epoch or a later one.",
+      };
     if (!(error instanceof VerificationError)) return { status: "unverified", summary, detail };
     // The first check of any proof compares its first head with the genesis.
     const isOfOtherLedger = /^(head|transitions\[0\]\.closing_head)\.snapshot_hash /.test(detail);
@@ -29,6 +47,23 @@ function handleRequest({ ledgerId, genesisBytes, proofBytes }) {
       : "Invalid: this file was altered, or this ledger's nodes did not sign it.";
     return { status: "invalid", summary, detail };
   }
+}
+
+/**
+ * Returns the longest list of transitions among valid proofs.
+ *
+ * @param {Uint8Array[]} files
+ */
+function findTransitions(files) {
+  return files
+    .flatMap((bytes) => {
+      try {
+        return [parseTransitions(bytes)];
+      } catch {
+        return []; // A head of epoch 0 has none.
+      }
+    })
+    .sort((a, b) => b.length - a.length)[0];
 }
 
 self.onmessage = ({ data, ports }) => ports[0].postMessage(handleRequest(data));

@@ -256,6 +256,17 @@ test("judges a file again when it is chosen again, and every dropped file", asyn
   assert.equal(await page.locator(".alert.valid").count(), 1);
 });
 
+test("says that a genesis is no proof, and verifies a head with the transitions of another file", async () => {
+  await openVerifyPageWithVectorGenesis();
+  await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath("genesis.json"));
+  await waitForText("this file is not a proof");
+  const receipt = readJsonVector("valid/receipt-epoch-2.json");
+  await dropFile(JSON.stringify(receipt.head));
+  await waitForText("drop this head together with");
+  await dropFile(JSON.stringify(receipt.head), JSON.stringify(receipt));
+  await waitForText("All 2 files are valid");
+});
+
 test("lists evidence, and downloads a proof that verifies", async () => {
   await openPage("evidence");
   await waitForText("No offense is recorded.");

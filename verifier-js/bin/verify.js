@@ -3,12 +3,13 @@ import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { escapeText } from "../src/text.js";
 
-const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [--votes] [--json]
+const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [OPTIONS]
 Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
   --genesis FILE      The genesis file.
   --head FILE         Require that the ledger of this head holds what FILE proves.
   --consistency FILE  The proof that links the head of FILE to a later --head.
-  --votes             For a receipt, also print each node's counted ballot.
+  --transitions FILE  For a head without transitions: any proof of its epoch or a later one.
+  --votes             For a receipt, also print each node's ballot.
   --json              Print the result as one JSON value.
 Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad or missing input; 3 the verifier could not run.`;
 const EXIT_INVALID = 1;
@@ -22,6 +23,7 @@ const {
   parseConsistencyProof,
   parseGenesis,
   parseHead,
+  parseTransitions,
   VerificationError,
   verifyProof,
 } = await import("../src/index.js").catch((error) => {
@@ -64,6 +66,7 @@ function runCommand() {
       genesis: { type: "string" },
       head: { type: "string" },
       consistency: { type: "string" },
+      transitions: { type: "string" },
       votes: { type: "boolean" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
@@ -77,12 +80,19 @@ function runCommand() {
   const head = values.head === undefined ? undefined : parseFile(values.head, parseHead);
   if (values.consistency !== undefined && !head) throw new FormatError("--consistency requires --head");
   const link = values.consistency === undefined ? undefined : parseFile(values.consistency, parseConsistencyProof);
-  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head, link));
+  const transitions = values.transitions === undefined ? undefined : parseFile(values.transitions, parseTransitions);
+  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head, link, transitions));
   /** @type {Record<string, unknown>} */
-  const report = { valid: true, ledger_id: genesis.ledgerId, ...result };
+  const report = { valid: true, ledger_id: genesis.ledgerId, ledger_name: genesis.name, ...result };
   if (!values.votes) delete report.votes;
   printResult(report, Boolean(values.json));
 }
+
+// Without a listener, console.log ignores a failed write.
+process.stdout.on("error", (error) => {
+  console.error(`verify.js: a write to standard output failed: ${error.message}`);
+  process.exit(EXIT_UNAVAILABLE);
+});
 
 try {
   runCommand();

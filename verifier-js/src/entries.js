@@ -22,6 +22,10 @@ export function verifyEntries(genesis, { entries, proof }) {
       `entry ${entry.index} does not name its proposal or evidence`,
     );
     checkProof(
+      !proposal || proposal.set_index < proposal.set_size,
+      `the proposal of entry ${entry.index} must have a set_index below its set_size`,
+    );
+    checkProof(
       !ballots ||
         (entry.kind === "decision" && hashTagged("ballots", CHOICES.encode(ballots.counted)) === entry.ballots_hash),
       `the counted ballots do not give the ballots_hash of entry ${entry.index}`,

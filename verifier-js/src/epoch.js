@@ -1,12 +1,12 @@
 import { fromHex } from "./bytes.js";
 import { encodeSparseChoices } from "./codec.js";
 import { checkEqual, checkProof, UnsupportedRulesError } from "./errors.js";
-import { encodeTag, hashTagged, HEADER, I32, I64, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
+import { encodeTag, hashTagged, HEADER, I32, I64, LATE_MESSAGE, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
 import { computeRoot } from "./merkle.js";
 import { decodeBlsKey, verifyBlsAggregate, verifyEd25519 } from "./primitives.js";
 import { applyChanges, hashSnapshot, sumWeights, validateSnapshot } from "./snapshot.js";
 
-/** @import { Attestation, Head, Header, Leaf, Node, Snapshot, Statement, Transition } from "./formats.js" */
+/** @import { Attestation, Head, Header, LateRecord, Leaf, Node, Snapshot, Statement, Transition } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
@@ -81,6 +81,16 @@ export class Epoch {
     const root = computeRoot(`${path}.set_path`, leaf, ballot.set_index, ballot.set_size, ballot.set_path);
     const message = encodeTag("ballot_set") + this.#scope + I32.encode(ballot.set_size) + root;
     return this.#verifyAttestation(path, message, ballot);
+  }
+
+  /**
+   * Verifies a node's choices on proposals whose batches had closed, and returns that node.
+   *
+   * @param {string} path
+   * @param {LateRecord} record
+   */
+  verifyLateRecord(path, record) {
+    return this.#verifyAttestation(path, encodeTag("late_ballots") + this.#scope + LATE_MESSAGE.encode(record), record);
   }
 
   /**
@@ -162,7 +172,7 @@ export class Epoch {
 }
 
 /**
- * Verifies transitions from the genesis to `lastEpochNumber`. Retains three epochs at most, however long the chain is.
+ * Verifies transitions from the genesis to `lastEpochNumber`. Retains only the requested epochs.
  *
  * @param {Genesis} genesis
  * @param {Transition[]} transitions
@@ -190,10 +200,10 @@ export function verifyTransitions(genesis, transitions, lastEpochNumber, otherEp
 /**
  * @param {Genesis} genesis
  * @param {{head: Head, transitions: Transition[]}} chain
- * @param {number} [otherEpochNumber] an epoch that the returned function must also get
+ * @param {number[]} otherEpochNumbers the epochs that the returned function must also get
  */
-export function verifyEpochChain(genesis, { head, transitions }, otherEpochNumber) {
-  const getEpoch = verifyTransitions(genesis, transitions, head.epoch, [otherEpochNumber]);
+export function verifyEpochChain(genesis, { head, transitions }, ...otherEpochNumbers) {
+  const getEpoch = verifyTransitions(genesis, transitions, head.epoch, otherEpochNumbers);
   getEpoch(head.epoch).verifyHead("head", head);
   return getEpoch;
 }

@@ -1,6 +1,9 @@
 /** The input is not a well-formed document. */
 export class FormatError extends Error {}
 
+/** The input is JSON, but no kind of proof. */
+export class NotAProofError extends FormatError {}
+
 /** The input is well formed, and a verification step failed. */
 export class VerificationError extends Error {}
 

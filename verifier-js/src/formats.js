@@ -109,7 +109,7 @@ const SIGNED_PROPOSAL_FIELDS = {
   nonce: NONCE,
   set_index: defineCount(),
   set_size: defineCount(1, MAX_BATCH_SIZE),
-  set_path: PATH,
+  set_path: defineList(HASH, Math.log2(MAX_BATCH_SIZE)),
   signature: ED25519_SIGNATURE,
 };
 const SIGNED_PROPOSAL = defineUnion(
@@ -264,7 +264,7 @@ const CHANGE = defineUnion({
   set_quotas: defineRecord({ kind: defineEnum(["set_quotas"], 7), ...QUOTA_FIELDS }),
 });
 const TRANSITION = defineRecord({ closing_head: HEAD, changes: defineList(CHANGE, 4 * MAX_NODE_COUNT) });
-const TRANSITIONS = defineList(TRANSITION);
+export const TRANSITIONS = defineList(TRANSITION);
 
 const STATEMENT_FIELDS = {
   kind: defineEnum(["propose", "notarize", "finalize", "nullify"]),
@@ -284,6 +284,17 @@ export const CLAIM = defineUnion(
 );
 export const EVIDENCE = defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM });
 
+const LATE_MESSAGE_FIELDS = {
+  sequence: defineCount(),
+  items: defineList(defineRecord({ proposal_id: HASH, choice: defineEnum(["yes", "no", "abstain"], 1) }), 256, 1),
+};
+export const LATE_MESSAGE = defineRecord(LATE_MESSAGE_FIELDS);
+const LATE_RECORD = defineRecord({ signer_index: defineCount(), ...LATE_MESSAGE_FIELDS, signature: ED25519_SIGNATURE });
+const LATE_BALLOT = defineUnion(
+  { ballot: defineRecord({ epoch: I64, ballot: BALLOT }), record: defineRecord({ epoch: I64, record: LATE_RECORD }) },
+  (object) => ("record" in object ? "record" : "ballot"),
+);
+
 export const RECEIPT = defineRecord({
   version: VERSION,
   proposal: SIGNED_PROPOSAL,
@@ -294,6 +305,7 @@ export const RECEIPT = defineRecord({
   inclusion_path: PATH,
   head: HEAD,
   transitions: TRANSITIONS,
+  late_ballots: defineAbsent(defineList(LATE_BALLOT, MAX_NODE_COUNT)),
 });
 export const EVIDENCE_PROOF = defineRecord({ evidence: EVIDENCE, transitions: TRANSITIONS });
 export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS });
@@ -330,6 +342,7 @@ export const ENTRY_PAGE = defineRecord({
  * @typedef {ValueOf<typeof SHEET>} Sheet
  * @typedef {{[K in keyof typeof LEAF_FIELDS]: ValueOf<(typeof LEAF_FIELDS)[K]>}} Leaf
  * @typedef {ValueOf<typeof BALLOT>} Ballot
+ * @typedef {ValueOf<typeof LATE_RECORD>} LateRecord
  * @typedef {ValueOf<typeof CLAIM>} Claim
  * @typedef {ValueOf<typeof KEY_CHANGE>} KeyChange
  * @typedef {ValueOf<typeof SIGNED_PROPOSAL>} Proposal

@@ -2,6 +2,7 @@ import { verifyEpochChain } from "./epoch.js";
 import { checkEqual, MissingProofError } from "./errors.js";
 import { EPOCH_CHAIN } from "./formats.js";
 import { checkConsistency } from "./merkle.js";
+import { formatTime } from "./proposal.js";
 
 /** @import { ValueOf } from "./codec.js" */
 /** @import { Genesis } from "./genesis.js" */
@@ -16,6 +17,31 @@ export function parseChain({ transitions = [], ...fields }) {
 }
 
 /**
+ * Gives a head without transitions those of another file. Release 0.1.0 saved heads so.
+ *
+ * @param {EpochChain} chain
+ * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
+ */
+export function completeChain({ head, transitions }, transitionLists) {
+  const known = transitionLists.find((list) => list && list.length >= head.epoch) ?? [];
+  return { head, transitions: transitions.length > 0 ? transitions : known.slice(0, head.epoch) };
+}
+
+/**
+ * Names a head whose ledger holds what a file proves.
+ *
+ * @param {EpochChain["head"]} head
+ */
+export function describeHead({ ledger_size, ledger_root, epoch, timestamp_ms }) {
+  return {
+    head_ledger_size: ledger_size,
+    head_ledger_root: ledger_root,
+    head_epoch: epoch,
+    head_time: formatTime(timestamp_ms),
+  };
+}
+
+/**
  * @param {Genesis} genesis
  * @param {EpochChain} chain
  */
@@ -23,7 +49,7 @@ export function verifyHead(genesis, chain) {
   const { ledger_size, ledger_root, epoch } = chain.head;
   if (epoch > 0 && chain.transitions.length === 0) {
     throw new MissingProofError(
-      `the head is of epoch ${epoch}, and no file holds the transitions to it; \`head --output\` saves them`,
+      `the head is of epoch ${epoch}, and no file holds the transitions to it; pass --transitions with a receipt or a newly saved head of that epoch or a later one`,
     );
   }
   verifyEpochChain(genesis, chain);
@@ -50,8 +76,7 @@ export function verifyConsistency(genesis, { old_head, new_head, path, transitio
  * @param {ConsistencyProof} [link]
  */
 export function checkRequiredHead(genesis, proved, { head, transitions }, link) {
-  const known = [proved.transitions, link?.transitions ?? []].find((list) => list.length >= head.epoch) ?? [];
-  verifyHead(genesis, { head, transitions: transitions.length > 0 ? transitions : known.slice(0, head.epoch) });
+  verifyHead(genesis, { head, transitions });
   const { ledger_size, ledger_root } = proved.head;
   if (head.ledger_size === ledger_size) return checkEqual("head.ledger_root", ledger_root, head.ledger_root);
   if (link?.old_head.ledger_size !== ledger_size || link.new_head.ledger_size !== head.ledger_size) {

@@ -1,13 +1,13 @@
 import { parseObject } from "./codec.js";
 import { verifyEntries } from "./entries.js";
-import { checkEqual, checkFormat, FormatError, VerificationError } from "./errors.js";
+import { checkFormat, checkProof, FormatError, NotAProofError, VerificationError } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
-import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT } from "./formats.js";
-import { checkRequiredHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
+import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT, TRANSITIONS } from "./formats.js";
+import { checkRequiredHead, completeChain, describeHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
 import { parseStrictJson } from "./json.js";
 import { verifyReceipt } from "./receipt.js";
 
-export { FormatError, MissingProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
+export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
 export { MAX_DOCUMENT_BYTES } from "./json.js";
 export { listChanges } from "./proposal.js";
@@ -15,6 +15,15 @@ export { addScheduledVersion } from "./schedule.js";
 
 /** @import { Genesis } from "./genesis.js" */
 /** @import { ConsistencyProof, EpochChain } from "./head.js" */
+
+/** A document without any of these fields is no proof, and gets no verdict. */
+const PROOF_FIELDS = ["evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers"];
+
+/** @param {Uint8Array} bytes the content of any kind of proof */
+export function parseTransitions(bytes) {
+  const document = parseObject(parseStrictJson(bytes), "the document");
+  return TRANSITIONS.parse(parseObject(document.proof ?? document, "proof").transitions, "transitions");
+}
 
 /** @param {Uint8Array} bytes the content of a head file */
 export function parseHead(bytes) {
@@ -33,17 +42,24 @@ export function parseConsistencyProof(bytes) {
  * @param {Uint8Array} bytes the content of the proof file
  * @param {EpochChain} [requiredHead] its ledger must hold what the file proves
  * @param {ConsistencyProof} [link] links the file's head to a later `requiredHead`
+ * @param {EpochChain["transitions"]} [transitions] for a head that lacks its own
  * @throws {VerificationError} if the proof is invalid; any other error is no verdict
  */
-export function verifyProof(genesis, bytes, requiredHead, link) {
+export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
   const document = parseObject(parseStrictJson(bytes), "the document");
+  if (!PROOF_FIELDS.some((name) => name in document))
+    throw new NotAProofError(
+      "not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
+    );
   checkFormat(!("evidence" in document && requiredHead), "evidence has no head to compare with the required head");
   checkFormat(!Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
     if ("evidence" in document) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
-    const { chain, result } = verifyAgainstOwnHead(genesis, document);
-    if (requiredHead) checkRequiredHead(genesis, chain, requiredHead, link);
-    return result;
+    const transitionLists = [requiredHead?.transitions, link?.transitions, transitions];
+    const { chain, result } = verifyAgainstOwnHead(genesis, document, transitionLists);
+    if (!requiredHead) return result;
+    checkRequiredHead(genesis, chain, completeChain(requiredHead, [chain.transitions, ...transitionLists]), link);
+    return { ...result, ...describeHead(requiredHead.head) };
   } catch (cause) {
     // A JSON object with a bad field is an altered proof like any other.
     throw cause instanceof FormatError ? new VerificationError(cause.message, { cause }) : cause;
@@ -53,8 +69,9 @@ export function verifyProof(genesis, bytes, requiredHead, link) {
 /**
  * @param {Genesis} genesis
  * @param {Record<string, unknown>} document
+ * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
  */
-function verifyAgainstOwnHead(genesis, document) {
+function verifyAgainstOwnHead(genesis, document, transitionLists) {
   if ("proposal" in document || "entry" in document) {
     const receipt = RECEIPT.parse(document, "receipt");
     return { chain: receipt, result: verifyReceipt(genesis, receipt) };
@@ -65,15 +82,19 @@ function verifyAgainstOwnHead(genesis, document) {
     return { chain: { head: proof.new_head, transitions: proof.transitions }, result };
   }
   if ("entries" in document) {
-    const page = ENTRY_PAGE.parse({ entries: document.entries, proof: document.proof }, "page");
+    const fields = Object.entries(document).filter(([name]) => name !== "next_index");
+    const page = ENTRY_PAGE.parse(Object.fromEntries(fields), "page");
     return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...verifyEntries(genesis, page) } };
   }
   // A response of /v1/head repeats these fields of its head.
   const { ledger_size, ledger_root, epoch, ...fields } = document;
-  const chain = "head" in document ? EPOCH_CHAIN.parse(fields, "chain") : parseChain(document);
+  const chain = completeChain(
+    "head" in document ? EPOCH_CHAIN.parse(fields, "chain") : parseChain(document),
+    transitionLists,
+  );
+  for (const [name, value] of Object.entries({ ledger_size, ledger_root, epoch })) {
+    checkProof(value === undefined || value === Reflect.get(chain.head, name), `${name} differs from head.${name}`);
+  }
   const result = verifyHead(genesis, chain);
-  checkEqual("ledger_size", /** @type {number} */ (ledger_size ?? result.ledger_size), result.ledger_size);
-  checkEqual("ledger_root", /** @type {string} */ (ledger_root ?? result.ledger_root), result.ledger_root);
-  checkEqual("epoch", /** @type {number} */ (epoch ?? result.epoch), result.epoch);
   return { chain, result: { kind: /** @type {const} */ ("epoch_chain"), ...result } };
 }

@@ -2,12 +2,17 @@ import { checkFormat, FormatError } from "./errors.js";
 
 export const MAX_DOCUMENT_BYTES = 256 << 20;
 const MAX_DEPTH = 64;
+const ENCODING_BY_MARK = new Map([
+  [0xfffe, "utf-16le"],
+  [0xfeff, "utf-16be"],
+]);
 // Applied only to text that JSON.parse has accepted. A quote starts a string, which findStringEnd skips.
 const TOKEN = /[{}[\]":]|-?\d[\d.eE+-]*/g;
 
 /**
- * Parses UTF-8 JSON. Refuses duplicate fields, which JSON.parse hides. A number that is written with a fraction or an
- * exponent becomes null, which every codec refuses.
+ * Parses JSON in UTF-8, or in UTF-16 with a byte order mark.
+ * Refuses duplicate fields, which JSON.parse hides. A number that is written with a fraction or an exponent
+ * becomes null, which every codec refuses.
  *
  * @param {Uint8Array} bytes
  * @returns {unknown}
@@ -16,10 +21,14 @@ export function parseStrictJson(bytes) {
   checkFormat(bytes.length <= MAX_DOCUMENT_BYTES, `the document exceeds ${MAX_DOCUMENT_BYTES} bytes`);
   let text, value;
   try {
-    text = new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    const encoding = ENCODING_BY_MARK.get(256 * bytes[0] + bytes[1]) ?? "utf-8";
+    text = new TextDecoder(encoding, { fatal: true }).decode(bytes);
     value = JSON.parse(text);
   } catch (cause) {
-    throw new FormatError(`not UTF-8 JSON: ${/** @type {Error} */ (cause).message}`, { cause });
+    throw new FormatError(
+      `not JSON in UTF-8, or in UTF-16 with a byte order mark: ${/** @type {Error} */ (cause).message}`,
+      { cause },
+    );
   }
   const integerText = checkTokens(text);
   return integerText === text ? value : JSON.parse(integerText);

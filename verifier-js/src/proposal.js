@@ -95,6 +95,6 @@ export function describeDecision({ proposal, entry }) {
  *
  * @param {number} timeMs
  */
-function formatTime(timeMs) {
+export function formatTime(timeMs) {
   return new Date(timeMs).toJSON()?.replace(".000Z", "Z") ?? String(timeMs);
 }

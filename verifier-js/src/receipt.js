@@ -3,6 +3,7 @@ import { CHOICES } from "./codec.js";
 import { hashHeader, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
 import { DECISION_ENTRY, encodeTag, expandChoices, hashTagged, I32 } from "./formats.js";
+import { describeHead } from "./head.js";
 import { computeRoot } from "./merkle.js";
 import { verifyEd25519 } from "./primitives.js";
 import { computeProposalId, describeDecision, verifyChanges } from "./proposal.js";
@@ -22,7 +23,8 @@ const CHOICE_NAMES = { [BLANK]: "blank", y: "yes", n: "no", a: "abstain" };
  */
 export function verifyReceipt(genesis, receipt) {
   const { proposal, entry, opening_header, head } = receipt;
-  const getEpoch = verifyEpochChain(genesis, receipt, entry.epoch);
+  const lateEpochNumbers = (receipt.late_ballots ?? []).map((late) => late.epoch);
+  const getEpoch = verifyEpochChain(genesis, receipt, entry.epoch, ...lateEpochNumbers);
   const epoch = getEpoch(entry.epoch);
 
   const ledgerRoot = computeRoot(
@@ -71,6 +73,7 @@ export function verifyReceipt(genesis, receipt) {
     isJustified,
     `the ballots and the deadline do not justify the outcome ${entry.outcome}; required_weight is ${requiredWeight}`,
   );
+  const lateChoiceByNodeId = verifyLateBallots(getEpoch, receipt);
 
   return {
     kind: /** @type {const} */ ("receipt"),
@@ -87,8 +90,10 @@ export function verifyReceipt(genesis, receipt) {
     key_version: entry.key_version,
     threshold_percent: thresholdPercent,
     ...describeDecision(receipt),
+    ...describeHead(head),
     votes: epoch.snapshot.nodes.map(({ node_id, member_id, weight }, index) => {
-      return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]] };
+      const late_choice = (column[index] === BLANK && lateChoiceByNodeId.get(node_id)) || null;
+      return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]], late_choice };
     }),
   };
 }
@@ -115,21 +120,13 @@ function verifyProposal(genesis, { proposal, entry }) {
  * @param {Epoch} epoch
  * @param {Receipt} receipt
  */
-function verifyBallots(epoch, { ballots, entry, opening_header }) {
+function verifyBallots(epoch, receipt) {
+  const { ballots, entry } = receipt;
   /** @type {Map<Node, string>} */
   const choiceByNode = new Map();
   ballots.forEach((ballot, index) => {
     const path = `ballots[${index}]`;
-    const choices = expandChoices(ballot);
-    if ("first_position" in ballot) {
-      checkProof(epoch.rulesVersion > 1, `${path} is a leaf, which rules version 1 does not have`);
-      checkProof(choices.length <= opening_header.batch_size, `${path} has a position that its batch lacks`);
-    } else {
-      checkEqual(`the length of ${path}.choices`, choices.length, opening_header.batch_size);
-    }
-    const choice = choices[entry.position] ?? BLANK;
-    checkProof(choice !== BLANK, `${path} is blank at position ${entry.position}`);
-    const signers = epoch.verifyBallot(path, entry.opening_hash, ballot);
+    const { choice, signers } = verifyBallot(path, epoch, ballot, receipt);
     const newSigners = signers.filter((node) => !choiceByNode.has(node));
     checkProof(newSigners.length > 0, `${path} has no signer that is not counted already`);
     for (const node of newSigners) choiceByNode.set(node, choice);
@@ -144,4 +141,53 @@ function verifyBallots(epoch, { ballots, entry, opening_header }) {
   checkEqual("entry.no_weight", entry.no_weight, countWeight("n"));
   checkEqual("entry.abstain_weight", entry.abstain_weight, countWeight("a"));
   return column;
+}
+
+/**
+ * Returns the signers of a sheet or a leaf, and their choice on the receipt's proposal.
+ *
+ * @param {string} path
+ * @param {Epoch} epoch
+ * @param {import("./formats.js").Ballot} ballot
+ * @param {Receipt} receipt
+ */
+function verifyBallot(path, epoch, ballot, { entry, opening_header }) {
+  const choices = expandChoices(ballot);
+  if ("first_position" in ballot) {
+    checkProof(epoch.rulesVersion > 1, `${path} is a leaf, which rules version 1 does not have`);
+    checkProof(choices.length <= opening_header.batch_size, `${path} has a position that its batch lacks`);
+  } else {
+    checkEqual(`the length of ${path}.choices`, choices.length, opening_header.batch_size);
+  }
+  const choice = choices[entry.position] ?? BLANK;
+  checkProof(choice !== BLANK, `${path} is blank at position ${entry.position}`);
+  return { choice, signers: epoch.verifyBallot(path, entry.opening_hash, ballot) };
+}
+
+/**
+ * Returns the name of each signer's first late choice, by node ID.
+ *
+ * @param {(epochNumber: number) => Epoch} getEpoch
+ * @param {Receipt} receipt
+ */
+function verifyLateBallots(getEpoch, receipt) {
+  /** @type {Map<string, string>} */
+  const choiceByNodeId = new Map();
+  receipt.late_ballots?.forEach((late, index) => {
+    const path = `late_ballots[${index}]`;
+    checkProof(late.epoch >= receipt.entry.epoch, `${path} is of an epoch before the outcome`);
+    const epoch = getEpoch(late.epoch);
+    let choiceName, signers;
+    if ("record" in late) {
+      checkProof(epoch.rulesVersion > 1, `${path} is a record, which rules version 1 does not have`);
+      choiceName = late.record.items.find(({ proposal_id }) => proposal_id === receipt.entry.proposal_id)?.choice;
+      checkProof(choiceName, `${path} has no choice on the proposal`);
+      signers = epoch.verifyLateRecord(path, late.record);
+    } else {
+      const result = verifyBallot(path, epoch, late.ballot, receipt);
+      [choiceName, signers] = [CHOICE_NAMES[result.choice], result.signers];
+    }
+    for (const { node_id } of signers) choiceByNodeId.set(node_id, choiceByNodeId.get(node_id) ?? choiceName);
+  });
+  return choiceByNodeId;
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { closeSync, cpSync, mkdtempSync, openSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -35,6 +35,19 @@ test("exits with 0 for the receipt's head, with 2 for an unlinked head and with 
   writeFileSync(headPath, JSON.stringify({ ...head, ledger_size: head.ledger_size + 1, transitions }));
   const { status, result } = runVerify("valid/receipt-unanimous.json", "--head", headPath);
   assert.deepEqual([status, result.valid], [1, false]);
+});
+
+for (const { exit_code, arguments: commandArguments, description } of readJsonVector("commands.json")) {
+  test(`exits with ${exit_code}: ${description}`, () => assert.equal(runVerify(...commandArguments).status, exit_code));
+}
+
+test("exits with 3 if its output cannot be written", (context) => {
+  const device = openSync("/dev/full", "w");
+  context.after(() => closeSync(device));
+  assert.equal(
+    spawnSync(process.execPath, [COMMAND_PATH, "--help"], { stdio: ["ignore", device, "ignore"] }).status,
+    3,
+  );
 });
 
 test("exits with 3 without its libraries", (context) => {

@@ -9,7 +9,6 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.HeadResponse;
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.OpenBallots;
 import coop.cirrane.core.api.OpenProposalList;
@@ -39,9 +38,7 @@ import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -202,23 +199,7 @@ final class AnswerVerifier {
   }
 
   private Tally recountReceipt(VerifiedReceipt receipt, TallyResponse response) {
-    Receipt proof = requireNonNull(response.receipt());
-    Map<Long, Epoch> epochs = new HashMap<>();
-    for (LateBallot late : response.lateBallots()) {
-      Epoch epoch =
-          epochs.computeIfAbsent(late.epoch(), number -> getEpoch(number, proof.transitions()));
-      check(
-          late.epoch() >= receipt.entry().epoch()
-              && late.verify(SCHEME, epoch, receipt.decision(), proof.openingHeader().batchSize()),
-          "a late ballot is invalid");
-    }
-    ChoiceVector lateChoices =
-        LateBallot.addLateChoices(
-            receipt.choicesByNode(),
-            receipt.snapshot(),
-            receipt.decision(),
-            response.lateBallots(),
-            number -> requireNonNull(epochs.get(number)));
+    ChoiceVector lateChoices = verifier.verifyLateBallots(receipt, response.lateBallots());
     return Tally.create(
         new Epoch(verifier.genesis(), receipt.snapshot()),
         receipt.proposal(),

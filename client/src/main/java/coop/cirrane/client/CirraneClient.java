@@ -14,6 +14,7 @@ import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.api.OpenProposalList;
@@ -431,6 +432,18 @@ public final class CirraneClient implements AutoCloseable {
         TallyResponse.class,
         timeout,
         response -> answers.verifyTally(response, proposalId));
+  }
+
+  /** Returns the signed ballots that the chain has recorded after a proposal's outcome so far. */
+  public CompletableFuture<List<LateBallot>> getLateBallots(Digest proposalId, Duration timeout) {
+    return get(
+        createTarget("/v1/proposals/" + proposalId + "/tally"),
+        TallyResponse.class,
+        timeout,
+        response ->
+            answers.verifyTally(response, proposalId).outcome() == null
+                ? List.of()
+                : response.lateBallots());
   }
 
   /**

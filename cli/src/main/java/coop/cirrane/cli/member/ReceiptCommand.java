@@ -1,5 +1,7 @@
 package coop.cirrane.cli.member;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ConnectionOptions;
@@ -7,14 +9,18 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.proof.HeadFiles;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptFile;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +51,15 @@ public final class ReceiptCommand implements Callable<Integer> {
       description = "Prove the outcome against this head.")
   private @Nullable Path headFile;
 
+  @Option(
+      names = "--late-ballots",
+      description = "Also save the ballots that were recorded after the outcome.")
+  private boolean savesLateBallots;
+
   @Override
   public Integer call() throws IOException {
     Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
+    checkArgument(!savesLateBallots || outputFile != null, "--late-ballots requires --output");
     Head head = headFile == null ? null : HeadFiles.read(headFile).head();
     try (ClientSession session = new ClientSession(connection)) {
       VerifiedReceipt receipt =
@@ -59,10 +71,19 @@ public final class ReceiptCommand implements Callable<Integer> {
                 client.getReceipt(proposalId, timeout).thenAccept(outcome::complete);
                 return outcome;
               });
+      List<LateBallot> lateBallots = List.of();
+      if (savesLateBallots) {
+        lateBallots = session.call((client, timeout) -> client.getLateBallots(proposalId, timeout));
+        // The transitions of a newer receipt reach the epoch of every late ballot.
+        receipt = session.call((client, timeout) -> client.getReceipt(proposalId, timeout));
+      }
       if (head != null) {
         receipt = proveAgainstHead(session, receipt.toReceipt(), head);
       }
-      Outcomes.saveReceipt(session, receipt, outputFile);
+      if (outputFile != null) {
+        Receipt complete = session.makeSelfContained(receipt, session.getRemainingTime());
+        Json.writeFile(outputFile, ReceiptFile.create(complete, lateBallots).toJson());
+      }
       return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
     }
   }

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.EpochChain;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Reads and writes a head with the transitions that let it be verified from the genesis. */
 public final class HeadFiles {
@@ -44,5 +46,17 @@ public final class HeadFiles {
         "transitions",
         document.has("transitions") ? document.get("transitions") : chain.arrayNode());
     return Json.parse(Json.toBytes(chain), EpochChain.class);
+  }
+
+  /** Reads the transitions of any kind of proof. */
+  static List<EpochTransition> readTransitions(Path file) throws IOException {
+    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    JsonNode transitions =
+        (document.has("proof") ? document.get("proof") : document).path("transitions");
+    checkArgument(
+        transitions.isArray() && transitions.valueStream().allMatch(JsonNode::isObject),
+        "%s holds no transitions",
+        file);
+    return List.of(Json.parse(Json.toBytes(transitions), EpochTransition[].class));
   }
 }

@@ -15,7 +15,7 @@ public final class ProofFiles {
   /** Like {@link Json#readFile}, but refuses a file whose tree could exhaust the heap. */
   public static <T> T read(Path file, Class<T> type) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      byte[] json = input.readNBytes(Json.MAX_DOCUMENT_BYTES + 1);
+      byte[] json = Json.readUtf8(input);
       JsonTokens.checkCount(json, ApiLimits.MAX_RESPONSE_TOKENS);
       return Json.parse(json, type);
     } catch (IllegalArgumentException e) {

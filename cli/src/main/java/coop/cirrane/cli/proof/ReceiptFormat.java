@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Times;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -52,16 +53,18 @@ final class ReceiptFormat {
     return result;
   }
 
-  /** Returns the counted ballot of each node. */
-  static ArrayNode listVotes(VerifiedReceipt receipt) {
+  /** Returns the ballot of each node. {@code allChoices} holds the late ones too. */
+  static ArrayNode listVotes(VerifiedReceipt receipt, ChoiceVector allChoices) {
     ArrayNode rows = Output.createArray();
     for (NodeInfo node : receipt.snapshot().nodes()) {
       Choice choice = receipt.choicesByNode().get(rows.size());
+      Choice lateChoice = choice == Choice.BLANK ? allChoices.get(rows.size()) : Choice.BLANK;
       rows.addObject()
           .put("node_id", node.nodeId())
           .put("member_id", node.memberId())
           .put("weight", node.weight())
-          .put("choice", Json.toName(choice));
+          .put("choice", Json.toName(choice))
+          .put("late_choice", lateChoice == Choice.BLANK ? null : Json.toName(lateChoice));
     }
     return rows;
   }

@@ -5,14 +5,17 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.Receipts;
+import coop.cirrane.cli.Times;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -21,19 +24,21 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.json.JsonFormatException;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptFile;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +51,11 @@ import picocli.CommandLine.Parameters;
     description =
         "Verify a receipt, a head, a page of entries, a consistency proof or evidence offline.")
 public final class VerifyCommand implements Callable<Integer> {
+  /** A document without any of these fields is no proof, and gets no verdict. */
+  private static final ImmutableList<String> PROOF_FIELDS =
+      ImmutableList.of(
+          "evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers");
+
   @Parameters(paramLabel = "FILE", description = "The JSON file to verify.")
   private Path file;
 
@@ -62,6 +72,12 @@ public final class VerifyCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The proof that links the head of FILE to a later --head.")
   private @Nullable Path consistencyFile;
+
+  @Option(
+      names = "--transitions",
+      paramLabel = "FILE",
+      description = "For a head without transitions: any proof of its epoch or a later one.")
+  private @Nullable Path transitionsFile;
 
   @Option(
       names = "--trusted-head",
@@ -83,10 +99,16 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Write the last verified snapshot, for use with --snapshot.")
   private @Nullable Path snapshotOutputFile;
 
-  @Option(names = "--votes", description = "For a receipt, also print each node's counted ballot.")
+  @Option(names = "--votes", description = "For a receipt, also print each node's ballot.")
   private boolean printsVotes;
 
   @Mixin private Output output;
+
+  private @Nullable EpochChain givenChain;
+  private @Nullable ConsistencyProof link;
+
+  /** The transitions of each file, which a head without its own can use. */
+  private final List<List<EpochTransition>> transitionLists = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
@@ -96,7 +118,16 @@ public final class VerifyCommand implements Callable<Integer> {
     Genesis genesis = genesisOption.readGenesis();
     JsonNode document = ProofFiles.read(file, JsonNode.class);
     checkArgument(document.isObject(), "%s must hold a JSON object", file);
-    ObjectNode result = Output.createObject().put("valid", true);
+    checkArgument(
+        PROOF_FIELDS.stream().anyMatch(document::has),
+        "%s is not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
+        file);
+    readOtherFiles();
+    ObjectNode result =
+        Output.createObject()
+            .put("valid", true)
+            .put("ledger_id", genesis.ledgerId().toHex())
+            .put("ledger_name", genesis.name());
     try {
       ReceiptVerifier verifier = verifyDocument(genesis, document, result);
       if (snapshotOutputFile != null) {
@@ -108,6 +139,37 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     output.printResult(result);
     return ExitCode.SUCCESS;
+  }
+
+  private void readOtherFiles() throws IOException {
+    if (headFile != null) {
+      givenChain = HeadFiles.read(headFile);
+      transitionLists.add(givenChain.transitions());
+    }
+    if (consistencyFile != null) {
+      link = ProofFiles.read(consistencyFile, ConsistencyProof.class);
+      transitionLists.add(link.transitions());
+    }
+    if (transitionsFile != null) {
+      transitionLists.add(HeadFiles.readTransitions(transitionsFile));
+    }
+  }
+
+  /** Gives a head without transitions those of another file. Release 0.1.0 saved heads so. */
+  private EpochChain completeChain(EpochChain chain) {
+    long epoch = chain.head().header().epoch();
+    return transitionLists.stream()
+        .filter(_ -> chain.transitions().isEmpty())
+        .map(
+            list ->
+                list.stream()
+                    .takeWhile(item -> item.closingHead().header().epoch() < epoch)
+                    .toList())
+        .filter(
+            list -> !list.isEmpty() && list.getLast().closingHead().header().epoch() == epoch - 1)
+        .findFirst()
+        .map(list -> new EpochChain(chain.head(), list))
+        .orElse(chain);
   }
 
   private ReceiptVerifier verifyDocument(Genesis genesis, JsonNode document, ObjectNode result)
@@ -134,18 +196,22 @@ public final class VerifyCommand implements Callable<Integer> {
       verifyHead(verifier, proof.oldHead(), proof.transitions().stream().limit(oldEpoch).toList());
       verifyHead(verifier, proof.newHead(), proof.transitions());
       ConsistencyProof.checkPath(proof.oldHead().header(), proof.newHead().header(), proof.path());
-      checkGivenHead(verifier, proof.newHead());
+      checkGivenHead(verifier, new EpochChain(proof.newHead(), proof.transitions()), result);
       result.setAll(describeConsistency(proof));
       return verifier;
     }
     if (document.has("entries")) {
-      EntryList list = parseProof(document, EntryList.class);
+      checkArgument(
+          !document.get("entries").isArray() || !document.get("entries").isEmpty(),
+          "%s holds no entries",
+          file);
+      EntryList list =
+          parseProof(document.<ObjectNode>deepCopy().without("next_index"), EntryList.class);
       HeadProof proof = list.proof();
-      checkArgument(!document.get("entries").isEmpty(), "%s holds no entries", file);
       if (proof == null
           || proof.head() == null
           || proof.transitions() == null
-          || list.entries().stream().anyMatch(item -> item == null || item.entry() == null)) {
+          || list.entries().stream().anyMatch(item -> item.entry() == null)) {
         throw new VerificationException("an entry, proof.head or proof.transitions is missing");
       }
       ReceiptVerifier verifier =
@@ -155,20 +221,33 @@ public final class VerifyCommand implements Callable<Integer> {
       return verifier;
     }
     if (!document.has("proposal") && !document.has("entry")) {
-      return verifyChain(genesis, parseChain(document), result);
+      return verifyChain(genesis, completeChain(parseChain(document)), result);
     }
-    Receipt receipt = parseProof(document, Receipt.class);
+    ReceiptFile receiptFile = parseProof(document, ReceiptFile::parse);
+    Receipt receipt = receiptFile.receipt();
     ReceiptVerifier verifier = createVerifier(genesis, receipt.transitions());
     Receipt shortened =
         Receipts.replaceTransitions(
             receipt, selectTransitions(verifier, receipt.transitions(), receipt.entry().epoch()));
     VerifiedReceipt verified = verifier.verify(shortened);
     result.setAll(ReceiptFormat.describeDecision(genesis, verified));
+    check(
+        receiptFile.lateBallots().stream()
+            .allMatch(late -> late.epoch() <= receipt.head().header().epoch()),
+        "a late ballot is of an epoch after the head");
+    ChoiceVector allChoices = verifier.verifyLateBallots(verified, receiptFile.lateBallots());
+    addHead(result, receipt.head());
+    checkGivenHead(verifier, new EpochChain(receipt.head(), receipt.transitions()), result);
     if (printsVotes) {
-      result.set("votes", ReceiptFormat.listVotes(verified));
+      result.set("votes", ReceiptFormat.listVotes(verified, allChoices));
     }
-    checkGivenHead(verifier, receipt.head());
     return verifier;
+  }
+
+  /** Names the latest head whose ledger is shown to hold what the file proves. */
+  private static void addHead(ObjectNode result, Head head) {
+    describeHead(head).forEachEntry((name, value) -> result.set("head_" + name, value));
+    result.put("head_time", Times.formatTime(head.header().timestampMs()));
   }
 
   public static ObjectNode describeConsistency(ConsistencyProof proof) {
@@ -189,7 +268,7 @@ public final class VerifyCommand implements Callable<Integer> {
       throws IOException {
     ReceiptVerifier verifier = createVerifier(genesis, chain.transitions());
     verifyHead(verifier, chain.head(), chain.transitions());
-    checkGivenHead(verifier, chain.head());
+    checkGivenHead(verifier, chain, result);
     result.setAll(describeHead(chain.head()));
     return verifier;
   }
@@ -200,7 +279,7 @@ public final class VerifyCommand implements Callable<Integer> {
     long epoch = head.header().epoch();
     checkArgument(
         !transitions.isEmpty() || verifier.findEpoch(epoch).isPresent(),
-        "the head is of epoch %s, and no file holds the transitions to it; `head --output` saves them",
+        "the head is of epoch %s, and no file holds the transitions to it; pass --transitions with a receipt or a newly saved head of that epoch or a later one",
         epoch);
     verifier.verifyHead(head, selectTransitions(verifier, transitions, epoch));
   }
@@ -208,11 +287,7 @@ public final class VerifyCommand implements Callable<Integer> {
   /** Parses a head file, an epoch chain or a response of /v1/head. */
   private static EpochChain parseChain(JsonNode document) {
     if (!document.has("head")) {
-      try {
-        return HeadFiles.parse(document);
-      } catch (JsonFormatException e) {
-        throw new VerificationException(String.valueOf(e.getMessage()));
-      }
+      return parseProof(document, HeadFiles::parse);
     }
     List<String> summaryNames = List.of("ledger_size", "ledger_root", "epoch");
     for (String name : summaryNames) {
@@ -225,12 +300,26 @@ public final class VerifyCommand implements Callable<Integer> {
     return parseProof(document.<ObjectNode>deepCopy().remove(summaryNames), EpochChain.class);
   }
 
-  /** Well-formed JSON that is not a proof is a negative result, like any other altered proof. */
   private static <T> T parseProof(JsonNode document, Class<T> type) {
+    return parseProof(document, object -> Json.parse(Json.toBytes(object), type));
+  }
+
+  /** A proof with a malformed field is a negative result, like any other altered proof. */
+  private static <T> T parseProof(JsonNode document, Function<ObjectNode, T> parse) {
+    checkNoNulls(document, "");
     try {
-      return Json.parse(Json.toBytes(document), type);
-    } catch (JsonFormatException e) {
+      return parse.apply((ObjectNode) document);
+    } catch (IllegalArgumentException e) {
       throw new VerificationException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Jackson would read a null as an absent field of a record, and no format has one. */
+  private static void checkNoNulls(JsonNode node, String fieldName) {
+    check(!node.isNull(), "%s must not be or hold null", fieldName);
+    node.forEachEntry((name, child) -> checkNoNulls(child, name));
+    if (node.isArray()) {
+      node.forEach(child -> checkNoNulls(child, fieldName));
     }
   }
 
@@ -269,21 +358,16 @@ public final class VerifyCommand implements Callable<Integer> {
             .toList();
   }
 
-  private void checkGivenHead(ReceiptVerifier verifier, Head provedHead) throws IOException {
-    if (headFile == null) {
+  private void checkGivenHead(ReceiptVerifier verifier, EpochChain provedChain, ObjectNode result) {
+    if (givenChain == null) {
       return;
     }
-    EpochChain given = HeadFiles.read(headFile);
-    ConsistencyProof link =
-        consistencyFile == null ? null : ProofFiles.read(consistencyFile, ConsistencyProof.class);
-    BlockHeader proved = provedHead.header();
+    transitionLists.addFirst(provedChain.transitions());
+    EpochChain given = completeChain(givenChain);
+    BlockHeader proved = provedChain.head().header();
     BlockHeader header = given.head().header();
-    verifyHead(
-        verifier,
-        given.head(),
-        link != null && given.transitions().isEmpty()
-            ? link.transitions().stream().limit(header.epoch()).toList()
-            : given.transitions());
+    verifyHead(verifier, given.head(), given.transitions());
+    addHead(result, given.head());
     if (header.ledgerSize() == proved.ledgerSize()) {
       check(
           header.ledgerRoot().equals(proved.ledgerRoot()),

@@ -18,6 +18,7 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptFile;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -83,7 +84,12 @@ public final class ExtractCommand {
 
   @Command(name = "receipt", description = "Build the receipt of a proposal's outcome.")
   int extractReceipt(
-      @Mixin Source source, @Parameters(paramLabel = "PROPOSAL_ID") String proposalIdText)
+      @Mixin Source source,
+      @Parameters(paramLabel = "PROPOSAL_ID") String proposalIdText,
+      @Option(
+              names = "--no-late-ballots",
+              description = "Omit the ballots that were recorded after the outcome.")
+          boolean omitsLateBallots)
       throws IOException {
     Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
     return extractProof(
@@ -101,7 +107,11 @@ public final class ExtractCommand {
                                   + proposalId));
           Receipt receipt = archive.createReceipt(ledgerIndex, chain.head(), 0);
           VerifiedReceipt verified = verifier.verify(receipt);
-          Json.writeFile(source.outputFile, receipt);
+          ReceiptFile file =
+              ReceiptFile.create(
+                  receipt, omitsLateBallots ? List.of() : archive.readLateBallots(ledgerIndex));
+          verifier.verifyLateBallots(verified, file.lateBallots());
+          Json.writeFile(source.outputFile, file.toJson());
           return Json.MAPPER.valueToTree(verified.toSummary());
         });
   }

@@ -377,6 +377,13 @@ class GovernanceCommandsTest {
         List.of("open-rule", "no-rule"),
         listColumn(run(0, "list", "--since", endOfFirst, "--newest-first").get("entries"), "key"));
 
+    Path receiptFile = directory.resolve("receipt.json");
+    run(0, "receipt", openId, "--late-ballots", "--output", receiptFile);
+    assertEquals(
+        List.of("null", "null", "null", "no", "null"),
+        listColumn(
+            runOffline("verify", receiptFile, "--votes").getJson().get("votes"), "late_choice"));
+
     Path csvFile = directory.resolve("entries.csv");
     run(0, "export", "--format", "csv", "--output", csvFile, "--since", endOfFirst, "--ballots");
     try (CSVParser parser =

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 class VerifyCommandTest {
@@ -20,6 +23,27 @@ class VerifyCommandTest {
   private static CommandResult verifyFile(Path file, Object... options) {
     return CommandResult.runCommand(
         "verify", file, "--genesis", VECTORS.resolve("genesis.json"), List.of(options));
+  }
+
+  /** The tests of verifier-js run the same cases. */
+  @TestFactory
+  Stream<DynamicTest> agreesWithTheCommandVectors() throws IOException {
+    return DynamicTest.stream(
+        Json.readFile(VECTORS.resolve("commands.json"), JsonNode.class).valueStream(),
+        testCase -> testCase.get("description").asText(),
+        testCase ->
+            CommandResult.runCommand(
+                    "verify",
+                    "--genesis",
+                    VECTORS.resolve("genesis.json"),
+                    testCase
+                        .get("arguments")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .map(
+                            word -> word.startsWith("--") ? word : VECTORS.resolve(word).toString())
+                        .toList())
+                .assertExitCode(testCase.get("exit_code").intValue()));
   }
 
   @Test

@@ -12,9 +12,13 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Throwables;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,9 +80,37 @@ public final class Json {
   /** Parses a file. A {@link JsonFormatException} names it. */
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return parse(input.readNBytes(MAX_DOCUMENT_BYTES + 1), type);
+      return parse(readUtf8(input), type);
     } catch (JsonFormatException e) {
       throw new JsonFormatException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Reads a document in UTF-8, or in UTF-16 with a byte order mark, and returns it in UTF-8.
+   * Jackson by itself would accept malformed and further encodings, which other verifiers refuse.
+   */
+  public static byte[] readUtf8(InputStream input) throws IOException {
+    byte[] bytes = input.readNBytes(MAX_DOCUMENT_BYTES + 1);
+    if (bytes.length > MAX_DOCUMENT_BYTES) {
+      throw new JsonFormatException("the document exceeds " + MAX_DOCUMENT_BYTES + " bytes");
+    }
+    int mark = bytes.length < 2 ? 0 : ByteBuffer.wrap(bytes).getChar();
+    try {
+      byte[] utf8 =
+          mark == 0xfeff || mark == 0xfffe
+              ? StandardCharsets.UTF_16
+                  .newDecoder()
+                  .decode(ByteBuffer.wrap(bytes))
+                  .toString()
+                  .getBytes(StandardCharsets.UTF_8)
+              : bytes;
+      if (!Utf8.isWellFormed(utf8) || Bytes.contains(utf8, (byte) 0)) {
+        throw new CharacterCodingException();
+      }
+      return utf8;
+    } catch (CharacterCodingException e) {
+      throw new JsonFormatException("not JSON in UTF-8, or in UTF-16 with a byte order mark", e);
     }
   }
 

@@ -1,11 +1,14 @@
 package coop.cirrane.core.receipt;
 
 import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Checks receipts, heads and evidence offline, as docs/protocol.md specifies. Every check that
@@ -105,6 +109,43 @@ public final class ReceiptVerifier {
         "entry %s is not a decision",
         receipt.entry().index());
     return verify(receipt.toBundle()).getFirst();
+  }
+
+  /**
+   * Checks the signatures of ballots that a verified receipt does not count, and returns the
+   * counted or else the late choice of each node of its snapshot.
+   */
+  @CanIgnoreReturnValue
+  public ChoiceVector verifyLateBallots(VerifiedReceipt verified, List<LateBallot> lateBallots) {
+    if (lateBallots.isEmpty()) {
+      return verified.choicesByNode();
+    }
+    Receipt receipt = verified.toReceipt();
+    Set<Long> numbers = lateBallots.stream().map(LateBallot::epoch).collect(Collectors.toSet());
+    Map<Long, Epoch> epochs = new HashMap<>();
+    epochChain.followTransitions(
+        receipt.transitions(),
+        receipt.head().header().epoch(),
+        epoch -> {
+          if (numbers.contains(epoch.number())) {
+            epochs.put(epoch.number(), epoch);
+          }
+        });
+    for (LateBallot late : lateBallots) {
+      Epoch epoch = epochs.computeIfAbsent(late.epoch(), epochChain::getEpoch);
+      check(
+          late.epoch() >= verified.entry().epoch()
+              && (!epoch.isVersion1() || late.ballot() instanceof BallotRecord)
+              && late.verify(
+                  scheme, epoch, verified.decision(), receipt.openingHeader().batchSize()),
+          "a late ballot is invalid");
+    }
+    return LateBallot.addLateChoices(
+        verified.choicesByNode(),
+        verified.snapshot(),
+        verified.decision(),
+        lateBallots,
+        number -> requireNonNull(epochs.get(number)));
   }
 
   /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
