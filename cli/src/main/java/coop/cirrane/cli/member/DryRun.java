@@ -164,8 +164,8 @@ final class DryRun {
         changedVersions.put(keys.get(index), versions[index] + 1);
         cancellations.applyChange(preview.proposal, change).ifPresent(result -> result.addTo(row));
         if (ProposalType.isGovernance(change.type(), RulesVersion.LATEST)) {
- governanceChanges.add(change);
-}
+          governanceChanges.add(change);
+        }
       }
       return reason;
     }

@@ -129,6 +129,9 @@ class GovernanceCommandsTest {
     assertEquals(
         percents, listColumn(proposeFile(0, table, "--dry-run").get("weights"), "percent"));
 
+    assertEquals(
+        "10",
+        propose(0, "weight_change", "node-4", "11", "--dry-run").get("current_value").asText());
     JsonNode report = proposeFile(0, table);
 
     assertEquals(List.of("2", "3", "4", "5", "6", "7"), listColumn(report.get("rows"), "line"));

@@ -13,6 +13,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
@@ -26,6 +27,7 @@ import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
@@ -77,9 +79,15 @@ final class OpenProposalRoutes {
   private DryRunResult forecastEffect(PreviewState preview, Proposal proposal) {
     List<KeyChange> changes = proposal.changes();
     List<DryRunResult.Key> keys = new ArrayList<>();
+    Snapshot snapshot = preview.pendingChanges.getSnapshot();
     long valueLength = 0;
     for (KeyChange change : changes) {
-      Optional<KeyValue> current = archive.findLatestValue(change.type(), change.key());
+      Optional<KeyValue> current =
+          GovernedValues.findCurrent(
+              snapshot,
+              change.type(),
+              change.key(),
+              archive.findLatestValue(change.type(), change.key()));
       String value =
           valueLength < ApiLimits.MAX_PAGE_VALUE_BYTES
               ? current.map(KeyValue::value).orElse(null)
