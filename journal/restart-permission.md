@@ -54,3 +54,16 @@ The old option is still parsed, and only warns, so that an upgraded pod with an 
 A forced node ended every window up to the highest that any witness reported. A 1% node that added 64 cost 334 s in the simulator.
 The proof needs only some set of witnesses, so the node now takes the lowest window under which the reports still form one: 4 s.
 A liar that the set needs could as well stay silent, and the remedy is the same, a lower tolerance.
+
+## Replayed rejoin records
+
+A node's records cause 16 blocks in a row, and then one a minute. The limiter recognized the last 32 committed nonces, but a node that
+waits through a stall signs one record a second. A 1% node replayed those, used up their signer's budget, and kept it from becoming ready for
+300 s.
+
+| Option | Verdict |
+| --- | --- |
+| Remember more nonces | Most of the replayed records had never been committed. |
+| Take a record only from its signer's connection | A faulty leader still puts old ones into its own blocks. |
+| A time in the nonce | A node with a wrong clock could not rejoin an idle ledger. |
+| **The signer's finalized view in the nonce** | One commit makes all earlier records obsolete, for 8 bytes of state per node. No signed format changes, and 192 bits stay random. |

@@ -116,7 +116,7 @@ class BadLeaderTest extends ClusterTest {
         initialHeight = getCommittedHeight();
       }
       Adversary adversary = getAdversary();
-      Digest nonce = adversary.drawDigest();
+      Digest nonce = adversary.drawRejoinNonce();
       Rejoin rejoin =
           new Rejoin(
               0,

@@ -5,9 +5,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.codec.Digest;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import coop.cirrane.core.vote.Views;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,9 +14,12 @@ import java.util.Map;
  * the node's budget is not work: it waits for a block that other inputs need, and ends no window.
  */
 final class RejoinLimiter {
+  /** A signer can know more than this node does. A view beyond this lead is not of this release. */
+  private static final long MAX_VIEW_LEAD = 1L << 32;
+
   private static final class Budget {
-    /** The ledger refuses only a repeat of the last nonce, and any node can replay older ones. */
-    final Deque<Digest> committedNonces = new ArrayDeque<>();
+    /** The view of the last block with a record of the node that was not obsolete. */
+    long committedView = Views.BASE_VIEW;
 
     long fullMs = ReplicaContext.NEVER_MS;
   }
@@ -34,21 +35,32 @@ final class RejoinLimiter {
 
   /** Charges a committed record, and returns whether it was within the budget. */
   boolean onCommitted(Rejoin rejoin) {
+    if (isObsolete(rejoin)) {
+      return false;
+    }
     boolean isWork = hasBudget(rejoin, 0);
     Budget budget = budgetsByNode.computeIfAbsent(rejoin.nodeIndex(), _ -> new Budget());
-    budget.committedNonces.add(rejoin.nonce());
-    if (budget.committedNonces.size() > 2 * Tuning.REJOIN_BURST_COUNT) {
-      budget.committedNonces.remove();
-    }
+    budget.committedView = getCommittedView();
     if (isWork) {
       budget.fullMs = Math.max(budget.fullMs, context.getNowMs()) + Tuning.REJOIN_REFILL_MS;
     }
     return isWork;
   }
 
-  boolean isCommitted(Rejoin rejoin) {
+  /**
+   * Returns whether the record was signed before its node's last one became final. The ledger
+   * refuses only a repeat of that last nonce, and any node can replay the others.
+   */
+  boolean isObsolete(Rejoin rejoin) {
     Budget budget = budgetsByNode.get(rejoin.nodeIndex());
-    return budget != null && budget.committedNonces.contains(rejoin.nonce());
+    long view = RejoinNonces.getFinalizedView(rejoin.nonce());
+    return budget != null
+        && !rejoin.nonce().equals(Rejoin.EPOCH_REQUEST_NONCE)
+        && (view < budget.committedView || view > getCommittedView() + MAX_VIEW_LEAD);
+  }
+
+  private long getCommittedView() {
+    return context.replica.getFinalizedState().view();
   }
 
   /** Returns whether a leader adds a block for the record. */
@@ -71,7 +83,7 @@ final class RejoinLimiter {
   private boolean hasBudget(Rejoin rejoin, long marginMs) {
     Budget budget = budgetsByNode.get(rejoin.nodeIndex());
     return budget == null
-        || (!isCommitted(rejoin)
+        || (!isObsolete(rejoin)
             && budget.fullMs - context.getNowMs() + marginMs
                 <= (Tuning.REJOIN_BURST_COUNT - 1) * Tuning.REJOIN_REFILL_MS);
   }

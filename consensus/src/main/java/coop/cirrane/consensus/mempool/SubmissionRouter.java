@@ -74,7 +74,7 @@ public final class SubmissionRouter {
 
   private void addRejoins(int senderIndex, List<Rejoin> rejoins) {
     for (Rejoin rejoin : rejoins) {
-      if (!mempool.rejoinLimiter.isCommitted(rejoin)) {
+      if (!mempool.rejoinLimiter.isObsolete(rejoin)) {
         if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
           return;

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.recovery;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.RejoinNonces;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.Block;
@@ -35,11 +36,8 @@ final class RejoinSubmitter {
     submittedMs = context.getNowMs();
     boolean isRepeated = !nonces.isEmpty() && !isCommitted;
     Digest nonce =
-        new Digest(
-            context.nextRandomLong(),
-            context.nextRandomLong(),
-            context.nextRandomLong(),
-            context.nextRandomLong());
+        RejoinNonces.createNonce(
+            parts.certificates().getFinalizedView(), context.replica.host().getRandom());
     nonces.add(nonce);
     if (nonces.size() > MAX_NONCE_COUNT) {
       nonces.removeFirst();

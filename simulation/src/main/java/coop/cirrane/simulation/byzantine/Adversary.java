@@ -148,6 +148,12 @@ public record Adversary(NodeProcess process) {
     return process.getRandom().nextInt(bound);
   }
 
+  /** Returns a nonce that no commit soon makes obsolete. */
+  public Digest drawRejoinNonce() {
+    Digest random = drawDigest();
+    return new Digest(getStatus().view() + 1_000, random.word1(), random.word2(), random.word3());
+  }
+
   public Digest drawDigest() {
     return new Digest(process.getRandom().nextLong(), 1, 2, 3);
   }

@@ -58,7 +58,7 @@ public enum Flood {
               epochNumber,
               BlockBody.ofProposals(List.of(process.createProposal("1", Duration.ZERO))));
       case REJOINS -> {
-        Digest nonce = adversary.drawDigest();
+        Digest nonce = adversary.drawRejoinNonce();
         Rejoin rejoin =
             new Rejoin(
                 adversary.getIndex(),
