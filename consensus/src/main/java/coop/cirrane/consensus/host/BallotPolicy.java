@@ -15,7 +15,7 @@ public interface BallotPolicy {
    * a decided proposal.
    *
    * <p>The block that opens a new batch is neither final nor verified yet, so an implementation
-   * starts external actions only for committed batches.
+   * starts external actions, and delivers deferred choices, only for committed batches.
    */
   ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state);
 }

@@ -197,6 +197,10 @@ final class DeferredBallots {
     webhook.ifPresent(WebhookDispatcher::onTick);
   }
 
+  int countWebhookRequests() {
+    return webhook.map(WebhookDispatcher::getRunningCount).orElse(0);
+  }
+
   PolicyStatus getStatus() {
     long nowMs = thread.getWallTimeMs();
     return new PolicyStatus(

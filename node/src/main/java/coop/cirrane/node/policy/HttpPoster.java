@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.common.primitives.Longs;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -8,14 +9,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -23,15 +28,18 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +53,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpPoster implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  /**
+   * The limit of the JDK's client. Netty's default is 8 KiB, which a proxy's headers can exceed.
+   */
+  private static final int MAX_HEADER_BYTES = 384 << 10;
 
   /** A firewall may have dropped a connection that was idle for longer. */
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(20);
@@ -68,10 +81,11 @@ final class HttpPoster implements AutoCloseable {
 
   private @Nullable SslContext tls;
 
-  record Response(int status, byte[] body) {}
+  /** {@code retryAfterMs} is 0 without a valid {@code Retry-After} header. */
+  record Response(int status, long retryAfterMs, byte[] body) {}
 
   private record Exchange(
-      byte[] body, Optional<String> token, CompletableFuture<Response> response) {}
+      byte[] body, Optional<String> token, int timeoutMs, CompletableFuture<Response> response) {}
 
   HttpPoster(URI url, Optional<Path> caFile) {
     this.url = URI.create(url.toASCIIString());
@@ -82,7 +96,7 @@ final class HttpPoster implements AutoCloseable {
 
   /** The timeout covers the name lookup, the connection and the whole response. Thread-safe. */
   CompletableFuture<Response> post(byte[] body, Optional<String> token, int timeoutMs) {
-    var exchange = new Exchange(body, token, new CompletableFuture<>());
+    var exchange = new Exchange(body, token, timeoutMs, new CompletableFuture<>());
     loop.execute(
         () -> {
           var timeout =
@@ -112,19 +126,21 @@ final class HttpPoster implements AutoCloseable {
     resolver.execute(
         () -> {
           if (!exchange.response().isDone()) {
-            var address = new InetSocketAddress(url.getHost(), port);
-            if (!loop.isShuttingDown()) {
-              loop.execute(() -> connect(address, exchange));
+            try {
+              List<InetAddress> addresses = List.of(InetAddress.getAllByName(url.getHost()));
+              if (!loop.isShuttingDown()) {
+                loop.execute(() -> connect(addresses, exchange));
+              }
+            } catch (UnknownHostException e) {
+              exchange.response().completeExceptionally(e);
             }
           }
         });
   }
 
-  private void connect(InetSocketAddress address, Exchange exchange) {
+  /** Tries the addresses of the host in order. Each but the last gets a part of the timeout. */
+  private void connect(List<InetAddress> addresses, Exchange exchange) {
     try {
-      if (address.isUnresolved()) {
-        throw new UnknownHostException(url.getHost());
-      }
       if (isTls && tls == null) {
         SslContextBuilder builder =
             SslContextBuilder.forClient()
@@ -141,32 +157,58 @@ final class HttpPoster implements AutoCloseable {
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                Math.ceilDiv(exchange.timeoutMs(), addresses.size() > 1 ? 4 : 1))
             .handler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tls != null) {
                       String host = url.getHost().replaceAll("[\\[\\]]", "");
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
+                      SslHandler handler = tls.newHandler(channel.alloc(), host, port);
+                      handler.setHandshakeTimeoutMillis(exchange.timeoutMs());
+                      channel.pipeline().addLast(handler);
                     }
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpClientCodec(),
+                            new HttpClientCodec(
+                                new HttpDecoderConfig()
+                                    .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                                    .setMaxHeaderSize(MAX_HEADER_BYTES),
+                                false,
+                                false),
                             new HttpObjectAggregator(MAX_RESPONSE_BYTES),
                             new Connection(channel));
                   }
                 })
-            .connect(address);
+            .connect(addresses.getFirst(), port);
     closeOnFailure(exchange, connecting.channel());
     connecting.addListener(
         _ -> {
           if (connecting.isSuccess()) {
             connecting.channel().pipeline().get(Connection.class).send(exchange);
+          } else if (addresses.size() > 1 && !exchange.response().isDone()) {
+            connect(addresses.subList(1, addresses.size()), exchange);
           } else {
             exchange.response().completeExceptionally(connecting.cause());
           }
         });
+  }
+
+  /** The header holds seconds or a date. */
+  private static long parseRetryAfterMs(FullHttpResponse response) {
+    String text = response.headers().get(HttpHeaderNames.RETRY_AFTER);
+    if (text == null) {
+      return 0;
+    }
+    Long seconds = Longs.tryParse(text);
+    if (seconds != null) {
+      return TimeUnit.SECONDS.toMillis(seconds);
+    }
+    Date date = DateFormatter.parseHttpDate(text);
+    return date == null ? 0 : date.toInstant().toEpochMilli() - System.currentTimeMillis();
   }
 
   private static void closeOnFailure(Exchange exchange, Channel channel) {
@@ -237,7 +279,10 @@ final class HttpPoster implements AutoCloseable {
         exchange
             .response()
             .complete(
-                new Response(response.status().code(), ByteBufUtil.getBytes(response.content())));
+                new Response(
+                    response.status().code(),
+                    parseRetryAfterMs(response),
+                    ByteBufUtil.getBytes(response.content())));
       }
     }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.Choice;
@@ -193,6 +194,12 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     scanner.scanSome();
     status = deferred.getStatus();
     thread.schedule(this::onTick, TICK_INTERVAL_MS);
+  }
+
+  /** Returns the number of requests in flight. Only the policy thread may call it. */
+  @VisibleForTesting
+  int countWebhookRequests() {
+    return deferred.countWebhookRequests();
   }
 
   ManualVoting getManualVoting() {

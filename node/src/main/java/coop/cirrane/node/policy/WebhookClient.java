@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class WebhookClient {
 
   private static final String LATER = "later";
+  private static final long MAX_RETRY_AFTER_MS = 60_000;
 
   /** The field names are IDs that never recur, so a table of known names would only grow. */
   private static final ObjectMapper RESPONSE_MAPPER =
@@ -46,11 +47,23 @@ final class WebhookClient {
   /** The answers of one response by item ID, and the items that a later response will answer. */
   record Votes(Map<Digest, Action> actions, Set<Digest> laterIds) {}
 
+  /** The webhook has asked for a pause, so the request's content is not the cause. */
+  static final class RetryAfterException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long delayMs;
+
+    RetryAfterException(int status, long delayMs) {
+      super("HTTP status " + status + "; Retry-After pauses the requests for " + delayMs + " ms");
+      this.delayMs = delayMs;
+    }
+  }
+
   WebhookClient(WebhookEndpoint endpoint) {
     this.endpoint = endpoint;
   }
 
-  CompletableFuture<Votes> requestVotes(JsonNode body) {
+  CompletableFuture<Votes> requestVotes(byte[] body) {
     Optional<String> token;
     try {
       token = readToken();
@@ -61,15 +74,23 @@ final class WebhookClient {
       poster = new HttpPoster(endpoint.url(), endpoint.caFile());
     }
     return poster
-        .post(Json.toBytes(body), token, endpoint.timeoutMs())
+        .post(body, token, endpoint.timeoutMs())
         .thenApply(
             response -> {
+              checkRetryAfter(response);
               try {
                 return parseVotes(response.status(), response.body());
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             });
+  }
+
+  private static void checkRetryAfter(HttpPoster.Response response) {
+    if ((response.status() == 429 || response.status() == 503) && response.retryAfterMs() > 0) {
+      throw new RetryAfterException(
+          response.status(), Math.min(response.retryAfterMs(), MAX_RETRY_AFTER_MS));
+    }
   }
 
   private Optional<String> readToken() throws IOException {

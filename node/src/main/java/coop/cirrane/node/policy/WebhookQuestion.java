@@ -1,41 +1,64 @@
 package coop.cirrane.node.policy;
 
-import static java.util.Objects.requireNonNull;
-
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.Verdict;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** One proposal about which the webhook has been asked. */
+/** One proposal about which the webhook is asked. It holds none of the proposal's content. */
 final class WebhookQuestion {
+  private static final Verdict YES = new Verdict(Action.YES, "webhook", false);
+
   final AwaitingBatch batch;
   final int position;
   final Digest proposalId;
+  final String memberId;
   final long deadlineMs;
-  final boolean isRetry;
 
-  /** The unanswered changes by item ID, each with what turns its yes into a manual ballot. */
-  final Map<Digest, Optional<Verdict>> openItems = new HashMap<>(2);
+  /** A proposal that is sent after its outcome is not sent again if the response omits it. */
+  final boolean wasDecided;
+
+  /** The first of the changes that go to the webhook. */
+  @Nullable Item firstItem;
+
+  int unansweredCount;
 
   /** The combination of the answers so far, and of the rules' verdicts on the other changes. */
-  Verdict verdict = new Verdict(Action.YES, "webhook", false);
+  Verdict verdict = YES;
 
-  WebhookQuestion(AwaitingBatch batch, int position, SignedProposal proposal, boolean isRetry) {
+  /** When the webhook's promise of a later answer lapses. */
+  long laterTimeoutMs;
+
+  /**
+   * One change, under the ID by which the webhook answers it.
+   *
+   * @param yesObstacle what turns its yes into a manual ballot
+   */
+  record Item(
+      WebhookQuestion question, Digest id, @Nullable Verdict yesObstacle, @Nullable Item next) {}
+
+  WebhookQuestion(AwaitingBatch batch, int position, SignedProposal proposal) {
     this.batch = batch;
     this.position = position;
-    this.isRetry = isRetry;
     proposalId = proposal.id();
+    memberId = proposal.proposal().memberId();
     deadlineMs = proposal.proposal().deadlineMs();
+    wasDecided = isDecided();
   }
 
-  void addAnswer(Digest itemId, Action action) {
-    Verdict answer = new Verdict(action, "webhook", false);
-    Optional<Verdict> yesObstacle = requireNonNull(openItems.remove(itemId));
-    verdict = verdict.combine(action == Action.YES ? yesObstacle.orElse(answer) : answer);
+  void addItem(Digest itemId, @Nullable Verdict yesObstacle) {
+    firstItem = new Item(this, itemId, yesObstacle, firstItem);
+    unansweredCount++;
+  }
+
+  void addAnswer(Item item, Action action) {
+    unansweredCount--;
+    if (action != Action.YES) {
+      verdict = verdict.combine(new Verdict(action, YES.reason(), false));
+    } else if (item.yesObstacle != null) {
+      verdict = verdict.combine(item.yesObstacle);
+    }
   }
 
   /** Returns false once the operator has voted. */

@@ -3,19 +3,40 @@ package coop.cirrane.node.policy;
 import java.util.OptionalLong;
 
 /**
- * How many requests a webhook gets at a time. A failure halves that number. If no request has
- * succeeded since the failed one began, the webhook is down: it gets one request after each delay.
+ * How many requests a webhook gets at a time. The failure of a first attempt halves that number. If
+ * no request has succeeded since a failed one began, the webhook is down. It then gets one first
+ * attempt and one retry at a time, each after a delay of its own, so that retries of a bad proposal
+ * delay no new one.
  */
 final class WebhookWindow {
-  static final long MIN_RETRY_DELAY_MS = 500;
-  private static final long MAX_RETRY_DELAY_MS = 16_000;
+  static final long MIN_DELAY_MS = 500;
+  private static final long MAX_DELAY_MS = 4_000;
+
+  /** Starts low and doubles slowly, since a failed group needs some splits before a success. */
+  private static final double MIN_RETRY_DELAY_MS = 50;
+
+  private static final double RETRY_DELAY_FACTOR = Math.pow(2, 0.25);
+  private static final double MAX_RETRY_DELAY_MS = 16_000;
+
+  /** What a request holds. */
+  enum Kind {
+    FIRST_ATTEMPT,
+    /** Questions of a failed request. */
+    RETRY,
+    POLL
+  }
 
   private final int maxSize;
+  private final int[] runningCounts = new int[Kind.values().length];
+  private int totalRunningCount;
   private double size;
   private long lastSuccessMs = Long.MIN_VALUE;
   private long lastDecreaseMs = Long.MIN_VALUE;
-  private long blockedUntilMs = Long.MIN_VALUE;
-  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private long nextFirstAttemptMs = Long.MIN_VALUE;
+  private long nextRetryMs = Long.MIN_VALUE;
+  private long pausedUntilMs = Long.MIN_VALUE;
+  private long delayMs = MIN_DELAY_MS;
+  private double retryDelayMs = MIN_RETRY_DELAY_MS;
   private OptionalLong downSinceMs = OptionalLong.empty();
 
   WebhookWindow(int maxSize) {
@@ -23,14 +44,37 @@ final class WebhookWindow {
     size = maxSize;
   }
 
-  boolean allowsRequest(int runningCount, long nowMs) {
-    return nowMs >= blockedUntilMs && runningCount < (isDown() ? 1 : (int) size);
+  @SuppressWarnings("EnumOrdinal")
+  boolean allowsRequest(Kind kind, long nowMs) {
+    int runningCount = runningCounts[kind.ordinal()];
+    return nowMs >= pausedUntilMs
+        && totalRunningCount < maxSize
+        && switch (kind) {
+          case FIRST_ATTEMPT ->
+              nowMs >= nextFirstAttemptMs && runningCount < (isDown() ? 1 : (int) size);
+          case RETRY ->
+              nowMs >= nextRetryMs && runningCount < (isDown() ? 1 : Math.max(1, maxSize / 4));
+          case POLL -> !isDown();
+        };
+  }
+
+  /** {@code increment} is 1 at the start of a request, and -1 at its end. */
+  @SuppressWarnings("EnumOrdinal")
+  void countRequest(Kind kind, int increment) {
+    runningCounts[kind.ordinal()] += increment;
+    totalRunningCount += increment;
+  }
+
+  int getRunningCount() {
+    return totalRunningCount;
   }
 
   void onSuccess(long nowMs) {
     size = Math.min(maxSize, size + 1 / size);
     lastSuccessMs = nowMs;
-    blockedUntilMs = Long.MIN_VALUE;
+    nextFirstAttemptMs = Long.MIN_VALUE;
+    nextRetryMs = Long.MIN_VALUE;
+    delayMs = MIN_DELAY_MS;
     retryDelayMs = MIN_RETRY_DELAY_MS;
     downSinceMs = OptionalLong.empty();
   }
@@ -46,10 +90,22 @@ final class WebhookWindow {
     }
     if (lastSuccessMs <= startMs) {
       downSinceMs = OptionalLong.of(downSinceMs.orElse(startMs));
-      blockedUntilMs = nowMs + retryDelayMs;
-      retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      nextFirstAttemptMs = nowMs + delayMs;
+      delayMs = Math.min(2 * delayMs, MAX_DELAY_MS);
     }
     return true;
+  }
+
+  void onRetryFailure(long nowMs) {
+    if (isDown()) {
+      nextRetryMs = nowMs + (long) retryDelayMs;
+      retryDelayMs = Math.min(RETRY_DELAY_FACTOR * retryDelayMs, MAX_RETRY_DELAY_MS);
+    }
+  }
+
+  /** Follows a {@code Retry-After} header. */
+  void pauseUntil(long timeMs) {
+    pausedUntilMs = Math.max(pausedUntilMs, timeMs);
   }
 
   boolean isDown() {

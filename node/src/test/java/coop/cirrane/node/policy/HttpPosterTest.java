@@ -115,6 +115,18 @@ class HttpPosterTest {
   }
 
   @Test
+  void readsLargeHeadersAndRetryAfter() throws IOException {
+    var result = post();
+    try (Socket socket = server.accept()) {
+      answerRequest(
+          socket,
+          "HTTP/1.1 429 Busy\r\nRetry-After: 7\r\nCookie: %s\r\nContent-Length: 0\r\n\r\n"
+              .formatted("a".repeat(100_000)));
+      assertEquals(7_000, result.join().retryAfterMs());
+    }
+  }
+
+  @Test
   void reusesAConnectionAndReplacesOneThatTheServerCloses() throws IOException {
     var first = post();
     CompletableFuture<HttpPoster.Response> second;

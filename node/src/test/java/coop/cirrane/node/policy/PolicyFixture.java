@@ -9,6 +9,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.BlockBuilder;
@@ -113,6 +114,16 @@ final class PolicyFixture implements AutoCloseable {
   SignedProposal createProposal(KeyChange... changes) {
     return network.createProposal(
         List.of(changes), "", OptionalLong.empty(), chain.getTimeMs() + 3_600_000 + sequence++);
+  }
+
+  SignedProposal createProposal(int memberIndex, String value) {
+    return network.createProposal(
+        TestNetwork.getMemberId(memberIndex),
+        TYPE,
+        "key",
+        value,
+        chain.getTimeMs() + 3_600_000 + sequence++,
+        Proposal.ANY_VERSION);
   }
 
   List<SignedProposal> createProposals(int count) {

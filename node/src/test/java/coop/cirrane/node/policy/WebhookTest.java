@@ -24,17 +24,24 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test answers each request itself, so that the order of all events is fixed. */
 class WebhookTest {
@@ -44,6 +51,10 @@ class WebhookTest {
   private PolicyFixture fixture;
 
   private record Request(JsonNode body, HttpExchange exchange) {
+    int getByteCount() {
+      return Integer.parseInt(exchange.getRequestHeaders().getFirst("Content-Length"));
+    }
+
     List<String> listIds() {
       return body.findValuesAsText("proposal_id");
     }
@@ -326,5 +337,151 @@ class WebhookTest {
     fixture.commitProposal(
         new KeyChange(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "45"));
     assertEquals("30", takeRequest().body().at("/proposals/0/current_value").textValue());
+  }
+
+  /** Answers yes, or 500 if a value is null, and returns the number of requests. */
+  private int serveRequests(long durationMs) throws Exception {
+    int requestCount = 0;
+    for (long timeMs = 0; timeMs < durationMs; timeMs += 50) {
+      fixture.advanceTime(50);
+      while (fixture.engine.countWebhookRequests() > 0) {
+        Request request = takeRequest();
+        requestCount++;
+        if (request.body().findValuesAsText("value").contains("null")) {
+          respond(request, 500, Map.of());
+        } else {
+          answerAll(request, "yes");
+        }
+      }
+    }
+    return requestCount;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void splitsAFailedRequestUntilTheBadProposalsStandAlone(long seed) throws Exception {
+    Random random = new Random(seed);
+    List<SignedProposal> proposals = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      proposals.add(fixture.createProposal(random.nextInt(4), index < seed ? "null" : "1"));
+    }
+    Collections.shuffle(proposals, random);
+    fixture.commitBatch(proposals);
+    assertTrue(serveRequests(5_000) <= 100, "the retry budget is 20 requests a second");
+    assertEquals(200 - seed, fixture.ballots.size());
+
+    // The bad proposals are now retried rarely, and neither delay others nor make the node unready.
+    serveRequests(30_000);
+    assertTrue(serveRequests(32_000) <= 2 * seed);
+    assertFalse(fixture.engine.getStatus().toHealth().webhookDown());
+    SignedProposal next = fixture.commitProposal();
+    serveRequests(50);
+    assertEquals(Choice.YES, fixture.getBallot(next));
+  }
+
+  @Test
+  void badProposalOnAnIdleNodeDelaysNoLaterOne() throws Exception {
+    fixture.commitBatch(List.of(fixture.createProposal(0, "null")));
+    serveRequests(120_000);
+    SignedProposal next = fixture.commitProposal();
+    serveRequests(50);
+    assertEquals(Choice.YES, fixture.getBallot(next));
+  }
+
+  @Test
+  void memberWithABadProposalInEveryBlockDelaysNoOtherMember() throws Exception {
+    for (int blockCount = 0; blockCount < 100; blockCount++) {
+      List<SignedProposal> proposals =
+          Stream.of(0, 1, 2, 3)
+              .map(member -> fixture.createProposal(member, member == 2 ? "null" : "1"))
+              .toList();
+      fixture.commitBatch(proposals);
+      serveRequests(50);
+      if (blockCount >= 20) {
+        assertEquals(Choice.YES, fixture.getBallot(proposals.getLast()));
+      }
+    }
+    assertEquals(300, fixture.ballots.size());
+  }
+
+  @Test
+  void questionsOfAnOutageReturnInFullRequests() throws Exception {
+    for (int count = 0; count < 40; count++) {
+      fixture.commitProposal();
+      fixture.advanceTime(4_000);
+      while (fixture.engine.countWebhookRequests() > 0) {
+        respond(takeRequest(), 502, Map.of());
+      }
+    }
+    assertTrue(serveRequests(20_000) <= 3);
+    assertEquals(40, fixture.ballots.size());
+  }
+
+  @Test
+  void requestsAreBoundedInBytesAlsoIfValuesNeedEscapes() throws Exception {
+    String value = '"' + "\\\\".repeat(8_000) + '"';
+    fixture.commitBatch(Stream.generate(() -> fixture.createProposal(0, value)).limit(50).toList());
+    for (Request request : List.of(takeRequest(), takeRequest())) {
+      assertTrue(request.getByteCount() <= 1 << 20, "got " + request.getByteCount());
+      answerAll(request, "yes");
+    }
+    assertEquals(50, fixture.ballots.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 200", "2048, 1"})
+  void rationaleIsRepeatedOnlyWhileTheRequestFits(int changeCount, int expectedRationaleCount)
+      throws Exception {
+    SignedProposal proposal =
+        fixture.network.createProposal(
+            IntStream.range(0, changeCount).mapToObj(index -> change("k" + index, -1)).toList(),
+            "x".repeat(4_096),
+            OptionalLong.empty(),
+            fixture.chain.getTimeMs() + 60_000);
+    fixture.commitBatch(List.of(proposal));
+    Request request = takeRequest();
+    assertEquals(expectedRationaleCount, request.body().findValues("rationale").size());
+    assertEquals(changeCount, request.listIds().size());
+    answerAll(request, "yes");
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void proposalThatFitsNoRequestIsLeftToTheOperator() {
+    String value = '"' + "x".repeat(16_000) + '"';
+    KeyChange[] changes = new KeyChange[300];
+    for (int index = 0; index < changes.length; index++) {
+      changes[index] = change("k" + index, -1);
+      fixture.chain.approveProposals(
+          fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "k" + index, value)));
+    }
+    fixture.commitProposal(changes);
+    assertEquals(0, fixture.engine.countWebhookRequests());
+    assertTrue(fixture.listAwaiting().getFirst().path("reason").asText().contains("would exceed"));
+  }
+
+  @Test
+  void retryAfterPausesAllRequestsAndSplitsNone() throws Exception {
+    fixture.commitBatch(fixture.createProposals(2));
+    Request request = takeRequest();
+    request.exchange().getResponseHeaders().set("Retry-After", "5");
+    respond(request, 429, Map.of());
+    fixture.commitProposal();
+    assertEquals(0, serveRequests(4_900));
+    assertEquals(1, serveRequests(200));
+    assertEquals(3, fixture.ballots.size());
+  }
+
+  @Test
+  void pollCountsAsARequestInFlight() throws Exception {
+    fixture.reload(createPolicy("timeout_ms: 60000, max_requests_in_flight: 1"));
+    fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takeRequest();
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(1, fixture.engine.countWebhookRequests());
+    assertEquals(100, poll.body().path("wait_ms").asInt());
+    respond(poll, 200, Map.of());
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
   }
 }

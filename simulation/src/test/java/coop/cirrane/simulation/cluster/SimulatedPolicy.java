@@ -54,13 +54,17 @@ final class SimulatedPolicy implements BallotPolicy {
     return choices.build();
   }
 
-  /** Asks the pattern again about the deferred ballots of live batches, and returns its choices. */
+  /**
+   * Asks the pattern again about the deferred ballots of final batches, and returns its choices.
+   */
   List<DeferredChoice> takeChoices(LedgerState finalized) {
     List<DeferredChoice> choices = new ArrayList<>();
     deferredBallots.removeIf(
         ballot -> {
-          if (ballot.opening.height() <= finalized.height()
-              && finalized.findBatch(ballot.openingHash).isEmpty()) {
+          if (ballot.opening.height() > finalized.height()) {
+            return false; // A choice on a block that is then abandoned would become a late record.
+          }
+          if (finalized.findBatch(ballot.openingHash).isEmpty()) {
             return true;
           }
           Choice choice = decide(ballot.proposal);

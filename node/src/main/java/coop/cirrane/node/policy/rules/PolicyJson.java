@@ -2,14 +2,18 @@ package coop.cirrane.node.policy.rules;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.table.KeyValue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 
 /** JSON handling for policies, samples, webhooks and manual votes. */
 public final class PolicyJson {
@@ -36,56 +40,68 @@ public final class PolicyJson {
     return node.get(field).asText();
   }
 
-  /**
-   * Describes one change and its proposal. Values stay JSON text inside a string, so that a
-   * proposer cannot alter the enclosing document.
-   */
-  public static ObjectNode describeChange(PolicyInput input, boolean includesCurrent) {
-    ObjectNode json = describeProposal(input);
-    addChange(json, input, includesCurrent);
-    return json;
-  }
-
   /** Describes a proposal for the operator. Several changes are listed under {@code changes}. */
   public static ObjectNode describeChanges(List<PolicyInput> inputs) {
-    ObjectNode json = describeProposal(inputs.getFirst());
-    for (PolicyInput input : inputs) {
-      addChange(
-          inputs.size() == 1 ? json : json.withArrayProperty("changes").addObject(), input, true);
+    Proposal proposal = inputs.getFirst().getProposal();
+    try (TokenBuffer json = new TokenBuffer(Json.MAPPER, false)) {
+      json.writeStartObject();
+      writeProposal(json, inputs.getFirst().getProposalId(), proposal, proposal.rationale());
+      if (inputs.size() == 1) {
+        writeChange(json, inputs.getFirst(), true);
+      } else {
+        json.writeArrayFieldStart("changes");
+        for (PolicyInput input : inputs) {
+          json.writeStartObject();
+          writeChange(json, input, true);
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
+      return Json.MAPPER.readTree(json.asParser());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return json;
   }
 
-  private static ObjectNode describeProposal(PolicyInput input) {
-    Proposal proposal = input.getProposal();
-    ObjectNode json =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("proposal_id", input.getProposalId().toHex())
-            .put("proposer", proposal.memberId())
-            .put("deadline_ms", proposal.deadlineMs());
-    proposal.effectiveMs().ifPresent(timeMs -> json.put("effective_ms", timeMs));
-    String rationale = proposal.rationale();
-    return rationale.isEmpty() ? json : json.put("rationale", rationale);
+  /** Writes the fields that all changes of a proposal share. */
+  public static void writeProposal(
+      JsonGenerator json, Digest id, Proposal proposal, String rationale) throws IOException {
+    json.writeStringField("proposal_id", id.toHex());
+    json.writeStringField("proposer", proposal.memberId());
+    json.writeNumberField("deadline_ms", proposal.deadlineMs());
+    if (proposal.effectiveMs().isPresent()) {
+      json.writeNumberField("effective_ms", proposal.effectiveMs().getAsLong());
+    }
+    if (!rationale.isEmpty()) {
+      json.writeStringField("rationale", rationale);
+    }
   }
 
-  private static void addChange(ObjectNode json, PolicyInput input, boolean includesCurrent) {
+  /**
+   * Writes the fields of one change. Values stay JSON text inside a string, so that a proposer
+   * cannot alter the enclosing document.
+   */
+  public static void writeChange(JsonGenerator json, PolicyInput input, boolean includesCurrent)
+      throws IOException {
     KeyChange change = input.getChange();
-    json.put("type", change.type()).put("key", change.key()).put("value", change.value());
+    json.writeStringField("type", change.type());
+    json.writeStringField("key", change.key());
+    json.writeStringField("value", change.value());
     if (change.expectedVersion() != Proposal.ANY_VERSION) {
-      json.put("expected_version", change.expectedVersion());
+      json.writeNumberField("expected_version", change.expectedVersion());
     }
-    if (includesCurrent) {
-      Optional<KeyValue> current = input.findCurrent();
-      json.put("current_value", current.map(KeyValue::value).orElse(null))
-          .put("current_version", input.getCurrentVersion());
-      current
-          .map(KeyValue::changedMs)
-          .filter(timeMs -> timeMs != 0)
-          .ifPresent(timeMs -> json.put("current_changed_ms", timeMs));
-      current.ifPresent(
-          value ->
-              value.effectiveMs().ifPresent(timeMs -> json.put("current_effective_ms", timeMs)));
+    if (!includesCurrent) {
+      return;
+    }
+    KeyValue current = input.findCurrent().orElse(null);
+    json.writeStringField("current_value", current == null ? null : current.value());
+    json.writeNumberField("current_version", input.getCurrentVersion());
+    if (current != null && current.changedMs() != 0) {
+      json.writeNumberField("current_changed_ms", current.changedMs());
+    }
+    if (current != null && current.effectiveMs().isPresent()) {
+      json.writeNumberField("current_effective_ms", current.effectiveMs().getAsLong());
     }
   }
 }
