@@ -1,10 +1,12 @@
-# One node. A second replica would sign with the same keys, so each node has its own StatefulSet and Secret.
+# One node. A second replica would sign with the same keys, so each node has its own namespace.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: cirrane
 spec:
   replicas: 1
+  # The default policy gives no new image to a pod that is not ready, and no pod is while the ledger lacks a quorum.
+  podManagementPolicy: Parallel
   serviceName: cirrane-api
   selector:
     matchLabels: { app: cirrane }
@@ -77,6 +79,8 @@ metadata:
   name: cirrane-api
 spec:
   clusterIP: None
+  # `recover`, `status` and `ballots` need a node that is not ready. Clients fail over by themselves.
+  publishNotReadyAddresses: true
   selector: { app: cirrane }
   ports:
     - { name: api, port: 7401, targetPort: api }
