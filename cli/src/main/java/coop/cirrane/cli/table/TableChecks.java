@@ -79,7 +79,10 @@ record TableChecks(Path file, TableSchema schema, Header header) {
   private void checkNoSplitNumber(List<Row<List<String>>> rows, String column) {
     int index = header.indexOf(column);
     int nextIndex = index + 1;
-    if (index < 0 || nextIndex == header.names().size()) {
+    // A date column refuses digits with a message of its own.
+    if (index < 0
+        || nextIndex == header.names().size()
+        || (isKnown(nextIndex) && nextIndex == header.indexOf("effective"))) {
       return;
     }
     boolean holdsNumbers =

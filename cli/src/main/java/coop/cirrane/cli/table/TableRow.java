@@ -1,6 +1,7 @@
 package coop.cirrane.cli.table;
 
 import coop.cirrane.core.Limits;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,9 @@ public record TableRow(Path file, long lineNumber, Map<String, String> cells) {
               + "|[0-9]{1,3}(?:,[0-9]{3}){1,5}\\.0{1,2}"
               + "|[0-9]{1,3}(?:\\.[0-9]{3}){1,5},0{1,2})");
 
+  private static final Pattern SCIENTIFIC_NUMBER =
+      Pattern.compile("[0-9]([.,][0-9]{1,20})?[eE]\\+?[0-9]{1,2}");
+
   private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[0-9]{1,3}[.,][0-9]{3}");
 
   /** Returns the cell, or empty if the cell is blank or the table lacks {@code column}. */
@@ -36,6 +40,16 @@ public record TableRow(Path file, long lineNumber, Map<String, String> cells) {
       throw createError(
           "%s \"%s\" is ambiguous, because its separator can mark thousands or decimals; write digits only"
               .formatted(column, text));
+    }
+    if (SCIENTIFIC_NUMBER.matcher(text).matches()) {
+      BigDecimal number = new BigDecimal(text.replace(',', '.'));
+      if (number.scale() < 0) {
+        throw createError(
+            "%s \"%s\" may be rounded; write all of its digits".formatted(column, text));
+      }
+      if (number.stripTrailingZeros().scale() <= 0) {
+        text = number.toBigInteger().toString();
+      }
     }
     if (INTEGER.matcher(text).matches()) {
       long value = Long.parseLong(text.replaceFirst("[.,]0{1,2}$", "").replaceAll("[^-0-9]", ""));

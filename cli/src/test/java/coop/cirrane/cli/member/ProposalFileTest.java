@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.TestNetwork;
@@ -11,6 +12,7 @@ import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +72,11 @@ class ProposalFileTest {
           type,key,value/T,a,15 kWh => line 2: value "15 kWh"
           type,key,value,effective/T,a,1,01/04/2027 => line 2: effective must be a date
           type,key,value,effective/T,a,1,2027-04-01 00:00 => line 2: effective must be a date
+          type,key,value,effective/T,a,1,46478 => serial date
+          type,key,value,effective/T,a,1,1-Apr-27 => line 2: effective must be a date
+          type,key,value,effective/T,a,1,31 April 2027 => line 2: effective must be a date
+          type,key,value,expected_version/T,a,1.5,1.2E+03 => may be rounded
+          type,key,value,expected_version/T,a,1.5,1.25E+01 => must be an integer
           type,key,value,rationale/T,a,0,15 => line 2: value "0" and the next cell "15"
           type,key,value,expected_version/T,a,1,current => line 2: the expected version "current" needs a node
           type,key,value,effective/W,a,1,2027-04-01 => line 2: a weight_change applies at the next epoch
@@ -84,6 +91,33 @@ class ProposalFileTest {
     result.assertExitCode(2);
     assertTrue(result.stderr().contains(expectedMessage), result.stderr());
     assertFalse(Files.exists(directory.resolve("signed.jsonl")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 April 2027",
+        "01 apr 2027",
+        "April 1, 2027",
+        "Apr 1 2027",
+        "1-Apr-2027",
+        "Thursday, April 1, 2027",
+        "1. April 2027",
+        "2027-04-01T02:00+0200",
+        "2027-04-01 02:00:00 +02:00",
+        "2027-04-01 02:00:00+02",
+        "2027-04-01 00:00:00 UTC"
+      })
+  void readsAnUnambiguousTimeAndAnExactExponent(String cell) throws IOException {
+    signFile(
+            "a.csv",
+            "type;key;value;effective;expected_version\ndispatch_rule;a;1;" + cell + ";1.200E+03\n")
+        .assertExitCode(0);
+    JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
+    assertEquals(
+        Instant.parse("2027-04-01T00:00:00Z").toEpochMilli(),
+        proposal.get("effective_ms").longValue());
+    assertEquals(1_200, proposal.get("expected_version").longValue());
   }
 
   @Test
