@@ -6,6 +6,7 @@ import { createTable } from "./table.js";
 /** @typedef {{type: string, key: string, value: string, expected_version?: number}} Change */
 
 const MAX_SUMMARY_LENGTH = 80;
+export const SHOWN_CHANGE_COUNT = 3;
 
 /**
  * @param {Proposal} proposal
@@ -17,7 +18,19 @@ export function listChanges(proposal) {
 
 /** @param {Proposal} proposal */
 export function getTitle(proposal) {
-  return "changes" in proposal ? `${proposal.changes.length} changes` : proposal.key;
+  const keys = listChanges(proposal).map(({ key }) => key);
+  const otherCount = keys.length - SHOWN_CHANGE_COUNT;
+  return keys.slice(0, SHOWN_CHANGE_COUNT).join(", ") + (otherCount > 0 ? ` and ${otherCount} more` : "");
+}
+
+/**
+ * @param {Proposal | undefined} proposal
+ * @param {string} part of a key, in any letter case
+ */
+export function hasKeyPart(proposal, part) {
+  return (
+    proposal !== undefined && listChanges(proposal).some(({ key }) => key.toLowerCase().includes(part.toLowerCase()))
+  );
 }
 
 /** @param {{type: string, key: string}} change */

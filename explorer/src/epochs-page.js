@@ -60,7 +60,10 @@ export function createEpochsPage(query, signal) {
     ];
   }
 
-  return [createHeading("Epochs"), createLiveRegion(signal, render, { intervalMs: 5000 }).element];
+  return [
+    createHeading("Epochs"),
+    createLiveRegion(signal, render, { intervalMs: 5000, isFinal: pager.cursor !== undefined }).element,
+  ];
 }
 
 /**
@@ -73,14 +76,32 @@ async function loadRow({ closing_head, changes }, firstIndex) {
     fetchEpoch(closing_head.epoch),
     Promise.all(GOVERNANCE_TYPES.map((type) => fetchEntries({ ...range, type }))),
   ]);
-  const causes = [...new Map(pages.flatMap(({ entries }) => entries).map((item) => [item.entry.index, item])).values()];
+  const causes = [
+    ...new Map(pages.flatMap(({ entries }) => entries).map((item) => [item.entry.index, item])).values(),
+  ].sort((a, b) => a.entry.index - b.entry.index);
   const bans = causes
     .flatMap(({ proposal }) => (proposal ? listChanges(proposal) : []))
     .filter(({ type }) => type === "node_ban");
-  const descriptions = changes.map((change) =>
-    describeChange(change, previous, new Map(bans.map(({ key, value }) => [key, value]))),
-  );
+  // The changes follow the order of the decisions that name their subjects.
+  const keys = causes.flatMap(({ proposal }) => (proposal ? listChanges(proposal) : [])).map(({ key }) => key);
+  const orderByKey = new Map(keys.map((key, index) => [key, index]));
+  /** @param {Change} change */
+  const getOrder = (change) => orderByKey.get(getSubject(change)) ?? keys.length;
+  const descriptions = changes
+    .toSorted((a, b) => getOrder(a) - getOrder(b))
+    .map((change) => describeChange(change, previous, new Map(bans.map(({ key, value }) => [key, value]))));
   return { epoch: closing_head.epoch + 1, timeMs: closing_head.timestamp_ms, causes, descriptions };
+}
+
+/**
+ * Returns the key under which a proposal makes the change.
+ *
+ * @param {Change} change
+ */
+function getSubject(change) {
+  if ("node_id" in change) return change.node_id;
+  if ("member_id" in change) return change.member_id;
+  return change.kind === "put_type" ? change.name : change.kind.replace("set_", "");
 }
 
 /** @param {ListedEntry} item */

@@ -1,5 +1,5 @@
-import { createKeyLink, createValueSummary, getTitle, listChanges } from "./changes.js";
-import { createBadge, createCode, createLink } from "./dom.js";
+import { createKeyLink, createValueSummary, listChanges, SHOWN_CHANGE_COUNT } from "./changes.js";
+import { createBadge, createCode, createGroup, createLink } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
@@ -8,11 +8,27 @@ import { createTable } from "./table.js";
 
 /** @type {Column<{proposal?: Proposal}>[]} */
 const PROPOSAL_COLUMNS = [
-  ["Key", ({ proposal }) => proposal && ("key" in proposal ? createKeyLink(proposal) : getTitle(proposal)), "wrapped"],
-  ["Value", ({ proposal }) => proposal && "value" in proposal && createValueSummary(proposal.value), "wrapped"],
+  ["Key", ({ proposal }) => proposal && createChangeLines(proposal, createKeyLink), "wrapped"],
+  [
+    "Value",
+    ({ proposal }) => proposal && createChangeLines(proposal, ({ value }) => createValueSummary(value)),
+    "wrapped",
+  ],
   ["Type", ({ proposal }) => proposal && [...new Set(listChanges(proposal).map(({ type }) => type))].join(", ")],
   ["Member", ({ proposal }) => proposal && createLink("search", { member_id: proposal.member_id }, proposal.member_id)],
 ];
+
+/**
+ * @param {Proposal} proposal
+ * @param {(change: import("./changes.js").Change) => HTMLElement} createLine
+ */
+function createChangeLines(proposal, createLine) {
+  const changes = listChanges(proposal);
+  return createGroup(
+    ...changes.slice(0, SHOWN_CHANGE_COUNT).map((change) => createGroup(createLine(change))),
+    changes.length > SHOWN_CHANGE_COUNT && `and ${changes.length - SHOWN_CHANGE_COUNT} more`,
+  );
+}
 
 /** @param {ListedEntry["entry"]} entry */
 export function createEntryLink(entry) {
@@ -49,7 +65,7 @@ export function createEntryTable(entries, emptyText) {
  * @param {T[]} proposals
  * @param {Column<T>[]} furtherColumns
  */
-export function createOpenProposalTable(proposals, furtherColumns = []) {
+export function createOpenProposalTable(proposals, furtherColumns = [], emptyText = "No proposal is open.") {
   return createTable(
     proposals,
     [
@@ -62,6 +78,6 @@ export function createOpenProposalTable(proposals, furtherColumns = []) {
       ...furtherColumns,
     ],
     ({ proposal_id }) => proposal_id,
-    "No proposal is open.",
+    emptyText,
   );
 }

@@ -6,6 +6,7 @@ import { createKeysPage } from "./keys-page.js";
 import { createLivePage } from "./live-page.js";
 import { createMembersPage } from "./members-page.js";
 import { createOpenPage } from "./open-page.js";
+import { switchPosition } from "./position.js";
 import { createProposalPage } from "./proposal-page.js";
 import { createLookupPage, createSearchPage } from "./search-page.js";
 import { createVerifyPage } from "./verify-page.js";
@@ -41,6 +42,7 @@ function renderPage() {
   currentNavigation.abort();
   currentNavigation = new AbortController();
   const { signal } = currentNavigation;
+  switchPosition(main, signal);
   const [, pageName = "live", queryText] = /^#\/([^?]+)(.*)/.exec(location.hash) ?? [];
   for (const link of document.querySelectorAll("nav a"))
     link.ariaCurrent = String(link.getAttribute("href") === `#/${pageName}`);

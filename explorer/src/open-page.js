@@ -1,7 +1,7 @@
 import { fetchOpenProposals, fetchTally } from "./api.js";
 import { createBar } from "./bars.js";
 import { createElement, createGroup, createHeading, createSection } from "./dom.js";
-import { createPager, createQueryForm } from "./form.js";
+import { createPager, createQueryForm, describeUnknownName } from "./form.js";
 import { formatPercent } from "./format.js";
 import { createOpenProposalTable } from "./listings.js";
 import { createLiveRegion } from "./view.js";
@@ -28,10 +28,22 @@ export function createOpenPage(query, signal) {
     const rows = await Promise.all(
       list.proposals.map(async (item) => ({ ...item, ...(await fetchTally(item.proposal_id)) })),
     );
-    const table = createOpenProposalTable(rows, [
-      ["Votes", ({ tally }) => createProgress(tally)],
-      ["Yet to vote", ({ tally }) => createAbsentList(tally), "wrapped"],
-    ]);
+    const isFiltered = Object.values(filter).some(Boolean) || pager.cursor !== undefined;
+    const emptyText =
+      (rows.length === 0 && (await describeUnknownName(filter))) ||
+      (list.next_cursor !== null
+        ? "No match yet. The next page searches further."
+        : isFiltered
+          ? "No open proposal matches."
+          : undefined);
+    const table = createOpenProposalTable(
+      rows,
+      [
+        ["Votes", ({ tally }) => createProgress(tally)],
+        ["Yet to vote", ({ tally }) => createAbsentList(tally), "wrapped"],
+      ],
+      emptyText,
+    );
     return [createSection("Newest first", table, pager.createControls(rows.length, list.next_cursor))];
   }
 

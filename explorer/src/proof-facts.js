@@ -1,7 +1,8 @@
 import { createTallyChart } from "./bars.js";
-import { createBadge, createCode, createFields, createProse } from "./dom.js";
+import { createBadge, createCode, createFields, createNote, createProse } from "./dom.js";
 import { createChangeTable } from "./changes.js";
-import { formatTime } from "./format.js";
+import { formatInteger, formatTime } from "./format.js";
+import { createVoteTable } from "./votes.js";
 
 /** @typedef {ReturnType<typeof import("../../verifier-js/src/index.js").verifyProof>} Result */
 
@@ -23,14 +24,19 @@ export function describeProof(result) {
       Effective: result.effective && formatTime(Date.parse(result.effective)),
       "Ledger index": result.ledger_index,
       Epoch: result.epoch,
+      "Proved against": `The head of ${formatTime(Date.parse(result.head_time))}, with ${formatInteger(result.head_ledger_size)} entries`,
     };
+    const voteTable = createVoteTable("not in this file");
+    voteTable.setVotes(result.votes, result.total_weight);
     return [
-      `Valid receipt. The outcome is: ${result.outcome}.`,
+      `Valid receipt. ${result.outcome === "passed" ? "The outcome" : "The proposal did not pass. Its outcome"} is: ${result.outcome}.`,
       createChangeTable(
         result.changes ?? [{ type: result.type ?? "", key: result.key ?? "", value: result.value ?? "" }],
       ),
       createTallyChart(result, result.threshold_percent),
       createFields(fields),
+      createNote("The ballots that this file proves. Others can have been recorded after the outcome."),
+      voteTable.element,
     ];
   }
   if (result.kind === "evidence") {

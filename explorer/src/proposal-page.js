@@ -15,25 +15,17 @@ import {
   createProse,
   createSection,
 } from "./dom.js";
-import { formatPercent, formatTime } from "./format.js";
-import { createFilteredTable, createTable } from "./table.js";
+import { formatTime } from "./format.js";
+import { createTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
+import { createVoteTable } from "./votes.js";
 
-/** @import { TallyResponse, Vote } from "./api.js" */
+/** @import { TallyResponse } from "./api.js" */
 
 /** @type {import("./main.js").Page} */
 export function createProposalPage(query, signal) {
   const proposalId = query.get("id") ?? "";
-  const voteTable = createFilteredTable(
-    /** @type {import("./table.js").Column<Vote & {share: string}>[]} */ ([
-      ["Node", (vote) => vote.node_id],
-      ["Ballot", (vote) => createBadge(getChoice(vote), describeBallot(vote))],
-      ["Member", (vote) => vote.member_id],
-      ["Weight", (vote) => vote.weight, "numeric"],
-      ["Share", (vote) => vote.share, "numeric"],
-    ]),
-    (vote) => [vote.node_id, vote.member_id, getChoice(vote), describeBallot(vote)],
-  );
+  const voteTable = createVoteTable("not voted");
   const voteSection = createSection(
     "Ballots",
     createNote(
@@ -45,12 +37,7 @@ export function createProposalPage(query, signal) {
 
   async function render() {
     const response = await fetchTally(proposalId);
-    const { votes, total_weight } = response.tally;
-    voteTable.setRows(
-      votes
-        .toSorted((a, b) => b.weight - a.weight)
-        .map((vote) => ({ ...vote, share: formatPercent(vote.weight, total_weight) })),
-    );
+    voteTable.setVotes(response.tally.votes, response.tally.total_weight);
     voteSection.hidden = false;
     const [heading, ...sections] = createSummary(proposalId, response, await fetchTypes(response.tally.epoch));
     return [heading, await createCancellationNotice(response), ...sections];
@@ -96,17 +83,6 @@ async function createCancellationNotice({ receipt, open_ballots }) {
       "This value is never in force: a later decision set the key for the same or an earlier time.",
     )
   );
-}
-
-/** @param {Vote} vote */
-function getChoice({ choice, late_choice }) {
-  return choice === "blank" ? (late_choice ?? choice) : choice;
-}
-
-/** @param {Vote} vote */
-function describeBallot(vote) {
-  if (getChoice(vote) === "blank") return "not voted";
-  return vote.choice === "blank" ? `${getChoice(vote)}, after the outcome` : vote.choice;
 }
 
 /**

@@ -1,11 +1,14 @@
 import { fetchEntries, fetchEpoch, fetchKeys, fetchOpenProposals } from "./api.js";
+import { hasKeyPart } from "./changes.js";
 import { createControls, createHeading, createLink, createSection } from "./dom.js";
-import { createPager, createQueryForm, PERIOD_FIELDS, readPeriod } from "./form.js";
+import { createPager, createQueryForm, describeUnknownName, PERIOD_FIELDS, readPeriod } from "./form.js";
 import { createKeyTable } from "./keys-page.js";
 import { createEntryTable, createOpenProposalTable } from "./listings.js";
 import { createLiveRegion } from "./view.js";
 
 const PAGE_SIZE = 50;
+/** The node indexes only whole keys, so the page searches this many entries at a time for a part of one. */
+const SCAN_SIZE = 250;
 const LOOKUP_ROW_COUNT = 15;
 const OUTCOMES = ["passed", "rejected", "expired", "withdrawn", "superseded"];
 
@@ -27,16 +30,19 @@ export function createSearchPage(query, signal) {
   const pager = createPager("search", query);
 
   async function render() {
-    const { entries, next_index } = await fetchEntries({
+    const part = query.get("part");
+    const { entries: scanned, next_index } = await fetchEntries({
       ...filter,
       ...readPeriod(query),
       before: pager.cursor,
-      limit: PAGE_SIZE,
+      limit: part ? SCAN_SIZE : PAGE_SIZE,
     });
+    const entries = scanned.filter(({ proposal }) => !part || hasKeyPart(proposal, part));
     const emptyText =
-      next_index === null
+      (entries.length === 0 && (await describeUnknownName(filter))) ||
+      (next_index === null
         ? "No entry matches."
-        : `No entry from index ${next_index} on matches. The next page searches further.`;
+        : `No entry from index ${next_index} on matches. The next page searches further.`);
     return [
       createSection(
         "Results, newest first",
@@ -51,7 +57,12 @@ export function createSearchPage(query, signal) {
   const region = createLiveRegion(signal, render);
   return [
     createHeading("Search decisions"),
-    createQueryForm("search", query, [...FILTER_FIELDS, ...PERIOD_FIELDS], region.refresh),
+    createQueryForm(
+      "search",
+      query,
+      [...FILTER_FIELDS, { name: "part", label: "Part of the key" }, ...PERIOD_FIELDS],
+      region.refresh,
+    ),
     region.element,
   ];
 }
@@ -67,16 +78,23 @@ export function createLookupPage(query, signal) {
   const index = /^\d[\d,]{0,14}$/.test(text) && Number(text.replaceAll(",", ""));
 
   async function render() {
-    const [{ snapshot }, keyList, openList, openById, decidedById, atIndex] = await Promise.all([
+    const [{ snapshot }, keyList, openList, openById, decidedById, atIndex, failedLists] = await Promise.all([
       fetchEpoch("current"),
       fetchKeys({ contains: text, limit: LOOKUP_ROW_COUNT }),
       fetchOpenProposals({ key_contains: text, limit: LOOKUP_ROW_COUNT }),
       idPrefix && fetchOpenProposals({ id_prefix: idPrefix }),
       idPrefix && fetchEntries({ id_prefix: idPrefix }),
       index !== false && fetchEntries({ from: index, before: index + 1 }),
+      Promise.all(OUTCOMES.slice(1).map((outcome) => fetchEntries({ outcome, limit: SCAN_SIZE }))),
     ]);
     const entries = [decidedById, atIndex].flatMap((list) => (list ? list.entries : []));
     const proposals = [openById, openList].flatMap((list) => (list ? list.proposals : []));
+    const failedEntries = failedLists
+      .flatMap((list) => list.entries)
+      .filter(({ proposal }) => hasKeyPart(proposal, text))
+      .sort((a, b) => b.entry.index - a.entry.index);
+    const hasMoreFailed =
+      failedEntries.length > LOOKUP_ROW_COUNT || failedLists.some((list) => list.next_index !== null);
     /** @param {string} id */
     const isMatch = (id) => id.toLowerCase().includes(text.toLowerCase());
     const links = [
@@ -105,6 +123,12 @@ export function createLookupPage(query, signal) {
           createLink("search", { key: text }, "Decisions on exactly this key"),
         ),
       ),
+      (failedEntries.length > 0 || hasMoreFailed) &&
+        createSection(
+          "Proposals that did not pass",
+          createEntryTable(failedEntries.slice(0, LOOKUP_ROW_COUNT), "None of the newest ones matches."),
+          hasMoreFailed && createControls(createLink("search", { part: text }, "Search further decisions")),
+        ),
     ];
   }
 

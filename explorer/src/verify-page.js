@@ -108,6 +108,7 @@ export function createVerifyPage(query, signal) {
       }
       if (runNumber !== runCount) return;
       output.replaceChildren(createResults(results));
+      output.querySelector(".alert")?.scrollIntoView({ block: "nearest" });
     } catch (error) {
       if (runNumber === runCount) output.replaceChildren(createErrorAlert(error));
     }
@@ -195,7 +196,9 @@ function createResults(results) {
         response.detail && createNote(`Failed check: ${response.detail}`),
       );
     const [summary, ...facts] = describeProof(response.result);
-    return createSection(name, createAlert("valid", summary), ...facts);
+    // Green would suggest that the proposal passed.
+    const status = response.result.kind === "receipt" && response.result.outcome !== "passed" ? "abstain" : "valid";
+    return createSection(name, createAlert(status, summary), ...facts);
   });
   return createGroup(results.length > 1 && overview, ...sections);
 }

@@ -4,6 +4,8 @@ import { formatTime } from "./format.js";
 /** @import { Content } from "./dom.js" */
 
 const POLL_INTERVAL_MS = 2000;
+/** The window's event for the first content of a live region. */
+export const CONTENT_EVENT = "pagecontent";
 
 /**
  * Makes the children of `current` equal to those of `next`. It keeps each node that stays, and with it the focus, the
@@ -65,9 +67,13 @@ export function createRegion() {
  *
  * @param {AbortSignal} signal ends the updates
  * @param {() => Promise<Content[]>} render
- * @param {{intervalMs?: number, isPaused?: () => boolean}} options
+ * @param {{intervalMs?: number, isPaused?: () => boolean, isFinal?: boolean}} options final content is loaded once
  */
-export function createLiveRegion(signal, render, { intervalMs = POLL_INTERVAL_MS, isPaused = () => false } = {}) {
+export function createLiveRegion(
+  signal,
+  render,
+  { intervalMs = POLL_INTERVAL_MS, isPaused = () => false, isFinal = false } = {},
+) {
   const [freshness, content] = [createRegion(), createRegion()];
   /** @type {number | undefined} */
   let updateTimeMs;
@@ -89,8 +95,11 @@ export function createLiveRegion(signal, render, { intervalMs = POLL_INTERVAL_MS
       if (runNumber !== runCount || signal.aborted) return;
       if (result instanceof Error) freshness.update(createAlert("invalid", describeStaleness(result.message)));
       else if (!isPaused()) {
+        const isFirst = updateTimeMs === undefined;
         updateTimeMs = startTimeMs;
         content.update(...result);
+        if (isFirst) queueMicrotask(() => dispatchEvent(new Event(CONTENT_EVENT)));
+        if (isFinal) return freshness.update();
         freshness.update(createElement("p", { className: "note freshness" }, `Updated ${formatTime(updateTimeMs)}`));
       }
     }

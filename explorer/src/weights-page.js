@@ -61,11 +61,11 @@ export function createWeightsPage(query, signal) {
   }
 
   const sections = [
-    createLiveRegion(signal, render, { intervalMs: POLL_INTERVAL_MS }).element,
+    createLiveRegion(signal, render, { intervalMs: POLL_INTERVAL_MS, isFinal: query.has("epoch") }).element,
     createSection("Nodes", nodeTable.element),
   ];
   return [
-    createHeading("Weights"),
+    createHeading(query.has("epoch") ? `Weights of epoch ${query.get("epoch")}` : "Weights"),
     ...(query.has("node") ? sections.reverse() : sections),
     createElement(
       "div",

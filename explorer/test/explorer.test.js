@@ -315,7 +315,12 @@ test("shows each change of an atomic proposal, and what it did to the next epoch
     "dispatch_rule: threshold from 67% to 70%",
   ])
     await waitForText(text);
-  await page.getByRole("link", { name: "4 changes, proposed by birch" }).click();
+  const subjects = await page.locator("tbody tr").first().locator("ul").first().locator("li").allTextContents();
+  assert.deepEqual(
+    subjects.map((text) => text.split(":")[0]),
+    ["small-0", "small-1", "small-2", "dispatch_rule"],
+  );
+  await page.getByRole("link", { name: "small-0, small-1, small-2 and 1 more, proposed by birch" }).click();
   await waitForText(proposal_id);
   await waitForText("80%: 832 of 1,040 to pass");
   await findRow("charter_change").waitFor();
@@ -407,6 +412,59 @@ test("shows right-to-left writing in its order, with its lines, joiners and emoj
   assert.equal(await page.locator(".prose > div").last().textContent(), `${otherLine}\\u{202e}`);
 });
 
+test("keeps the focus while paging, and restores scroll and focus on going back", async () => {
+  await openPage("keys?part=zone");
+  await page.getByRole("link", { name: "Next page" }).click();
+  await page.locator("a:focus", { hasText: "Previous page" }).waitFor();
+  await page.keyboard.press("Enter");
+  await page.locator("a:focus", { hasText: "Next page" }).waitFor();
+  const link = page.getByRole("link", { name: "zone/140" });
+  await link.focus();
+  const offset = await page.evaluate(() => scrollY);
+  await page.keyboard.press("Enter");
+  await waitForText("History, newest first");
+  await page.goBack();
+  await page.locator("a:focus", { hasText: "zone/140" }).waitFor();
+  assert.ok(offset > 0);
+  assert.equal(await page.evaluate(() => scrollY), offset);
+});
+
+test("explains an empty result, and finds a rejected proposal by part of its key", async () => {
+  for (const [route, text] of [
+    ["open?key_contains=absent", "No open proposal matches."],
+    ["open?type=tarif", 'No type has the name "tarif"'],
+    ["search?member_id=brich", 'No current member has the ID "brich"'],
+    ["search?part=K-PRICE", "reject/peak-price"],
+    ["lookup?text=k-price", "Proposals that did not pass"],
+    ["weights?epoch=0", "Total weight"],
+  ]) {
+    await openPage(route);
+    await waitForText(text);
+  }
+  assert.equal(await page.getByText("Updated").count(), 0, "a past epoch is not updated");
+});
+
+test("interrupts a chart at a value that is no number", async () => {
+  for (const value of ["1", "2", '"suspended"']) await devnet.submitProposal("tariff_parameter", "gap", value);
+  await openPage("key?type=tariff_parameter&key=gap");
+  await findRow("suspended").waitFor();
+  assert.match((await page.locator(".chart path").getAttribute("d")) ?? "", /^M0 100 H[\d.]+ V0 H\d\d?(\.\d+)?$/);
+});
+
+test("shows a rejected proposal's verdict and voters on a phone, with a long file name", async (context) => {
+  await page.setViewportSize({ width: 390, height: 600 });
+  context.after(() => page.setViewportSize({ width: 1280, height: 800 }));
+  await openVerifyPageWithVectorGenesis();
+  const buffer = readFileSync(getVectorPath("valid/receipt-rejected.json"));
+  await page
+    .getByLabel("Drop a receipt")
+    .setInputFiles({ name: `${"f".repeat(64)}.json`, mimeType: "application/json", buffer });
+  await findRow("node-0000").waitFor();
+  const verdict = page.locator(".alert:not(.valid)", { hasText: "did not pass" });
+  assert.ok(await verdict.evaluate((element) => element.getBoundingClientRect().bottom <= innerHeight));
+  assert.ok(await page.locator("html").evaluate((root) => root.scrollWidth <= root.clientWidth));
+});
+
 test("shows a light node as missing without a reload", async () => {
   await openPage("weights");
   await waitForText("This node reaches 100.00%");
@@ -418,7 +476,7 @@ test("shows a light node as missing without a reload", async () => {
 
 test("reports a stall or a hung node instead of showing old data as current", async () => {
   await openPage("live");
-  await waitForText("south/reserve");
+  await waitForText("suspended");
   await devnet.killNodes("node-c");
   await waitForText(/Not current.*cannot confirm/);
   await openPage("search");

@@ -52,7 +52,8 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
       "not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
     );
   checkFormat(!("evidence" in document && requiredHead), "evidence has no head to compare with the required head");
-  checkFormat(!Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
+  const isPage = "entries" in document && !("evidence" in document || "old_head" in document);
+  checkFormat(!isPage || !Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
     if ("evidence" in document) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
     const transitionLists = [requiredHead?.transitions, link?.transitions, transitions];
