@@ -1,6 +1,5 @@
 package coop.cirrane.cli.member;
 
-import com.google.common.collect.Comparators;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.api.ApiException;
@@ -15,15 +14,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Reads and describes the scheduled values of keys. */
 final class Schedules {
-  /** A check before a submission must not keep it from a node that has no quorum. */
-  private static final Duration MAX_CHECK_TIME = Duration.ofSeconds(5);
-
-  private static final int MAX_WARNING_COUNT = 100;
-
   private Schedules() {}
 
   /**
@@ -68,35 +61,5 @@ final class Schedules {
 
   static KeySchedule.Key toKey(KeyChange change) {
     return new KeySchedule.Key(change.type(), change.key());
-  }
-
-  /** Names the scheduled values that {@code proposals} cancel if they pass in order. */
-  static void warnOfCancellations(ClientSession session, List<Proposal> proposals, Output output) {
-    Cancellations cancellations;
-    try {
-      Duration timeout = Comparators.min(MAX_CHECK_TIME, session.getRemainingTime().dividedBy(4));
-      cancellations =
-          new Cancellations(fetchSchedules(session, listKeys(proposals), timeout, output));
-    } catch (ApiException e) {
-      output.printProgress("warning: no check for cancelled values: " + e.getMessage());
-      return;
-    }
-    int warningCount = 0;
-    for (Proposal proposal : proposals) {
-      for (KeyChange change : proposal.changes()) {
-        Optional<String> message =
-            cancellations.applyChange(proposal, change).map(Cancellations.Result::describe);
-        if (message.isPresent() && ++warningCount <= MAX_WARNING_COUNT) {
-          output.printProgress(
-              "warning: if it passes, the change of %s %s %s"
-                  .formatted(change.type(), change.key(), message.get()));
-        }
-      }
-    }
-    if (warningCount > MAX_WARNING_COUNT) {
-      output.printProgress(
-          "warning: %d more changes cancel scheduled values; --dry-run lists all"
-              .formatted(warningCount - MAX_WARNING_COUNT));
-    }
   }
 }

@@ -55,7 +55,7 @@ final class SubmitOptions {
     checkArgument(
         receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
     checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
-    Schedules.warnOfCancellations(session, List.of(signed.proposal()), output);
+    SubmissionWarnings.printWarnings(session, List.of(signed.proposal()), output);
     if (isNoWait) {
       return Outcomes.printReceived(
           output, session.call((client, timeout) -> client.submit(signed, timeout)));
@@ -83,7 +83,7 @@ final class SubmitOptions {
       checkArgument(
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
-    Schedules.warnOfCancellations(
+    SubmissionWarnings.printWarnings(
         session, Lists.transform(rows, row -> row.value().proposal()), output);
     ObjectNode report = runRows(session, rows, output);
     output.printResult(report);

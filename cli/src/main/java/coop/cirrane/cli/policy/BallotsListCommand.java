@@ -7,17 +7,24 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.node.policy.BallotCursor;
 import coop.cirrane.node.policy.BallotRoutes;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +92,7 @@ final class BallotsListCommand implements Callable<Integer> {
       }
       nodes.add(((ObjectNode) answer).without(List.of("ballots", "next_cursor")));
     }
+    addDominanceWarnings(ballotsById.values());
     next.ifPresent(cursor -> result.put("next_cursor", cursor.toString()));
     if (output.isJson()) {
       result.putArray("ballots").addAll(ballotsById.values());
@@ -114,6 +122,29 @@ final class BallotsListCommand implements Callable<Integer> {
     node.forEach(child -> formatTimes(child, name));
     if (node instanceof ObjectNode object && object.has(name + "_ms")) {
       object.put(name, Instant.ofEpochMilli(object.remove(name + "_ms").asLong()).toString());
+    }
+  }
+
+  private void addDominanceWarnings(Collection<ObjectNode> ballots) throws IOException {
+    Epoch epoch = null;
+    for (ObjectNode ballot : ballots) {
+      List<KeyChange> changes =
+          (ballot.has("changes") ? ballot.get("changes").valueStream() : Stream.of(ballot))
+              .map(
+                  change ->
+                      new KeyChange(
+                          change.path("type").asText(),
+                          change.path("key").asText(),
+                          change.path("value").asText()))
+              .filter(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
+              .toList();
+      if (!changes.isEmpty()) {
+        epoch = epoch == null ? operator.fetchCurrentEpoch() : epoch;
+        List<String> warnings = DominanceOptions.listWarnings(epoch.snapshot(), changes);
+        if (!warnings.isEmpty()) {
+          ballot.put("warning", "if it passes, " + String.join("; ", warnings));
+        }
+      }
     }
   }
 }

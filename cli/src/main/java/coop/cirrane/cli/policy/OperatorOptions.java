@@ -12,6 +12,7 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.Urls;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.node.config.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -61,6 +62,12 @@ public final class OperatorOptions {
       return errors.values().stream().allMatch(error -> error.code().isRetryable())
           ? ExitCode.UNAVAILABLE
           : ExitCode.BAD_INPUT;
+    }
+  }
+
+  Epoch fetchCurrentEpoch() throws IOException {
+    try (ClientSession session = new ClientSession(connection)) {
+      return session.getCurrentEpoch();
     }
   }
 

@@ -1,6 +1,10 @@
 package coop.cirrane.cli.weights;
 
+import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.ledger.governance.PendingChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,26 +29,54 @@ public final class DominanceOptions {
 
   /** Omits a member whose share in {@code next} is not above its share in {@code current}. */
   public List<String> listErrors(Snapshot current, Snapshot next) {
-    return listErrors(
-        next,
-        member ->
-            member.weight() * current.totalWeight()
-                > next.totalWeight()
-                    * listMembers(current).stream()
-                        .filter(previous -> previous.id().equals(member.id()))
-                        .mapToLong(WeightAnalysis.Holder::weight)
-                        .sum());
+    return listErrors(next, member -> hasGrown(member, current, next));
+  }
+
+  /** Returns one message per member whose share {@code changes} would raise to a third or more. */
+  public static List<String> listWarnings(Snapshot current, List<KeyChange> changes) {
+    PendingChanges pending = new PendingChanges(current, List.of(), NativeSignatureScheme.INSTANCE);
+    // Changes that do not apply leave the snapshot as it is.
+    var _ = pending.applyChanges(changes, index -> changes.get(index).expectedVersion());
+    return describeDominant(
+            pending.getSnapshot(), member -> hasGrown(member, current, pending.getSnapshot()))
+        .values()
+        .stream()
+        .toList();
+  }
+
+  private static boolean hasGrown(WeightAnalysis.Holder member, Snapshot current, Snapshot next) {
+    return member.weight() * current.totalWeight()
+        > next.totalWeight()
+            * listMembers(current).stream()
+                .filter(previous -> previous.id().equals(member.id()))
+                .mapToLong(WeightAnalysis.Holder::weight)
+                .sum();
   }
 
   private List<String> listErrors(Snapshot snapshot, Predicate<WeightAnalysis.Holder> isChecked) {
-    return listMembers(snapshot).stream()
-        .filter(member -> 3 * member.weight() >= snapshot.totalWeight())
-        .filter(member -> !acceptedMemberIds.contains(member.id()) && isChecked.test(member))
+    return describeDominant(
+            snapshot, isChecked.and(member -> !acceptedMemberIds.contains(member.id())))
+        .entrySet()
+        .stream()
         .map(
             member ->
-                "member %s holds %d of the total weight %d, a third or more, so it alone can halt or fork the ledger; lower its share, or pass --accept-dominant-member %s"
-                    .formatted(member.id(), member.weight(), snapshot.totalWeight(), member.id()))
+                member.getValue()
+                    + "; lower its share, or pass --accept-dominant-member "
+                    + member.getKey())
         .toList();
+  }
+
+  /** Returns a description by member ID. */
+  private static ImmutableMap<String, String> describeDominant(
+      Snapshot snapshot, Predicate<WeightAnalysis.Holder> isChecked) {
+    return listMembers(snapshot).stream()
+        .filter(member -> 3 * member.weight() >= snapshot.totalWeight() && isChecked.test(member))
+        .collect(
+            ImmutableMap.toImmutableMap(
+                WeightAnalysis.Holder::id,
+                member ->
+                    "member %s holds %d of the total weight %d, a third or more, so it alone can halt or fork the ledger"
+                        .formatted(member.id(), member.weight(), snapshot.totalWeight())));
   }
 
   private static List<WeightAnalysis.Holder> listMembers(Snapshot snapshot) {

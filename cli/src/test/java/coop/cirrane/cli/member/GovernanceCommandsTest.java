@@ -200,6 +200,34 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  void warnsProposerAndVotersOfADominantMember() {
+    NodeInfo node =
+        TestNetwork.createNative(1, 1, 1, 1).createNode("open-node", "member-0", 5, "east");
+    String expected = "member member-0 holds 35 of the total weight 105";
+    String errors =
+        runOffline(
+                "propose",
+                "--node",
+                cluster.getUrl(0),
+                "--timeout=90s",
+                "--member-key",
+                cluster.getMemberKeyFile(0),
+                "--type=membership_change",
+                "--key=open-node",
+                "--value",
+                TestNetwork.formatNodeAddition(node),
+                "--no-wait")
+            .stderr();
+    assertTrue(errors.contains(expected), errors);
+    Object[] list = {
+      "ballots", "list", "--token-file", directory.resolve("cluster/node-0/operator.token")
+    };
+    TestSupport.waitUntil(
+        "the proposal awaits a vote", () -> !run(0, list).get("ballots").isEmpty());
+    assertContains(expected, run(0, list).at("/ballots/0/warning"));
+  }
+
+  @Test
   void refusesAMembershipValueUnderAnotherKey() {
     for (List<String> command :
         List.of(
