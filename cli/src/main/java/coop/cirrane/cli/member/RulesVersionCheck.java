@@ -10,6 +10,7 @@ import coop.cirrane.ledger.governance.GovernedValues;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Tells a proposer whether enough nodes implement a proposed rules version to pass it. */
 final class RulesVersionCheck {
@@ -25,7 +26,8 @@ final class RulesVersionCheck {
       return Optional.empty();
     }
     long readyWeight =
-        session.call(CirraneClient::getStatus).versions().releases().stream()
+        Stream.ofNullable(session.call(CirraneClient::getStatus).versions())
+            .flatMap(versions -> versions.releases().stream())
             .filter(release -> release.latestRulesVersion() >= proposed.getAsLong())
             .mapToLong(VersionStatus.ReleaseGroup::weight)
             .sum();

@@ -5,9 +5,11 @@ import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +29,7 @@ public final class StatusCommand implements Callable<Integer> {
       ClusterStatus status = session.call(CirraneClient::getStatus);
       output.printResult(Json.MAPPER.valueToTree(status));
       return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
-              && status.ballots().findFault().isEmpty()
+              && Optional.ofNullable(status.ballots()).flatMap(BallotHealth::findFault).isEmpty()
           ? ExitCode.SUCCESS
           : ExitCode.NEGATIVE_RESULT;
     }

@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param thresholds the commit quorum, and then each proposal type
  * @param missingNodes the nodes that did not answer or do not vote, heaviest first
+ * @param ballots null from a node of release 0.1.0, as are {@code versions} and {@code
+ *     exhaustedQuotas}
  * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
  */
 public record ClusterStatus(

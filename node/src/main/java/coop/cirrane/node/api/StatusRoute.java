@@ -81,6 +81,15 @@ final class StatusRoute {
             ? "Nothing can commit among the nodes that this node reaches. "
                 + describeRemedy(quorum.missingWeight(), blockAbsences)
             : explainProgress(status, thresholds, absences);
+    if (status.phase() != ReplicaStatus.Phase.READY) {
+      // A node outside its snapshot that reaches no quorum is probably replaying earlier epochs.
+      boolean isJoining = quorum.missingWeight() > 0 && snapshot.indexOf(node.nodeId()) < 0;
+      progress =
+          "This report is of epoch %d, the last that this node has verified; the ledger may have later ones.%s"
+              .formatted(
+                  epoch.number(),
+                  isJoining ? " Ask a ready node for the ledger's status." : " " + progress);
+    }
     VersionStatus versions = charter.collectVersions();
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     BallotHealth ballots = node.ballotHealth().get();

@@ -1,10 +1,13 @@
 package coop.cirrane.testbed.devnet;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,9 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the diagnostics of a network's nodes. */
@@ -55,7 +60,8 @@ public final class NodeProber implements AutoCloseable {
   }
 
   /**
-   * Waits until each node has answered and, if {@code isReadinessRequired}, is ready.
+   * Waits until each node has answered and, if {@code isReadinessRequired}, is ready or no longer
+   * in the ledger.
    *
    * @param supervisor if not null, the wait fails as soon as one of its nodes exits
    */
@@ -67,8 +73,16 @@ public final class NodeProber implements AutoCloseable {
       throws IOException, InterruptedException, TimeoutException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     List<DevnetNode> remaining = new ArrayList<>(nodes);
+    DevnetNode readyNode = null;
     while (true) {
       Map<String, NodeDiagnostics> answers = probeNodes(remaining);
+      for (DevnetNode node : remaining) {
+        if (Optional.ofNullable(answers.get(node.nodeId()))
+            .filter(NodeProber::isReady)
+            .isPresent()) {
+          readyNode = node;
+        }
+      }
       if (supervisor != null) {
         supervisor.checkAlive(nodes);
       }
@@ -77,6 +91,11 @@ public final class NodeProber implements AutoCloseable {
               Optional.ofNullable(answers.get(node.nodeId()))
                   .filter(answer -> !isReadinessRequired || isReady(answer))
                   .isPresent());
+      if (readyNode != null && !remaining.isEmpty()) {
+        Set<String> removedIds = fetchRemovedNodeIds(readyNode);
+        remaining.removeIf(
+            node -> answers.containsKey(node.nodeId()) && removedIds.contains(node.nodeId()));
+      }
       if (remaining.isEmpty()) {
         return;
       }
@@ -91,6 +110,20 @@ public final class NodeProber implements AutoCloseable {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Returns the nodes of the genesis that the current epoch lacks, or none if that is unknown. */
+  private Set<String> fetchRemovedNodeIds(DevnetNode readyNode) {
+    return requireNonNull(clientsByNodeId.get(readyNode.nodeId()))
+        .getCurrentEpoch(PROBE_TIMEOUT)
+        .thenApply(
+            epoch ->
+                epoch.genesis().snapshot().nodes().stream()
+                    .map(NodeInfo::nodeId)
+                    .filter(nodeId -> epoch.snapshot().indexOf(nodeId) < 0)
+                    .collect(Collectors.toSet()))
+        .exceptionally(_ -> Set.of())
+        .join();
   }
 
   @Override
