@@ -137,8 +137,8 @@ final class EpochInstance {
     disseminator = new Disseminator(context, pacemaker, gossip);
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
     mempool = new Mempool(context, tree, this::proposeSoon);
-    ballotPool = new BallotPool(context, tree);
-    ballotRelay = new BallotRelay(context, leaderRoute, context::getTargets);
+    ballotPool = new BallotPool(context);
+    ballotRelay = new BallotRelay(context);
     claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
     detector = claimExchange.detector;
     ballotCaster =

@@ -32,6 +32,9 @@ public interface Batch {
   /** Returns whether the chain has recorded a sheet of the node. */
   boolean hasSheet(int nodeIndex);
 
+  /** Returns whether the methods that read the tally need no read of the store. */
+  boolean isTallyLoaded();
+
   /** Returns the weight of the recorded ballots with a choice that is not blank. */
   long getRecordedWeight(int position, Choice choice);
 

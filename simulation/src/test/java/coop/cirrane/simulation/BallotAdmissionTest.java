@@ -44,6 +44,10 @@ class BallotAdmissionTest extends ClusterTest {
       options.setBehavior(index, new BlocDissenter());
     }
     start(options);
+    // Their replicas would rejoin on seeing ballots that their journals lack, which ends windows.
+    cluster
+        .getNetwork()
+        .setFilter((sender, _, message) -> sender.isHonest() || message instanceof Message.Ballots);
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedWindowCount = cluster.getNewestStatus().nullifiedWindowCount();
 

@@ -321,7 +321,7 @@ public final class BallotCaster {
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
   public void resendBallots(LeaderTargets targets) {
-    sender.resendSets(targets);
+    sender.resendSets(targets).forEach(signer::signAgain);
     lateSender.resendIfDue(targets);
   }
 

@@ -1,492 +1,336 @@
 package coop.cirrane.consensus.ballot;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.ballot.PooledSet.State;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.consensus.safety.BlockTree;
-import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.ledger.AddedBallots;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ballots that wait for this node's blocks. A set with few leaves waits in its batches until
- * one of them is due, and is then recorded through aggregates if enough others match. Any other set
- * is recorded whole, in the next block.
+ * The ballots that wait for this node's blocks: one list of sets per signer. An arrival reads no
+ * ledger state, so it is cheap, and the next leader can hold sets for batches that it has yet to
+ * see.
  */
 public final class BallotPool {
   private static final long RETENTION_MS = 5_000;
 
-  /** The wait of a set that a block refused. */
+  /** The wait of a signer whose set a block refused, for lack of a token or of space. */
   private static final long RETRY_MS = 40;
 
-  private static final int MAX_AGGREGATED_BATCHES_PER_BLOCK = 16;
   private static final int MAX_SETS_PER_BLOCK = 1_024;
 
   /**
-   * Over twice the need at the peak. After a boundary, all nodes sign their choices again at once.
+   * Three times the need at the peak. After a boundary, all nodes sign their choices again at once.
    */
-  private static final int MAX_SET_BYTES_PER_BLOCK = 384 << 10;
+  private static final int MAX_SET_BYTES_PER_BLOCK = 512 << 10;
 
-  /** Proposals, votes and messages wait while the leader executes sets. */
-  private static final long MAX_SET_TIME_MS_PER_BLOCK = 40;
+  /** Counts toward that limit for each leaf, whose execution costs more than its few bytes. */
+  private static final int LEAF_COST_BYTES = 12;
 
-  private static final int MAX_LATE_RECORDS_PER_BLOCK = 4;
+  /** A sender may make this node read one tally in this time for sets that prove useless. */
+  private static final long TALLY_LOAD_INTERVAL_MS = 5_000;
 
-  /** From this size on, an aggregate is smaller than its sets, although it is slower to check. */
-  private static final int MIN_SMALL_GROUP_SIZE = 3;
+  private static final int TALLY_LOAD_BURST_COUNT = 8;
 
-  private static final int MAX_SMALL_GROUPS_PER_BLOCK = 6;
+  /** What the pool knows of one node, as a signer and as a sender. */
+  private static final class Peer {
+    final List<PooledSet> sets = new ArrayList<>(2);
 
-  /** A signature in a list of this size costs about a quarter of a single one. */
-  private static final int VERIFICATION_CHUNK_SIZE = 32;
+    /** The copy from the second relay often arrives after a block has taken the first. */
+    @Nullable PooledSet lastRecordedSet;
+
+    long lastRecordedWindow;
+    long retryMs = ReplicaContext.NEVER_MS;
+
+    /** When the useless tally loads of this sender would have ended at one per interval. */
+    long tallyLoadEndMs = ReplicaContext.NEVER_MS;
+
+    /** The senders from which an invalid share of this signer came. */
+    final BitSet invalidShareSenders = new BitSet(0);
+  }
 
   private final EpochContext context;
-  private final BlockTree tree;
-  private final SignerShares shares = new SignerShares();
+  private final LateRecordPool lateRecords;
+  private final List<Peer> peers;
 
-  /** All sets, in the order of their arrival. */
-  private final Set<PooledSet> sets = new LinkedHashSet<>();
+  /** Sets that this node verifies while it waits, rather than while it builds a block. */
+  private final List<PooledSet> unverifiedSets = new ArrayList<>();
 
-  /** The sets that wait for the tip to change. */
-  private final Set<PooledSet> earlySets = new LinkedHashSet<>();
+  private boolean isEmpty = true;
+  private boolean wereSharesUseful = true;
 
-  private final Set<PooledSet> wholeSets = new LinkedHashSet<>();
+  /** The parent for which {@link #dueMs} holds, unless sets have arrived since. */
+  private @Nullable Digest dueTipHash;
 
-  /** The waiting sets without shares. They gain nothing from waiting once a block is built. */
-  private final Set<PooledSet> unsharedSets = new LinkedHashSet<>();
+  private boolean hasNewSets;
+  private long dueMs;
 
-  private final Set<PooledSet> unverifiedSets = new LinkedHashSet<>();
-  private final Map<Digest, PooledBatch> batches = new HashMap<>();
-  private final Set<PooledBatch> changedBatches = new LinkedHashSet<>();
-  private final NavigableSet<PooledBatch> queuedBatches =
-      new TreeSet<>(
-          Comparator.<PooledBatch>comparingLong(batch -> batch.dueMs)
-              .thenComparing(batch -> batch.openingHash));
-
-  /** The pairs of signer and sender from which an invalid share came. */
-  private final Set<List<Integer>> invalidShareSources = new HashSet<>();
-
-  private final Map<Integer, LateBallots> lateBallotsBySigner = new LinkedHashMap<>();
-  private Digest earlyTipHash = Digest.ZERO;
-
-  public BallotPool(EpochContext context, BlockTree tree) {
+  public BallotPool(EpochContext context) {
     this.context = context;
-    this.tree = tree;
+    lateRecords = new LateRecordPool(context);
+    peers = Stream.generate(Peer::new).limit(context.getNodeCount()).toList();
   }
 
   public void addSets(int senderIndex, List<SharedSet> received) {
-    LedgerState tip = tree.getTipState();
-    if (tip.epoch().number() != context.getEpochNumber()) {
-      return;
-    }
+    long nowMs = context.getNowMs();
+    boolean isLeader = context.isNextBlockOwn();
     for (SharedSet shared : received) {
-      PooledSet pooled = new PooledSet(shared, senderIndex, context.getNowMs());
-      if (pooled.signerIndex < context.getNodeCount() && admitSet(pooled, tip)) {
-        sets.add(pooled);
-        shares.addSet(pooled);
-        if (isReady(pooled, tip)) {
-          enqueueSet(pooled, tip);
-        } else {
-          earlySets.add(pooled);
+      PooledSet pooled = new PooledSet(shared, senderIndex, nowMs);
+      if (pooled.signerIndex < peers.size() && admitSet(peers.get(pooled.signerIndex), pooled)) {
+        isEmpty = false;
+        hasNewSets = true;
+        if (isLeader && (shared.shares().isEmpty() || !wereSharesUseful)) {
+          unverifiedSets.add(pooled);
         }
       }
     }
+    if (unverifiedSets.size() >= PooledSet.VERIFICATION_CHUNK_SIZE / 2) {
+      PooledSet.verifySignatures(context, unverifiedSets);
+      unverifiedSets.clear();
+    }
   }
 
-  private boolean admitSet(PooledSet pooled, LedgerState tip) {
-    Optional<PooledSet> copy = shares.findCopy(pooled.getSet());
-    if (copy.isPresent()) {
-      // A relay may have altered the shares, which the set's signature does not cover.
-      if (pooled.isRelayed()
-          || copy.get().shared.equals(pooled.shared)
-          || !copy.get().isRelayed()) {
-        return false;
-      }
-      removeSet(copy.get());
+  private boolean admitSet(Peer signer, PooledSet pooled) {
+    if (signer.lastRecordedSet != null
+        && signer.lastRecordedWindow == context.getTargets().currentWindow()
+        && pooled.shared.hasSameSet(signer.lastRecordedSet.shared)) {
+      return false;
     }
-    LedgerState finalized = context.replica.getFinalizedState();
-    if (!shares.hasSpace(pooled) && pooled.isRelayed()) {
-      shares.listSets(pooled.signerIndex).stream()
-          .filter(held -> held.isRelayed() && !held.verifySignature(context))
-          .forEach(this::removeSet);
-    }
-    int load = 0;
-    for (BallotLeaf leaf : pooled.getSet().leaves()) {
-      load += tip.findBatch(leaf.openingHash()).map(Batch::getLoad).orElse(0);
-    }
-    return shares.hasSpace(pooled)
-        && load <= BallotTuning.MAX_LOAD_PER_SET
-        && pooled.addsBallots(finalized, true);
-  }
-
-  /**
-   * A leader has executed every block that honest nodes vote on, so a batch that it lacks has
-   * closed or was abandoned. The next leader may still be a block behind.
-   */
-  private boolean isReady(PooledSet pooled, LedgerState tip) {
-    return context.isNextBlockOwn()
-        ? pooled.addsBallots(tip, false)
-        : pooled.getSet().leaves().stream()
-            .allMatch(leaf -> tip.findBatch(leaf.openingHash()).isPresent());
-  }
-
-  private void enqueueSet(PooledSet pooled, LedgerState tip) {
-    boolean isShared = !pooled.shared.shares().isEmpty();
-    boolean isLikelyWhole = !isShared;
-    if (pooled.getSet().leaves().size() > SharedSet.MAX_SHARE_COUNT) {
-      wholeSets.add(pooled);
-    } else {
-      for (BallotLeaf leaf : pooled.getSet().leaves()) {
-        if (tip.findBatch(leaf.openingHash())
-            .filter(batch -> leaf.fitsBatchSize(batch.size()))
-            .isPresent()) {
-          PooledBatch batch =
-              batches.computeIfAbsent(
-                  leaf.openingHash(), hash -> new PooledBatch(hash, context.getNowMs()));
-          isLikelyWhole |=
-              batch.addLeaf(pooled, leaf.choices(), context.getWeight(pooled.signerIndex));
-          changedBatches.add(batch);
+    for (PooledSet held : signer.sets) {
+      if (held.state != State.DONE && pooled.shared.hasSameSet(held.shared)) {
+        if (pooled.isRelayed() || !held.isRelayed()) {
+          return false;
         }
-      }
-      if (!isShared) {
-        unsharedSets.add(pooled);
+        held.state = State.DONE; // A relay may have altered the shares, or may get itself ignored.
       }
     }
-    // A leader checks such a set while it waits, rather than while it builds a block.
-    if (isLikelyWhole && context.isNextBlockOwn()) {
-      unverifiedSets.add(pooled);
-      if (unverifiedSets.size() >= VERIFICATION_CHUNK_SIZE) {
-        verifySets(List.copyOf(unverifiedSets));
-      }
+    if (!hasSpace(signer, pooled) && pooled.isRelayed()) {
+      PooledSet.verifySignatures(context, signer.sets); // Anyone can send forgeries in its name.
     }
+    if (signer.invalidShareSenders.get(pooled.senderIndex)) {
+      pooled.stopWaiting();
+    }
+    return hasSpace(signer, pooled) && signer.sets.add(pooled);
   }
 
-  /** Removes those of {@code chunk} whose signature is invalid. */
-  private void verifySets(List<PooledSet> chunk) {
-    PooledSet.verifySignatures(context, chunk);
-    for (PooledSet pooled : chunk) {
-      unverifiedSets.remove(pooled);
-      if (!pooled.verifySignature(context)) {
-        removeSet(pooled);
-      }
+  /** A signer has two limits, so that what a relay replays cannot displace its own sets. */
+  private static boolean hasSpace(Peer signer, PooledSet pooled) {
+    signer.sets.removeIf(held -> held.state == State.DONE);
+    int byteCount = 0;
+    for (PooledSet held : signer.sets) {
+      byteCount += held.isRelayed() == pooled.isRelayed() ? held.byteCount : 0;
     }
+    return byteCount < BallotTuning.MAX_BYTES_PER_SIGNER / (pooled.isRelayed() ? 3 : 1);
   }
 
   /** Takes the sender's own record, in place of an earlier one. */
   public void addLateBallots(int senderIndex, LateBallots record) {
-    if (record.signerIndex() == senderIndex) {
-      lateBallotsBySigner.put(senderIndex, record);
-    }
-  }
-
-  /** Returns when the next block should record ballots, or {@link Long#MAX_VALUE} if never. */
-  public long getDueMs(LedgerState tip) {
-    updateQueue(tip);
-    long dueMs = queuedBatches.isEmpty() ? Long.MAX_VALUE : queuedBatches.first().dueMs;
-    for (Iterator<PooledSet> whole = wholeSets.iterator();
-        whole.hasNext() && dueMs > context.getNowMs(); ) {
-      dueMs = Math.min(dueMs, whole.next().retryMs);
-    }
-    return lateBallotsBySigner.isEmpty() ? dueMs : ReplicaContext.NEVER_MS;
-  }
-
-  private void updateQueue(LedgerState tip) {
-    if (!tip.blockHash().equals(earlyTipHash)) {
-      earlyTipHash = tip.blockHash();
-      for (PooledSet early : List.copyOf(earlySets)) {
-        if (isReady(early, tip)) {
-          earlySets.remove(early);
-          enqueueSet(early, tip);
-        } else if (!early.addsBallots(context.replica.getFinalizedState(), true)) {
-          removeSet(early);
-        }
-      }
-    }
-    for (PooledBatch pooled : changedBatches) {
-      queuedBatches.remove(pooled);
-      Batch batch = tip.findBatch(pooled.openingHash).orElse(null);
-      if (batch != null) {
-        pooled.dueMs = pooled.computeDueMs(context, batch);
-        queuedBatches.add(pooled);
-      }
-    }
-    changedBatches.clear();
+    lateRecords.addRecord(senderIndex, record);
   }
 
   /**
-   * Adds the aggregates of the batches that are due by {@code dueMs}, and returns whether there was
-   * one. The other sets of these batches become due for {@link #takeSets}.
+   * Returns when a child of {@code tip} should record ballots, or {@link Long#MAX_VALUE} if never.
    */
-  public boolean takeAggregates(BlockBuilder builder, LedgerState tip, long dueMs) {
-    updateQueue(tip);
-    List.copyOf(unsharedSets).forEach(this::makeWhole);
-    List<PooledBatch> dueBatches =
-        queuedBatches.stream()
-            .limit(MAX_AGGREGATED_BATCHES_PER_BLOCK)
-            .filter(batch -> batch.dueMs <= dueMs || batch.isComplete)
-            .toList();
-    List<AggregateBuilder.Group> groups = selectGroups(dueBatches, tip);
+  public long getDueMs(LedgerState tip) {
+    if (lateRecords.needsBlock()) {
+      return ReplicaContext.NEVER_MS;
+    }
+    if (isEmpty) {
+      return Long.MAX_VALUE;
+    }
+    if (!tip.blockHash().equals(dueTipHash) || (hasNewSets && dueMs > context.getNowMs())) {
+      dueTipHash = tip.blockHash();
+      hasNewSets = false;
+      dueMs = new BallotPlan(context, new BatchLookup(tip), listSets(State.WAITING)).getDueMs();
+      for (PooledSet pooled : listSets(State.WHOLE)) {
+        dueMs = Math.min(dueMs, peers.get(pooled.signerIndex).retryMs);
+      }
+    }
+    return dueMs;
+  }
+
+  /** Lists the sets by signer, and drops those that are done or whose sender is ignored. */
+  private List<PooledSet> listSets(State state) {
+    List<PooledSet> sets = new ArrayList<>();
+    isEmpty = true;
+    for (Peer signer : peers) {
+      if (!signer.sets.isEmpty()) {
+        signer.sets.removeIf(
+            pooled -> pooled.state == State.DONE || context.isIgnored(pooled.senderIndex));
+        for (PooledSet pooled : signer.sets) {
+          isEmpty = false;
+          if (pooled.state == state) {
+            sets.add(pooled);
+          }
+        }
+      }
+    }
+    return sets;
+  }
+
+  /**
+   * Adds the aggregates of the batches that are due by {@code limitMs}, and returns whether there
+   * was one. The other sets of these batches become due for {@link #takeSets}, which must follow.
+   */
+  public boolean takeAggregates(BlockBuilder builder, LedgerState tip, long limitMs) {
+    if (isEmpty) {
+      return false;
+    }
+    List<PooledSet> waitingSets = listSets(State.WAITING);
+    BallotPlan plan = new BallotPlan(context, new BatchLookup(tip), waitingSets);
+    int sharedCount = 0;
+    for (PooledSet pooled : waitingSets) {
+      if (pooled.shared.shares().isEmpty()) {
+        pooled.stopWaiting(); // It gains nothing from waiting once a block is built.
+      }
+    }
+    List<AggregateBuilder.Group> groups = plan.selectGroups(limitMs);
     Map<Sheet, BallotRecord> records =
         new AggregateBuilder(
                 context,
-                pooled -> invalidShareSources.add(List.of(pooled.signerIndex, pooled.senderIndex)))
+                pooled -> peers.get(pooled.signerIndex).invalidShareSenders.set(pooled.senderIndex))
             .buildRecords(groups);
-    boolean hasAdded = false;
     for (AggregateBuilder.Group group : groups) {
       BallotRecord record = records.get(group.sheet());
-      Digest openingHash = group.sheet().openingHash();
-      boolean isAdded = record != null && builder.addBallots(openingHash, record);
-      hasAdded |= isAdded;
+      boolean isAdded = record != null && builder.addBallots(group.sheet().openingHash(), record);
       for (PooledSet pooled : group.sets()) {
-        if (isAdded && requireNonNull(record).attestation().hasSigner(pooled.signerIndex)) {
-          finishLeaf(pooled, openingHash);
-        } else {
-          makeWhole(pooled);
+        if (record == null || !isAdded || !record.attestation().hasSigner(pooled.signerIndex)) {
+          pooled.stopWaiting();
+          continue;
+        }
+        sharedCount++;
+        if (--pooled.unrecordedLeafCount == 0) {
+          onRecorded(pooled);
         }
       }
     }
-    return hasAdded;
+    wereSharesUseful =
+        sharedCount >= waitingSets.stream().filter(pooled -> pooled.state == State.WHOLE).count();
+    return sharedCount > 0;
   }
 
-  /** Returns the groups that are worth an aggregate. Every other leaf of the batches is settled. */
-  private List<AggregateBuilder.Group> selectGroups(List<PooledBatch> dueBatches, LedgerState tip) {
-    List<AggregateBuilder.Group> groups = new ArrayList<>();
-    for (PooledBatch pooled : dueBatches) {
-      Optional<Batch> batch = tip.findBatch(pooled.openingHash);
-      for (Map.Entry<SparseChoices, PooledBatch.Group> group :
-          List.copyOf(new LinkedHashMap<>(pooled.groups).entrySet())) {
-        BallotLeaf leaf = new BallotLeaf(pooled.openingHash, group.getKey());
-        List<PooledSet> members = listMembers(group.getValue(), leaf, batch);
-        if (!members.isEmpty()) {
-          groups.add(new AggregateBuilder.Group(leaf.toSheet(batch.orElseThrow().size()), members));
-        }
-      }
-    }
-    groups.sort(Comparator.comparingInt(group -> -group.sets().size()));
-    int minGroupSize = context.replica.config().minBallotGroupSize();
-    int smallGroupCount = 0;
-    List<AggregateBuilder.Group> selected = new ArrayList<>();
-    for (AggregateBuilder.Group group : groups) {
-      if (group.sets().size() >= minGroupSize
-          || (group.sets().size() >= MIN_SMALL_GROUP_SIZE
-              && group.sheet().choices().size() <= BallotTuning.MAX_SMALL_BATCH_SIZE
-              && smallGroupCount++ < MAX_SMALL_GROUPS_PER_BLOCK)) {
-        selected.add(group);
-      } else {
-        group.sets().forEach(this::makeWhole);
-      }
-    }
-    // A set that one leaf has made whole needs no aggregate for its other leaves.
-    selected.forEach(group -> group.sets().removeIf(wholeSets::contains));
-    selected.removeIf(group -> group.sets().isEmpty());
-    return selected;
-  }
-
-  /** Returns one set per signer that gains a ballot and whose share may be valid. */
-  private List<PooledSet> listMembers(
-      PooledBatch.Group group, BallotLeaf leaf, Optional<Batch> batch) {
-    List<PooledSet> members = new ArrayList<>();
-    BitSet signers = new BitSet();
-    for (PooledSet pooled : List.copyOf(group.sets)) {
-      if (context.isIgnored(pooled.senderIndex)) {
-        removeSet(pooled);
-      } else if (batch.isEmpty() || !batch.get().lacksBallots(pooled.signerIndex, leaf)) {
-        finishLeaf(pooled, leaf.openingHash());
-      } else if (signers.get(pooled.signerIndex)
-          || (!invalidShareSources.isEmpty()
-              && invalidShareSources.contains(List.of(pooled.signerIndex, pooled.senderIndex)))) {
-        makeWhole(pooled);
-      } else {
-        signers.set(pooled.signerIndex);
-        members.add(pooled);
-      }
-    }
-    return members;
+  private void onRecorded(PooledSet pooled) {
+    pooled.state = State.DONE;
+    Peer signer = peers.get(pooled.signerIndex);
+    signer.lastRecordedSet = pooled;
+    signer.lastRecordedWindow = context.getTargets().currentWindow();
   }
 
   /**
-   * Adds the due sets, and returns whether there was one. Weight times waiting time orders the
-   * sets, so that light nodes neither starve nor crowd out the others.
+   * Adds the whole sets, and returns whether there was one. Weight times waiting time orders them,
+   * so that light nodes neither starve nor crowd out the others.
    */
   public boolean takeSets(BlockBuilder builder, LedgerState tip) {
+    if (isEmpty) {
+      return false;
+    }
     long nowMs = context.getNowMs();
-    List<PooledSet> dueSets =
-        wholeSets.stream()
-            .filter(pooled -> pooled.retryMs <= nowMs)
-            .sorted(
-                Comparator.comparingLong(
-                    pooled ->
-                        -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)))
-            .limit(MAX_SETS_PER_BLOCK)
-            .toList();
-    int[] openBallotCounts = new int[context.getNodeCount()];
+    BatchLookup batches = new BatchLookup(tip);
+    dueTipHash = null;
+    unverifiedSets.clear();
+    List<PooledSet> dueSets = listSets(State.WHOLE);
+    dueSets.removeIf(pooled -> peers.get(pooled.signerIndex).retryMs > nowMs);
+    dueSets.sort(
+        Comparator.comparingLong(
+            pooled -> -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)));
+    int[] backlogBallotCounts = new int[peers.size()];
     int byteCount = 0;
-    for (List<PooledSet> chunk : Lists.partition(dueSets, VERIFICATION_CHUNK_SIZE)) {
-      if (byteCount >= MAX_SET_BYTES_PER_BLOCK
-          || (byteCount > 0 && context.getNowMs() - nowMs >= MAX_SET_TIME_MS_PER_BLOCK)) {
+    int setCount = 0;
+    for (List<PooledSet> chunk : Lists.partition(dueSets, PooledSet.VERIFICATION_CHUNK_SIZE)) {
+      if (byteCount >= MAX_SET_BYTES_PER_BLOCK || setCount >= MAX_SETS_PER_BLOCK) {
         break;
       }
-      chunk.stream().filter(pooled -> !pooled.addsBallots(tip, false)).forEach(this::removeSet);
-      verifySets(chunk.stream().filter(sets::contains).toList());
+      chunk.forEach(pooled -> dropIfRedundant(pooled, batches));
+      PooledSet.verifySignatures(context, chunk);
       for (PooledSet pooled : chunk) {
         if (byteCount < MAX_SET_BYTES_PER_BLOCK
-            && sets.contains(pooled)
-            && takeSet(builder, tip, pooled, openBallotCounts)) {
-          byteCount += pooled.getSet().getByteCount();
+            && takeSet(builder, batches, pooled, backlogBallotCounts)) {
+          byteCount +=
+              pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().leaves().size();
+          setCount++;
         }
       }
     }
-    return byteCount > 0;
+    return setCount > 0;
+  }
+
+  private void dropIfRedundant(PooledSet pooled, BatchLookup batches) {
+    if (!batches.mayAddBallots(pooled.getSet(), mayLoadTallies(pooled))) {
+      pooled.state = State.DONE;
+    }
+  }
+
+  private boolean mayLoadTallies(PooledSet pooled) {
+    return peers.get(pooled.senderIndex).tallyLoadEndMs
+        < context.getNowMs() + TALLY_LOAD_BURST_COUNT * TALLY_LOAD_INTERVAL_MS;
   }
 
   private boolean takeSet(
-      BlockBuilder builder, LedgerState tip, PooledSet pooled, int[] openBallotCounts) {
-    if (openBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK
-        || !builder.addBallotSet(pooled.getSet())) {
-      pooled.retryMs = context.getNowMs() + RETRY_MS;
+      BlockBuilder builder, BatchLookup batches, PooledSet pooled, int[] backlogBallotCounts) {
+    long nowMs = context.getNowMs();
+    Peer signer = peers.get(pooled.signerIndex);
+    if (!mayLoadTallies(pooled)) {
+      dropIfRedundant(pooled, batches); // An earlier set of the chunk may have spent the budget.
+    }
+    if (pooled.state == State.DONE
+        || signer.retryMs > nowMs
+        || backlogBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
       return false;
     }
-    removeSet(pooled);
-    for (BallotLeaf leaf : pooled.getSet().leaves()) {
-      openBallotCounts[pooled.signerIndex] +=
-          tip.findBatch(leaf.openingHash())
-              .map(batch -> batch.countOpenBallots(leaf.choices()))
-              .orElse(0);
-      markChanged(leaf.openingHash());
+    BatchLookup.Effect effect = batches.computeEffect(pooled.getSet());
+    if (!effect.isUseful()) {
+      pooled.state = State.DONE;
+      Peer sender = peers.get(pooled.senderIndex);
+      sender.tallyLoadEndMs =
+          Math.max(sender.tallyLoadEndMs, nowMs)
+              + effect.loadedTallyCount() * TALLY_LOAD_INTERVAL_MS;
+      return false;
     }
+    if (!builder.addBallotSet(pooled.getSet())) {
+      signer.retryMs = nowMs + RETRY_MS;
+      return false;
+    }
+    backlogBallotCounts[pooled.signerIndex] += effect.backlogBallotCount();
+    onRecorded(pooled);
     return true;
   }
 
-  /** A record that the block refuses is resent by its signer. */
+  /**
+   * Returns whether the records need the block. A record that it refuses is resent by its signer.
+   */
   public boolean takeLateBallots(BlockBuilder builder, LedgerState tip) {
-    boolean hasAdded = false;
-    Iterator<LateBallots> records = lateBallotsBySigner.values().iterator();
-    for (int count = 0; records.hasNext() && count < MAX_LATE_RECORDS_PER_BLOCK; count++) {
-      LateBallots record = records.next();
-      records.remove();
-      if (record.sequence() != tip.getLateBallotSequence(record.signerIndex())) {
-        continue;
-      }
-      if (record.verify(context.replica.scheme(), context.epoch)) {
-        hasAdded |= builder.addLateBallots(record);
-      } else {
-        context.ignoreNode(record.signerIndex(), "invalid signature on late ballots");
-      }
-    }
-    return hasAdded;
+    return lateRecords.takeRecords(builder, tip);
   }
 
-  /** Ballots that another leader recorded can make the pooled ones decisive, or redundant. */
   public void onCommitted(ExecutedBlock executed) {
-    for (AddedBallots added : executed.addedBallots()) {
-      PooledBatch pooled = batches.get(added.openingHash());
-      if (pooled != null) {
-        Batch batch = executed.state().findBatch(added.openingHash()).orElseThrow();
-        List<PooledSet> recordedSets = new ArrayList<>();
-        pooled.groups.forEach(
-            (choices, group) -> {
-              BallotLeaf leaf = new BallotLeaf(pooled.openingHash, choices);
-              group.sets.stream()
-                  .filter(
-                      set ->
-                          added.signers().get(set.signerIndex)
-                              && !batch.lacksBallots(set.signerIndex, leaf))
-                  .forEach(recordedSets::add);
-            });
-        recordedSets.forEach(set -> finishLeaf(set, pooled.openingHash));
-        markChanged(pooled.openingHash);
-      }
-    }
+    lateRecords.onCommitted(executed);
   }
 
   /** Drops what no block has taken in time. A signer resends what is still unrecorded. */
   public void removeOldSets() {
     long cutoffMs = context.getNowMs() - RETENTION_MS;
-    sets.stream()
-        .takeWhile(pooled -> pooled.receivedMs < cutoffMs)
-        .toList()
-        .forEach(this::removeSet);
-    if (!context.leadsWithin(tree.getCurrentWindow(), 1)) {
-      lateBallotsBySigner.clear();
+    for (Peer signer : peers) {
+      signer.sets.removeIf(pooled -> pooled.receivedMs < cutoffMs);
+      signer.lastRecordedSet = null;
     }
-  }
-
-  private void markChanged(Digest openingHash) {
-    PooledBatch batch = batches.get(openingHash);
-    if (batch != null) {
-      changedBatches.add(batch);
-    }
-  }
-
-  private void makeWhole(PooledSet pooled) {
-    if (sets.contains(pooled)) {
-      removeLeaves(pooled);
-      wholeSets.add(pooled);
-    }
-  }
-
-  private void finishLeaf(PooledSet pooled, Digest openingHash) {
-    BallotSet set = pooled.getSet();
-    removeLeaf(pooled, set.leaves().get(set.findLeafIndex(openingHash)));
-    if (pooled.waitingLeafCount == 0 && !wholeSets.contains(pooled)) {
-      removeSet(pooled);
-    }
-  }
-
-  private void removeSet(PooledSet pooled) {
-    removeLeaves(pooled);
-    sets.remove(pooled);
-    earlySets.remove(pooled);
-    wholeSets.remove(pooled);
-    unverifiedSets.remove(pooled);
-    shares.removeSet(pooled);
-  }
-
-  private void removeLeaves(PooledSet pooled) {
-    unsharedSets.remove(pooled);
-    if (pooled.waitingLeafCount > 0) {
-      pooled.getSet().leaves().forEach(leaf -> removeLeaf(pooled, leaf));
-    }
-  }
-
-  private void removeLeaf(PooledSet pooled, BallotLeaf leaf) {
-    PooledBatch batch = batches.get(leaf.openingHash());
-    if (batch == null) {
-      return;
-    }
-    batch.removeLeaf(pooled, leaf.choices(), context.getWeight(pooled.signerIndex));
-    if (batch.groups.isEmpty()) {
-      batches.remove(batch.openingHash);
-      queuedBatches.remove(batch);
-      changedBatches.remove(batch);
-    } else {
-      changedBatches.add(batch);
+    unverifiedSets.clear();
+    dueTipHash = null;
+    if (!context.leadsWithin(context.getTargets().currentWindow(), 1)) {
+      lateRecords.clear();
     }
   }
 }

@@ -1,6 +1,9 @@
 package coop.cirrane.consensus.ballot;
 
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.ledger.BallotLimits;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
 
 /**
  * When nodes sign ballots and leaders record them. These values affect speed and disk use, never
@@ -10,9 +13,6 @@ final class BallotTuning {
   /** What a signer keeps in flight, and a leader keeps of the sets that it got from that signer. */
   static final int MAX_BYTES_PER_SIGNER = 96 << 10;
 
-  /** A separate share, so that what a relay replays cannot displace the signer's own sets. */
-  static final int MAX_RELAYED_BYTES_PER_SIGNER = 32 << 10;
-
   /** Half of a block's limit, so that a set for old batches leaves space for the recent ones. */
   static final int MAX_LOAD_PER_SET = BallotLimits.MAX_LOAD_PER_BLOCK / 2;
 
@@ -20,18 +20,13 @@ final class BallotTuning {
   static final int MAX_BACKLOG_BALLOTS_PER_BLOCK = 2_048;
 
   /** Ballots on the open proposals of a batch of this age count as backlog. */
-  static final long BACKLOG_AGE_MS = 6_000;
+  private static final long BACKLOG_AGE_MS = 6_000;
 
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
-  /** A node signs whole sets at this multiple of its token interval, to spare the leader. */
-  static final double PACE_FACTOR = 2;
-
-  /** Likewise for deferred choices, whose sets have many leaves. */
-  static final double DEFERRED_PACE_FACTOR = 2.5;
-
-  static final long RESEND_INTERVAL_MS = 1_500;
+  /** The longest wait before unrecorded ballots are sent again within one window. */
+  static final long MAX_RESEND_DELAY_MS = 2_000;
 
   /** How long ballots that decide nothing wait for others. */
   static final long HOLD_MS = 150;
@@ -43,6 +38,12 @@ final class BallotTuning {
   private static final long MAX_OPEN_HOLD_MS = 400;
 
   private BallotTuning() {}
+
+  static int countBacklogBallots(Batch batch, SparseChoices choices, LedgerState tip) {
+    return batch.openingHeader().timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS
+        ? batch.countOpenBallots(choices)
+        : 0;
+  }
 
   /**
    * Small batches mean a low rate, at which each further record costs a decision's disk budget 125

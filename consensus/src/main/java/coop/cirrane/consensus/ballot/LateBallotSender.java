@@ -80,7 +80,7 @@ final class LateBallotSender {
           targets.streamLeadersAfter(sentWindow, context.schedule),
           new Message.LateVote(context.getEpochNumber(), record));
       sentWindow = targets.lastWindow();
-      resendMs = context.getNowMs() + BallotTuning.RESEND_INTERVAL_MS;
+      resendMs = context.getNowMs() + BallotTuning.MAX_RESEND_DELAY_MS;
     }
   }
 

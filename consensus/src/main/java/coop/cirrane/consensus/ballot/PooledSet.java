@@ -1,25 +1,36 @@
 package coop.cirrane.consensus.ballot;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.ledger.LedgerState;
-import java.util.Collection;
 import java.util.List;
 
-/** A set that waits for a block. Its sender, the signer or a relay, answers for its signature. */
+/** A set on its way to a block. Its sender, the signer or a relay, answers for its signature. */
 final class PooledSet {
+  /** Sets move only downward in this list. */
+  enum State {
+    /** It waits until one of its batches is due, and may then be recorded through aggregates. */
+    WAITING,
+    /** The next block records it as it is. */
+    WHOLE,
+    /** It is recorded, redundant or invalid. */
+    DONE
+  }
+
+  /** A signature in a list of this size costs about a quarter of a single one. */
+  static final int VERIFICATION_CHUNK_SIZE = 64;
+
   final SharedSet shared;
   final int signerIndex;
-  final int senderIndex;
+  final int byteCount;
   final long receivedMs;
+  final int senderIndex;
+  State state;
 
-  /** The leaves that wait in a {@link PooledBatch}. */
-  int waitingLeafCount;
+  /** The leaves that the newest {@link BallotPlan} found unrecorded, and no aggregate has taken. */
+  int unrecordedLeafCount;
 
-  long retryMs = ReplicaContext.NEVER_MS;
   private boolean isVerified;
 
   PooledSet(SharedSet shared, int senderIndex, long receivedMs) {
@@ -27,6 +38,8 @@ final class PooledSet {
     this.senderIndex = senderIndex;
     this.receivedMs = receivedMs;
     signerIndex = shared.set().signerIndex();
+    byteCount = shared.estimateByteCount();
+    state = shared.set().leaves().size() > SharedSet.MAX_SHARE_COUNT ? State.WHOLE : State.WAITING;
   }
 
   BallotSet getSet() {
@@ -37,46 +50,35 @@ final class PooledSet {
     return senderIndex != signerIndex;
   }
 
-  /**
-   * Returns whether {@code state} lacks some of the ballots, or one of the batches if that counts.
-   */
-  boolean addsBallots(LedgerState state, boolean countsUnknownBatch) {
-    for (BallotLeaf leaf : getSet().leaves()) {
-      if (state
-          .findBatch(leaf.openingHash())
-          .map(batch -> batch.lacksBallots(signerIndex, leaf))
-          .orElse(countsUnknownBatch)) {
-        return true;
-      }
+  /** Has the next block record the set without an aggregate. */
+  void stopWaiting() {
+    if (state == State.WAITING) {
+      state = State.WHOLE;
     }
-    return false;
   }
 
-  /**
-   * Checks the signatures as one list. After a failure, {@link #verifySignature} finds the cause.
-   */
-  static void verifySignatures(EpochContext context, Collection<PooledSet> sets) {
+  /** Checks each signature once. An invalid set is done, and its sender is ignored. */
+  static void verifySignatures(EpochContext context, List<PooledSet> sets) {
     List<PooledSet> unverifiedSets =
-        sets.stream()
-            .filter(pooled -> !pooled.isVerified && !context.isIgnored(pooled.senderIndex))
-            .toList();
-    if (unverifiedSets.size() > 1
-        && BallotSet.verifyAll(
-            context.replica.scheme(),
-            context.epoch,
-            unverifiedSets.stream().map(PooledSet::getSet).toList())) {
-      unverifiedSets.forEach(pooled -> pooled.isVerified = true);
-    }
-  }
-
-  /** Checks the Ed25519 signature once, and ignores the sender of an invalid one. */
-  boolean verifySignature(EpochContext context) {
-    if (!isVerified && !context.isIgnored(senderIndex)) {
-      isVerified = getSet().verify(context.replica.scheme(), context.epoch);
-      if (!isVerified) {
-        context.ignoreNode(senderIndex, "invalid signature on a ballot set");
+        sets.stream().filter(pooled -> !pooled.isVerified && pooled.state != State.DONE).toList();
+    for (List<PooledSet> chunk : Lists.partition(unverifiedSets, VERIFICATION_CHUNK_SIZE)) {
+      boolean isAllValid =
+          chunk.size() > 1
+              && chunk.stream().noneMatch(pooled -> context.isIgnored(pooled.senderIndex))
+              && BallotSet.verifyAll(
+                  context.replica.scheme(),
+                  context.epoch,
+                  Lists.transform(chunk, PooledSet::getSet));
+      for (PooledSet pooled : chunk) {
+        pooled.isVerified =
+            isAllValid
+                || (!context.isIgnored(pooled.senderIndex)
+                    && pooled.getSet().verify(context.replica.scheme(), context.epoch));
+        if (!pooled.isVerified) {
+          pooled.state = State.DONE;
+          context.ignoreNode(pooled.senderIndex, "invalid signature on a ballot set");
+        }
       }
     }
-    return isVerified;
   }
 }

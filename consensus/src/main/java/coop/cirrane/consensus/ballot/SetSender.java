@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.BallotLeaf;
@@ -15,30 +14,33 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/** Sends this node's signed sets to the leaders until final blocks hold all their ballots. */
+/**
+ * Sends this node's signed sets to the leaders until final blocks hold all their ballots: once per
+ * window through its relays, and directly, with a backoff, if that was not enough.
+ */
 final class SetSender {
-  /** The weight of the newest set in {@link #wholeShare}. */
-  private static final double SHARE_SMOOTHING = 0.25;
+  /** The weight of the newest set in {@link #wholeFraction}. */
+  private static final double SMOOTHING = 0.25;
 
-  /**
-   * A set with shares may still be recorded whole, so it reserves at least this part of a token.
-   */
-  private static final double MIN_RESERVED_TOKEN_SHARE = 0.25;
+  /** This node's part of the ledger's burst. The rest absorbs sets that blocks record together. */
+  private static final long BURST_MS = BallotLimits.BURST_MS * 7 / 10;
+
+  /** Without this slack, an unforeseen surcharge would delay all later sets. */
+  private static final double TOKEN_INTERVAL_FACTOR = 1.05;
 
   private static final class SentSet {
     final SharedSet shared;
     final long signedMs;
-    final long reservedMs;
-    long sentWindow = -1;
-    long resendMs;
+    final double chargedTokens;
+    long sentWindow;
+    long sentMs;
+    boolean wasOverdue;
 
-    SentSet(SharedSet shared, long signedMs, long reservedMs) {
+    SentSet(SharedSet shared, long signedMs, double chargedTokens) {
       this.shared = shared;
       this.signedMs = signedMs;
-      this.reservedMs = reservedMs;
+      this.chargedTokens = chargedTokens;
     }
   }
 
@@ -47,79 +49,134 @@ final class SetSender {
   private final BallotRelay relay;
   private final OwnBallots ballots;
   private final List<SentSet> sets = new ArrayList<>();
-  private double wholeShare;
+
+  /** The recent fraction of this node's sets that blocks recorded whole, for a token each. */
+  private double wholeFraction;
+
+  /** When this node's token bucket is full again, by its own estimate. */
+  private long bucketFullMs = ReplicaContext.NEVER_MS;
 
   /** Sets can wait for tokens or for space, so none is overdue while the leader records some. */
   private long lastWholeMs = ReplicaContext.NEVER_MS;
+
+  private long lastResendMs = ReplicaContext.NEVER_MS;
+  private long resendDelayMs;
 
   SetSender(EpochContext context, BlockTree tree, BallotRelay relay, OwnBallots ballots) {
     this.context = context;
     this.tree = tree;
     this.relay = relay;
     this.ballots = ballots;
+    resendDelayMs = context.replica.config().viewTimeoutMs();
   }
 
-  /** Returns the recent share of this node's sets that blocks recorded whole. */
-  double getWholeShare() {
-    return wholeShare;
+  /** Returns when the token bucket allows the next set. */
+  long getTokenTimeMs() {
+    return bucketFullMs - BURST_MS;
   }
 
-  int countUnrecordedSets() {
-    return sets.size();
-  }
-
-  int getTokenIntervalMs() {
-    return BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex);
-  }
-
-  /** Returns whether a leader has space, and the token bucket a burst, for one more set. */
+  /** Returns whether a leader has space for one more set. */
   boolean hasCapacity() {
-    long reservedMs = 0;
     int byteCount = 0;
     for (SentSet sent : sets) {
-      reservedMs += sent.reservedMs;
       byteCount += sent.shared.estimateByteCount();
     }
-    return reservedMs < BallotLimits.BURST_MS && byteCount < BallotTuning.MAX_BYTES_PER_SIGNER;
+    return byteCount < BallotTuning.MAX_BYTES_PER_SIGNER;
+  }
+
+  /** Returns by how long the oldest overdue set has exceeded the view timeout, or 0. */
+  long getLagMs() {
+    long signedBeforeMs = context.getNowMs() - context.replica.config().viewTimeoutMs();
+    for (SentSet sent : sets) {
+      if (isOverdue(sent, signedBeforeMs - sent.signedMs)) {
+        return signedBeforeMs - sent.signedMs;
+      }
+    }
+    return 0;
   }
 
   void addSet(SharedSet shared) {
-    double tokenShare =
-        shared.shares().isEmpty() ? 1 : Math.max(wholeShare, MIN_RESERVED_TOKEN_SHARE);
     SentSet sent =
-        new SentSet(shared, context.getNowMs(), (long) (tokenShare * getTokenIntervalMs()));
+        new SentSet(shared, context.getNowMs(), shared.shares().isEmpty() ? 1 : wholeFraction);
+    chargeTokens(sent.chargedTokens);
     sets.add(sent);
-    LeaderTargets targets = context.getTargets();
-    if (relay.sendThroughRelay(shared)) {
-      sent.sentWindow = targets.lastWindow();
-      sent.resendMs = context.getNowMs() + context.load.getRetryDelayMs();
-    } else {
-      sendSets(List.of(sent), -1, targets);
-    }
+    sendSets(List.of(sent), context.getTargets(), true);
   }
 
-  void resendSets(LeaderTargets targets) {
-    Map<Long, List<SentSet>> setsBySentWindow = new TreeMap<>();
+  private void chargeTokens(double tokenCount) {
+    int intervalMs = BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex);
+    bucketFullMs =
+        Math.max(bucketFullMs, context.getNowMs())
+            + Math.round(tokenCount * TOKEN_INTERVAL_FACTOR * intervalMs);
+  }
+
+  /**
+   * Returns the overdue sets that it gives up, because a leader may refuse them as mostly
+   * redundant. Their remaining ballots need a new set.
+   */
+  List<BallotSet> resendSets(LeaderTargets targets) {
+    if (sets.isEmpty()) {
+      return List.of();
+    }
     LedgerState tip = getTipState();
-    for (SentSet sent : sets) {
-      long sentWindow = context.getNowMs() >= sent.resendMs ? -1 : sent.sentWindow;
-      if (sentWindow < targets.currentWindow() && isUnrecorded(sent, tip)) {
-        setsBySentWindow.computeIfAbsent(sentWindow, _ -> new ArrayList<>()).add(sent);
+    sendSets(
+        sets.stream()
+            .filter(sent -> sent.sentWindow < targets.currentWindow() && isUnrecorded(sent, tip))
+            .toList(),
+        targets,
+        true);
+    long nowMs = context.getNowMs();
+    if (nowMs - Math.max(lastResendMs, lastWholeMs) < resendDelayMs
+        && nowMs - sets.getFirst().sentMs < 2 * BallotTuning.MAX_RESEND_DELAY_MS) {
+      return List.of();
+    }
+    List<SentSet> dueSets = new ArrayList<>();
+    List<BallotSet> obsoleteSets = new ArrayList<>();
+    for (SentSet sent : List.copyOf(sets)) {
+      if (isOverdue(sent, nowMs - sent.sentMs - resendDelayMs)
+          || (nowMs - sent.sentMs >= BallotTuning.MAX_RESEND_DELAY_MS && isUnrecorded(sent, tip))) {
+        sent.wasOverdue = true;
+        if (hasUselessBallot(sent.shared.set())) {
+          sets.remove(sent);
+          obsoleteSets.add(sent.shared.set());
+        } else {
+          dueSets.add(sent);
+        }
       }
     }
-    setsBySentWindow.forEach((sentWindow, due) -> sendSets(due, sentWindow, targets));
+    if (!dueSets.isEmpty()) {
+      sendSets(dueSets, targets, false);
+      lastResendMs = nowMs;
+      resendDelayMs =
+          Math.max(resendDelayMs, Math.min(2 * resendDelayMs, BallotTuning.MAX_RESEND_DELAY_MS));
+    }
+    return obsoleteSets;
   }
 
-  private void sendSets(List<SentSet> due, long sentWindow, LeaderTargets targets) {
-    for (List<SentSet> part : Lists.partition(due, Message.Ballots.MAX_SET_COUNT)) {
-      context.send(
-          targets.streamLeadersAfter(sentWindow, context.schedule),
-          new Message.Ballots(
-              context.getEpochNumber(), false, part.stream().map(sent -> sent.shared).toList()));
+  private boolean hasUselessBallot(BallotSet set) {
+    LedgerState finalized = context.replica.getFinalizedState();
+    return set.leaves().stream()
+        .anyMatch(
+            leaf ->
+                finalized
+                    .findBatch(leaf.openingHash())
+                    .map(
+                        batch ->
+                            BatchLookup.countNewBallots(batch, context.selfIndex, leaf)
+                                < leaf.choices().countBallots())
+                    .orElseGet(
+                        () ->
+                            ballots.findBatch(leaf.openingHash(), context.getEpochNumber())
+                                == null));
+  }
+
+  private void sendSets(List<SentSet> due, LeaderTargets targets, boolean usesRelays) {
+    if (!due.isEmpty()) {
+      relay.sendSets(Lists.transform(due, sent -> sent.shared), targets, usesRelays);
     }
     for (SentSet sent : due) {
       sent.sentWindow = targets.lastWindow();
-      sent.resendMs = context.getNowMs() + BallotTuning.RESEND_INTERVAL_MS;
+      sent.sentMs = context.getNowMs();
     }
   }
 
@@ -136,9 +193,12 @@ final class SetSender {
           if (isUnrecorded(sent, executed.state())) {
             return false;
           }
-          boolean isWhole = recordedSets.contains(sent.shared.set());
-          lastWholeMs = isWhole ? context.getNowMs() : lastWholeMs;
-          wholeShare += SHARE_SMOOTHING * ((isWhole ? 1 : 0) - wholeShare);
+          int tokenCount = recordedSets.contains(sent.shared.set()) ? 1 : 0;
+          chargeTokens(tokenCount - sent.chargedTokens);
+          wholeFraction += SMOOTHING * (tokenCount - wholeFraction);
+          lastWholeMs = tokenCount > 0 ? context.getNowMs() : lastWholeMs;
+          resendDelayMs =
+              sent.wasOverdue ? resendDelayMs : context.replica.config().viewTimeoutMs();
           return true;
         });
   }
@@ -157,16 +217,25 @@ final class SetSender {
   }
 
   List<BallotSet> listOverdueSets(long signedBeforeMs, int maxCount) {
-    LedgerState tip = getTipState();
     return sets.stream()
-        .filter(sent -> Math.max(sent.signedMs, lastWholeMs) <= signedBeforeMs)
         .filter(
             sent ->
-                sent.shared.set().leaves().stream()
-                    .anyMatch(leaf -> isOverdue(leaf, signedBeforeMs - sent.signedMs, tip)))
+                lastWholeMs <= signedBeforeMs && isOverdue(sent, signedBeforeMs - sent.signedMs))
         .limit(maxCount)
         .map(sent -> sent.shared.set())
         .toList();
+  }
+
+  /**
+   * Returns whether the tip lacks a ballot on an open proposal that no leader holds back any
+   * longer.
+   */
+  private boolean isOverdue(SentSet sent, long overdueMs) {
+    if (overdueMs < 0) {
+      return false;
+    }
+    LedgerState tip = getTipState();
+    return sent.shared.set().leaves().stream().anyMatch(leaf -> isOverdue(leaf, overdueMs, tip));
   }
 
   private boolean isOverdue(BallotLeaf leaf, long overdueMs, LedgerState tip) {

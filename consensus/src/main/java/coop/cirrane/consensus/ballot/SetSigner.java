@@ -22,24 +22,19 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Merges this node's new choices into ballot sets, at the pace that its token bucket allows. A node
+ * Merges this node's new choices into ballot sets, as early as its token bucket allows. A node
  * whose ballots end up in aggregates spends no tokens, and signs at once.
  */
 final class SetSigner {
-  /** Choices that arrive one by one are worth a short wait, even if they aggregate. */
-  private static final double MIN_DEFERRED_PACE_SHARE = 0.25;
-
-  /** Tokens would let a node of a small cluster sign several sets per block. */
-  private static final long MIN_INTERVAL_MS = 60;
-
   /**
-   * With more unrecorded sets than this, the interval grows in proportion. A slow leader then gets
-   * fewer and larger sets, which cost it less for the same ballots.
+   * Every node hashes and executes each leaf, and waiting merges the leaves of one batch. The sum
+   * of that work and the wait is least at an interval that grows with the root of nodes times
+   * leaves: 310 ms for 80 leaves from each of 600 nodes.
    */
-  private static final double MAX_UNRECORDED_DEFERRED_SET_COUNT = 2;
+  private static final double LEAF_INTERVAL_FACTOR_MS = 1.4;
 
-  /** Likewise for choices made at once, whose sets are small. */
-  private static final double MAX_UNRECORDED_SET_COUNT = 4;
+  /** Choices that arrive one by one would otherwise cost several sets and syncs per block. */
+  private static final long MIN_DEFERRED_INTERVAL_MS = 40;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -49,6 +44,9 @@ final class SetSigner {
 
   /** The batches that the journal must learn of before its floor passes them. */
   private final NavigableSet<OwnBatch> unreservedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
+  /** Whether the last set had no space for all choices. A backlog gains nothing from waiting. */
+  private boolean hasBacklog;
 
   private boolean isSigning;
   private boolean isWakeUpScheduled;
@@ -112,15 +110,15 @@ final class SetSigner {
     if (isSigning || isWakeUpScheduled || unsignedBatches.isEmpty() || !sender.hasCapacity()) {
       return;
     }
-    boolean hasShares = isAggregatable();
-    long waitMs = lastSignedMs + getIntervalMs(hasShares) - context.getNowMs();
+    long waitMs =
+        Math.max(sender.getTokenTimeMs(), lastSignedMs + getIntervalMs()) - context.getNowMs();
     if (waitMs <= 0) {
-      signSet(hasShares);
+      signSet(isAggregatable());
       return;
     }
     isWakeUpScheduled = true;
     context.runLater(
-        waitMs,
+        Math.min(waitMs, context.replica.config().viewTimeoutMs()),
         () -> {
           isWakeUpScheduled = false;
           context.requestAdvance();
@@ -129,7 +127,7 @@ final class SetSigner {
 
   /** Returns whether enough other nodes are likely to sign the same sheets. */
   private boolean isAggregatable() {
-    return usesShares()
+    return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
         && unsignedBatches.size() <= SharedSet.MAX_SHARE_COUNT
         && unsignedBatches.stream()
             .allMatch(
@@ -138,31 +136,20 @@ final class SetSigner {
                         || own.header.batchSize() <= BallotTuning.MAX_SMALL_BATCH_SIZE);
   }
 
-  private boolean usesShares() {
-    return context.getNodeCount() >= context.replica.config().minBallotGroupSize();
-  }
-
-  private long getIntervalMs(boolean hasShares) {
-    boolean isDeferred =
-        unsignedBatches.stream()
-            .limit(BallotSet.MAX_LEAF_COUNT)
-            .anyMatch(own -> own.hasDeferredChoices);
-    double share = 1;
-    if (hasShares) {
-      share = Math.max(sender.getWholeShare(), isDeferred ? MIN_DEFERRED_PACE_SHARE : 0);
+  /**
+   * A leader that is behind gets fewer and larger sets, which cost it less for the same ballots.
+   */
+  private long getIntervalMs() {
+    if (hasBacklog || unsignedBatches.size() >= BallotSet.MAX_LEAF_COUNT) {
+      return 0;
     }
-    int tokenIntervalMs = sender.getTokenIntervalMs();
-
-    if (!isDeferred && !usesShares()) {
-      return tokenIntervalMs;
-    }
-    double maxSetCount = isDeferred ? MAX_UNRECORDED_DEFERRED_SET_COUNT : MAX_UNRECORDED_SET_COUNT;
-    double slowdown = Math.max(1, sender.countUnrecordedSets() / maxSetCount);
-    double intervalMs =
-        isDeferred
-            ? Math.max(MIN_INTERVAL_MS, share * BallotTuning.DEFERRED_PACE_FACTOR * tokenIntervalMs)
-            : share * Math.max(MIN_INTERVAL_MS, BallotTuning.PACE_FACTOR * tokenIntervalMs);
-    return (long) (slowdown * intervalMs);
+    long leafIntervalMs =
+        Math.round(
+            LEAF_INTERVAL_FACTOR_MS
+                * Math.sqrt(context.getNodeCount() * (unsignedBatches.size() - 1.0)));
+    return Math.max(
+        Math.max(leafIntervalMs, sender.getLagMs() / 2),
+        unsignedBatches.first().hasDeferredChoices ? MIN_DEFERRED_INTERVAL_MS : 0);
   }
 
   private void signSet(boolean hasShares) {
@@ -211,26 +198,36 @@ final class SetSigner {
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
       OwnBatch own = unsignedBatches.first();
       ChoiceVector choices = own.chosen.subtract(own.signed);
-      int ballotCount = choices.countBallots();
-      Optional<Batch> batch = tip.findBatch(own.openingHash);
-      byteCount += ballotCount == 0 ? 0 : SparseChoices.of(choices).getByteCount();
-      load += batch.map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
-      if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
-        break;
+      if (choices.countBallots() > 0) {
+        SparseChoices sparse = SparseChoices.of(choices);
+        Optional<Batch> batch = tip.findBatch(own.openingHash);
+        byteCount += sparse.getByteCount();
+        load += batch.map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
+        if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
+          break;
+        }
+        choicesByBatch.put(own, choices);
+        backlogBallotCount +=
+            batch.map(known -> BallotTuning.countBacklogBallots(known, sparse, tip)).orElse(0);
       }
       unsignedBatches.remove(own);
-      if (ballotCount > 0) {
-        choicesByBatch.put(own, choices);
-      }
-      if (ballotCount > 0
-          && own.header.timestampMs() < tip.timestampMs() - BallotTuning.BACKLOG_AGE_MS) {
-        backlogBallotCount +=
-            batch
-                .map(known -> known.countOpenBallots(SparseChoices.of(choices)))
-                .orElse(ballotCount);
+    }
+    hasBacklog = !unsignedBatches.isEmpty();
+    return choicesByBatch;
+  }
+
+  /** Puts the ballots of {@code set} that no final block holds into a later set. */
+  void signAgain(BallotSet set) {
+    for (BallotLeaf leaf : set.leaves()) {
+      OwnBatch own = ballots.findBatch(leaf.openingHash(), context.getEpochNumber());
+      if (own != null) {
+        own.signed =
+            own.signed
+                .subtract(leaf.choices().toVector(own.signed.size()))
+                .fillBlanks(own.recorded);
+        addBatch(own);
       }
     }
-    return choicesByBatch;
   }
 
   private void onRefused(Map<OwnBatch, ChoiceVector> choicesByBatch) {

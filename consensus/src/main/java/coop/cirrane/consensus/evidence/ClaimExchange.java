@@ -221,7 +221,7 @@ public final class ClaimExchange {
     services.log.addRecord(commit);
     detector.onCommitted(commit);
     ballotClaims.onCommitted(executed);
-    recentSets.onCommitted(executed);
+    recentSets.onCommitted(block.getBody());
     chainConflicts.onCommitted(executed);
     for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
       ballotClaims.addBallots(new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER);

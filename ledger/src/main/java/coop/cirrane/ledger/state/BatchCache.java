@@ -124,6 +124,10 @@ public final class BatchCache {
     return tally;
   }
 
+  boolean hasTally(BatchSummary batch) {
+    return batch.recordRowCount() == 0 || tallies.getIfPresent(batch.tallyKey()) != null;
+  }
+
   public void putProposals(BatchSummary batch, List<SignedProposal> list) {
     proposals.put(batch.hash(), list);
   }

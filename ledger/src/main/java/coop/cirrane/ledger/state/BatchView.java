@@ -65,6 +65,11 @@ public final class BatchView implements Batch {
     return getTally().hasSheet(nodeIndex);
   }
 
+  @Override
+  public boolean isTallyLoaded() {
+    return tally != null || cache.hasTally(summary);
+  }
+
   private Tally getTally() {
     if (tally == null) {
       tally = cache.getTally(summary, tallyEpoch, overlay);

@@ -1,0 +1,220 @@
+package coop.cirrane.consensus.ballot;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BallotPoolTest {
+  private static final int NODE_COUNT = 60;
+
+  private final TestChain chain =
+      new TestChain(
+          TestNetwork.createModelled(IntStream.generate(() -> 10).limit(NODE_COUNT).toArray()));
+  private LeaderFixture leader = new LeaderFixture(chain, chain.network().scheme());
+
+  private Digest openBatch(int size) {
+    return chain.openBatch(
+        Stream.generate(() -> chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"))
+            .limit(size)
+            .toArray(SignedProposal[]::new));
+  }
+
+  private SharedSet signWithShares(int nodeIndex, Map<Digest, String> choicesByBatch) {
+    BallotSet set = chain.signSet(nodeIndex, choicesByBatch);
+    String nodeId = leader.context.getNodeId(nodeIndex);
+    return new SharedSet(
+        set,
+        set.leaves().stream()
+            .map(
+                leaf ->
+                    new Sheet(
+                        leaf.openingHash(),
+                        TestNetwork.parseChoices(choicesByBatch.get(leaf.openingHash()))))
+            .map(
+                sheet ->
+                    chain
+                        .network()
+                        .getBlsSigner(nodeId)
+                        .sign(sheet.toSignedBytes(leader.context.epoch.id())))
+            .toList());
+  }
+
+  private boolean isBlockDue() {
+    return leader.pool.getDueMs(chain.getState()) <= chain.getTimeMs();
+  }
+
+  private BlockBody commitBlock() {
+    return leader.commitBlock().block().getBody();
+  }
+
+  @Test
+  void ballotsAreDueAtOnceOnlyWhenTheyDecide() {
+    Digest openingHash = openBatch(20);
+    for (int nodeIndex = 0; nodeIndex < 41; nodeIndex++) {
+      assertFalse(isBlockDue());
+      leader.pool.addSets(
+          nodeIndex, List.of(signWithShares(nodeIndex, Map.of(openingHash, "y".repeat(20)))));
+    }
+    assertTrue(isBlockDue());
+
+    BlockBody body = commitBlock();
+    assertEquals(1, body.ballots().size());
+    assertEquals(List.of(), body.ballotSets());
+    assertEquals(0, chain.getState().getOpenProposalCount());
+    assertEquals(Long.MAX_VALUE, leader.pool.getDueMs(chain.getState()));
+  }
+
+  /** Blocs of every size sign sets of up to three leaves, which arrive twice and in any order. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void everyBallotIsRecordedInValidBlocks(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int batchSize = random.nextInt(1, 40);
+    List<Digest> openingHashes = Stream.generate(() -> openBatch(batchSize)).limit(6).toList();
+    int blocCount = 1 << random.nextInt(6);
+    List<SharedSet> sets = new ArrayList<>();
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      Map<Digest, String> choicesByBatch = new HashMap<>();
+      for (Digest openingHash : openingHashes) {
+        StringBuilder choices = new StringBuilder();
+        new SplittableRandom(openingHash.word0() + nodeIndex % blocCount)
+            .ints(batchSize, 0, 10)
+            .forEach(draw -> choices.append(draw == 0 ? 'n' : 'y'));
+        choicesByBatch.put(openingHash, choices.toString());
+        if (choicesByBatch.size() == 3
+            || random.nextBoolean()
+            || openingHash.equals(openingHashes.getLast())) {
+          sets.addAll(Collections.nCopies(2, signWithShares(nodeIndex, choicesByBatch)));
+          choicesByBatch = new HashMap<>();
+        }
+      }
+    }
+    Collections.shuffle(sets, random);
+
+    for (int step = 0; step < sets.size() + 500; step++) {
+      if (step < sets.size()) {
+        leader.pool.addSets(random.nextInt(NODE_COUNT), List.of(sets.get(step)));
+      }
+      chain.advanceTime(1);
+      if (step % 20 == 0 && isBlockDue()) {
+        assertTrue(chain.ledger().verifyInputs(leader.context.epoch, commitBlock()));
+      }
+    }
+
+    for (SharedSet shared : sets) {
+      shared
+          .set()
+          .leaves()
+          .forEach(
+              leaf ->
+                  assertTrue(
+                      leaf.choices()
+                          .isPartOf(
+                              chain
+                                  .getState()
+                                  .findBatch(leaf.openingHash())
+                                  .orElseThrow()
+                                  .getRecordedChoices(shared.set().signerIndex()))));
+    }
+    assertEquals(Long.MAX_VALUE, leader.pool.getDueMs(chain.getState()));
+  }
+
+  @ParameterizedTest(name = "unknownLeafCount={0}")
+  @CsvSource({"3, 1", "255, 0"})
+  void aSetOfMostlyUnknownLeavesIsNotRecorded(int unknownLeafCount, int expectedSetCount) {
+    Map<Digest, String> choicesByBatch = new HashMap<>(Map.of(openBatch(1), "y"));
+    for (int index = 0; index < unknownLeafCount; index++) {
+      choicesByBatch.put(new Digest(index, 1, 2, 3), "y".repeat(100));
+    }
+    leader.pool.addSets(0, List.of(new SharedSet(chain.signSet(0, choicesByBatch))));
+
+    assertEquals(expectedSetCount, commitBlock().ballotSets().size());
+  }
+
+  @Test
+  void redundantSetsLoadFewTallies() {
+    List<SharedSet> sets = new ArrayList<>();
+    for (int setIndex = 0; setIndex < 10; setIndex++) {
+      Map<Digest, String> choicesByBatch = new HashMap<>();
+      Stream.generate(() -> openBatch(1)).limit(20).forEach(hash -> choicesByBatch.put(hash, "y"));
+      sets.add(new SharedSet(chain.signSet(0, choicesByBatch)));
+      chain.recordSets(sets.getLast().set());
+    }
+    chain.restart();
+    leader = new LeaderFixture(chain, chain.network().scheme());
+    long initialCount = countLoadedTallies();
+
+    leader.pool.addSets(0, sets);
+    assertEquals(initialCount, countLoadedTallies());
+    assertEquals(List.of(), commitBlock().ballotSets());
+    assertTrue(
+        initialCount == 0 && countLoadedTallies() < 20, "loaded tallies: " + countLoadedTallies());
+
+    // Another sender's ballots on those batches are not affected.
+    Digest openingHash = sets.getLast().set().leaves().getFirst().openingHash();
+    leader.pool.addSets(1, List.of(new SharedSet(chain.signSet(1, Map.of(openingHash, "y")))));
+    assertEquals(1, commitBlock().ballotSets().size());
+  }
+
+  private long countLoadedTallies() {
+    return chain.getState().getBatches().stream().filter(Batch::isTallyLoaded).count();
+  }
+
+  private int countBlocksForLateRecords(int recordCount) {
+    int blockCount = 0;
+    for (int index = 0; index < recordCount; index++) {
+      int sequence = chain.getState().getLateBallotSequence(0);
+      List<LateBallots.Item> items = List.of(new LateBallots.Item(Digest.ZERO, Choice.NO));
+      leader.pool.addLateBallots(
+          0,
+          new LateBallots(
+              0,
+              sequence,
+              items,
+              chain
+                  .network()
+                  .getEd25519Signer(leader.context.getNodeId(0))
+                  .sign(LateBallots.toSignedBytes(leader.context.epoch.id(), sequence, items))));
+      if (isBlockDue()) {
+        assertEquals(1, commitBlock().lateBallots().size());
+        blockCount++;
+      }
+    }
+    return blockCount;
+  }
+
+  @Test
+  void lateRecordsCauseAtMostOneBlockPerDecision() {
+    assertEquals(16, countBlocksForLateRecords(100));
+    assertEquals(
+        1, commitBlock().lateBallots().size(), "a block that is built anyway takes the record");
+
+    leader.pool.onCommitted(chain.approveBatch(openBatch(5)));
+    assertEquals(5, countBlocksForLateRecords(100));
+  }
+}

@@ -1,0 +1,78 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * How the sets of 60 light nodes reach the leader. Each zone's relays carry a third of the weight.
+ */
+class BallotRouteTest extends ClusterTest {
+  private final Set<SimulatedNode> relays = new HashSet<>();
+
+  @BeforeEach
+  void findRelays() {
+    start(createOptions(1, 60).setConfig(Configs.create(true)));
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              if (message instanceof Message.Ballots ballots && ballots.isForRelay()) {
+                relays.add(receiver);
+              }
+              return true;
+            });
+    assertProposalPasses();
+    advanceSeconds(1);
+    assertEquals(6, relays.size());
+  }
+
+  /**
+   * Returns whether a node that is no relay sent a set directly, while {@code silentRelays} dropped
+   * theirs.
+   */
+  private boolean passWithout(Set<SimulatedNode> silentRelays) {
+    boolean[] wasResent = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (!(message instanceof Message.Ballots ballots)) {
+                return true;
+              }
+              wasResent[0] |= !ballots.isForRelay() && !relays.contains(sender);
+              return !ballots.isForRelay() || !silentRelays.contains(receiver);
+            });
+    SignedProposal proposal = submitProposal();
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMillis(1_200)));
+    advanceSeconds(3);
+    return wasResent[0];
+  }
+
+  @Test
+  void oneSilentRelayPerGroupCausesNoResend() {
+    Set<Integer> regionIndexes = new HashSet<>();
+    Set<SimulatedNode> silentRelays = new HashSet<>();
+    cluster.getNodes().stream()
+        .filter(node -> relays.contains(node) && regionIndexes.add(node.getIndex() % 3))
+        .forEach(silentRelays::add);
+
+    assertFalse(passWithout(silentRelays));
+  }
+
+  @Test
+  void setsGoDirectlyIfBothRelaysAreSilent() {
+    assertTrue(passWithout(relays));
+  }
+}
