@@ -3,7 +3,6 @@ package coop.cirrane.consensus;
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.ballot.BallotRelay;
-import coop.cirrane.consensus.dissemination.BlockGossip;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
@@ -87,7 +86,6 @@ final class EpochInstance {
   private final CertificateFetcher certificateFetcher;
   private final Disseminator disseminator;
   private final Relay relay;
-  private final BlockGossip gossip;
   private final Mempool mempool;
   private final BallotPool ballotPool;
   private final BallotRelay ballotRelay;
@@ -132,10 +130,9 @@ final class EpochInstance {
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    leaderRoute = new LeaderRoute(context, context::getTargets);
-    gossip = new BlockGossip(context, certificates, tree);
-    disseminator = new Disseminator(context, pacemaker, gossip);
+    leaderRoute = new LeaderRoute(context);
     relay = new Relay(context, certificates, tree, leaderRoute, availability);
+    disseminator = new Disseminator(context, relay);
     mempool = new Mempool(context, tree, this::proposeSoon);
     ballotPool = new BallotPool(context);
     ballotRelay = new BallotRelay(context);
@@ -146,13 +143,10 @@ final class EpochInstance {
     proposer =
         new Proposer(
             context, certificates, tree, voter, pacemaker, mempool, ballotPool, this::onProposed);
-    receiver =
-        new BlockReceiver(
-            context, certificates, tree, pacemaker, fetcher, relay, gossip, leaderRoute, detector);
+    receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
     inputMonitor = new InputMonitor(context, certificates, tree, pacemaker, mempool);
     submissions =
-        new SubmissionRouter(
-            context, certificates, tree, pacemaker, mempool, outbox, leaderRoute, inputMonitor);
+        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, inputMonitor);
     queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions);
     escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
@@ -231,7 +225,10 @@ final class EpochInstance {
         receiver.onBlock(senderIndex, proposal);
         context.requestAdvance();
       }
-      case Message.RelayAssignment assignment -> relay.onAssignment(senderIndex, assignment);
+      case Message.BlockAnnouncement announcement -> {
+        addCertificates(senderIndex, announcement.certificates());
+        relay.onAnnouncement(senderIndex, announcement);
+      }
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> {
@@ -286,6 +283,7 @@ final class EpochInstance {
     boolean hasParent = tree.isChildOfCommitted(header) || tree.find(header.parentHash()) != null;
     if (hasParent && header.view() >= certificates.getCurrentView()) {
       disseminator.disseminate(pending.signed, certificates.getJustification(header));
+      context.load.onBlock(pending.block());
       heartbeats.onBlockSent();
       context.replica.listener().onBlockReceived(header);
       tree.add(pending);
@@ -327,7 +325,6 @@ final class EpochInstance {
   private void onStatus(int senderIndex, Message.Status status) {
     pacemaker.onHeartbeat(senderIndex);
     addCertificates(senderIndex, status.certificates());
-    status.proposal().ifPresent(proposal -> gossip.onAnnouncement(senderIndex, proposal));
     long window = certificates.getCurrentWindow();
     status
         .proposal()
@@ -426,9 +423,6 @@ final class EpochInstance {
     if (!newTargets.equals(targets)) {
       targets = newTargets;
       context.setTargets(targets);
-      if (context.isLeader(targets.lastWindow()) && !context.isLeader(targets.currentWindow())) {
-        disseminator.prepareWindow(targets.lastWindow());
-      }
       outbox.onTargetsChanged();
       ballotCaster.resendBallots(targets);
     }
@@ -473,8 +467,7 @@ final class EpochInstance {
     monitor.tick();
     availability.tick();
     heartbeats.sendIfDue();
-    gossip.tick();
-    outbox.tick();
+    relay.tick();
     escalator.tick();
     shared.clockProbe.tick(
         context,
@@ -490,7 +483,6 @@ final class EpochInstance {
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
     claimExchange.runMaintenance();
     collector.prune();
-    relay.prune();
   }
 
   void restartTimers() {

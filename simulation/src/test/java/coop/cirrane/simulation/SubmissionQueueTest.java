@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -69,16 +70,56 @@ class SubmissionQueueTest extends ClusterTest {
   }
 
   @Test
-  void aDelayedMemberMayQueueEightProposals() {
-    startWithoutQuorum();
-    assertEquals(1, countAccepted(0, 1, "1"));
-    assertEquals(1, countAccepted(1, 1, "1"));
-    cluster.advanceTime(Duration.ofMillis(1_450));
-    assertEquals(20, countAccepted(0, 20, "1"));
-    cluster.advanceTime(Duration.ofMillis(100));
-    assertEquals(0, countAccepted(0, 1, "1"));
-    assertEquals(7, countAccepted(1, 8, "1"));
+  void queuesAMembersRateThroughAStallOfTenSecondsAndRefusesTheExcess() {
+    start(createOptions(1, 4));
+    // The assumed rate of a new member decays to the measured one meanwhile.
+    for (int step = 0; step < 120; step++) {
+      assertEquals(10, countAccepted(0, 10, "1"));
+      assertEquals(10, countAccepted(1, 10, "1"));
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+    cluster.getNodes(1, 2, 3).forEach(SimulatedNode::pause);
+    long excessiveCount = 0;
+    for (int step = 0; step < 40; step++) {
+      assertEquals(10, countAccepted(0, 10, "1"));
+      excessiveCount += countAccepted(1, 30, "1");
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+    assertTrue(excessiveCount >= 400 && excessiveCount < 600, excessiveCount + " of 1,200");
+    advanceSeconds(5);
+    assertTrue(countAccepted(0, 400, "1") < 200);
+    assertTrue(countAccepted(1, 400, "1") < 30);
     assertEquals(20, countAccepted(2, 20, "1"));
+
+    cluster.getNodes(1, 2, 3).forEach(SimulatedNode::start);
+    cluster.runUntil(
+        "the queue is empty",
+        TIMEOUT,
+        () -> cluster.getNode(0).getStatus().pendingProposalCount() == 0);
+  }
+
+  @Test
+  void sendsAProposalToEachLeaderOnceAndThenWithAGrowingDelay() {
+    start(createOptions(1, 4));
+    SimulatedNode node = getFollowers().getFirst();
+    List<Long> sendTimesMs = new ArrayList<>();
+    SimulatedNode leader = cluster.getLeader();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (receiver.equals(leader) && message instanceof Message.Submission) {
+                sendTimesMs.add(cluster.getWallTimeMs());
+              }
+              return !sender.equals(node);
+            });
+    SignedProposal proposal = createProposals(0, 1, "1").getFirst();
+    node.execute(replica -> replica.submitProposal(proposal));
+    advanceSeconds(10);
+
+    assertEquals(4, sendTimesMs.size(), sendTimesMs.toString());
+    cluster.getNetwork().heal();
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(5)));
   }
 
   @Test
@@ -120,7 +161,7 @@ class SubmissionQueueTest extends ClusterTest {
   @Test
   void aMemberIsNotRefusedForAnotherMembersBacklog() {
     startWithoutQuorum();
-    assertEquals(1_000, countAccepted(0, 1_000, "1"));
+    assertEquals(4_000, countAccepted(0, 4_000, "1"));
     assertEquals(10, countAccepted(1, 10, "1"));
     advanceSeconds(2);
     assertEquals(0, countAccepted(0, 1, "1"));

@@ -1,32 +1,38 @@
 package coop.cirrane.consensus.dissemination;
 
+import com.google.common.base.Suppliers;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Availability;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.vote.Views;
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Forwards one block per view of the current window: as the leader's gateway to the relays of this
- * node's zone, and as one of those relays to its group.
+ * A follower's part in spreading blocks. As a gateway it passes a block to one path's relays in its
+ * zone, and as a relay it sends or announces the block to its group, each once per view.
  */
 public final class Relay {
+  /** An announcement costs about as much as a smaller block, so the backup relay sends that. */
+  private static final int MIN_ANNOUNCED_BYTES = 8 << 10;
+
+  private record ViewPath(long view, int path) {}
+
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final BlockTree tree;
   private final LeaderRoute leaderRoute;
   private final Availability availability;
-  private final NavigableSet<Long> gatewayWindows = new TreeSet<>();
-  private final NavigableSet<Long> gatewayViews = new TreeSet<>();
-  private final NavigableSet<Long> relayedViews = new TreeSet<>();
+  private final Supplier<RelayGroups> groups;
+  private final BlockGossip gossip;
+  private final BlockPuller puller;
+  private final Set<ViewPath> gatewayViews = new HashSet<>();
+  private final Set<Long> relayedViews = new HashSet<>();
 
   public Relay(
       EpochContext context,
@@ -36,71 +42,125 @@ public final class Relay {
       Availability availability) {
     this.context = context;
     this.certificates = certificates;
-    this.tree = tree;
     this.leaderRoute = leaderRoute;
     this.availability = availability;
+    groups = Suppliers.memoize(() -> new RelayGroups(context));
+    gossip = new BlockGossip(context, certificates);
+    puller = new BlockPuller(context, certificates, tree);
   }
 
-  public void onAssignment(int senderIndex, Message.RelayAssignment assignment) {
-    long window = Views.getWindow(assignment.firstView());
-    long windowOffset = window - certificates.getCurrentWindow();
-    if (windowOffset >= 0
-        && windowOffset <= Tuning.UPCOMING_WINDOW_COUNT
-        && senderIndex == context.schedule.getLeader(window)) {
-      if (gatewayWindows.add(window)) {
-        // A block can overtake the assignment.
-        tree.getBlocksFrom(assignment.firstView())
-            .forEach(pending -> forwardBlock(pending.signed, true));
-      }
-      acknowledge(senderIndex, assignment.firstView() - 1);
+  public void onAnnouncement(int senderIndex, Message.BlockAnnouncement announcement) {
+    long view = announcement.view();
+    if (context.selfIndex < 0 || !puller.isMissing(view)) {
+      return;
+    }
+    boolean isFromRelay = groups.get().isOwnRelay(senderIndex, view);
+    if (isFromRelay || gossip.isSource(senderIndex)) {
+      // While the relays deliver, a request at once would only bring a second copy.
+      puller.addSource(senderIndex, announcement, gossip.hasMissedBlocks());
     }
   }
 
-  /** A slow node lets the leader replace it, and forwards until then. */
-  private void acknowledge(int leaderIndex, long view) {
-    if (availability.findDeclineReason().isEmpty()) {
-      context.send(leaderIndex, new Message.RelayAck(context.getEpochNumber(), view));
+  /** Takes a further copy of a block that the tree holds. */
+  public void onDuplicate(int senderIndex, Message.BlockProposal proposal, SignedBlock known) {
+    if (context.selfIndex >= 0) {
+      long view = known.block().view();
+      puller.onBlock(senderIndex, known.block());
+      forwardAsGateway(senderIndex, proposal.gatewayPath(), known);
+      if (gossip.hasMissedBlocks() && isOnPath(senderIndex, view)) {
+        gossip.onBlockRelayed(view);
+      }
     }
   }
 
   /**
-   * Requires a block that its leader signed and that this node admits.
+   * Takes a block that its leader signed and that enters the tree.
    *
-   * @param isFromLeader whether the leader sent it without a request
+   * @param isFetched whether this node knew of the block from a certificate or a child
    */
-  public void forwardBlock(SignedBlock signed, boolean isFromLeader) {
-    BlockHeader header = signed.block().header();
-    long view = header.view();
-    boolean isGateway = isFromLeader && gatewayWindows.contains(Views.getWindow(view));
-    // A leader of few nodes sends its blocks to each of them.
-    if (context.selfIndex < 0
-        || (isFromLeader && !isGateway)
-        || Views.getWindow(view) != certificates.getCurrentWindow()) {
+  public void onNewBlock(int senderIndex, Message.BlockProposal proposal, boolean isFetched) {
+    if (context.selfIndex < 0 || CatchUpRules.isLagging(certificates)) {
       return;
     }
-    RelayTree relays = new RelayTree(context, context.schedule.getZone(context.selfIndex), view);
-    IntStream.Builder builder = IntStream.builder();
-    if (isGateway && gatewayViews.add(view)) {
-      relays.streamRelays().filter(index -> index != context.selfIndex).forEach(builder);
-      acknowledge(header.leaderIndex(), view);
+    SignedBlock signed = proposal.block();
+    long view = signed.block().view();
+    boolean isPulled = puller.onBlock(senderIndex, signed.block());
+    forwardAsGateway(senderIndex, proposal.gatewayPath(), signed);
+    boolean isFromLeader = senderIndex == signed.block().header().leaderIndex();
+    if (isFromLeader && proposal.gatewayPath() < 0 && !Disseminator.usesRelays(context)) {
+      return;
     }
-    if (relays.isRelay(context.selfIndex) && relayedViews.add(view)) {
-      relays.streamTargets(context.selfIndex).forEach(builder);
+    if (!isFromLeader && !isPulled && !isFetched) {
+      leaderRoute.onBlockReceived(senderIndex);
     }
-    int[] recipients = builder.build().toArray();
-    if (recipients.length > 0) {
-      leaderRoute.onBlockRelayed(signed.block().hash(), Arrays.stream(recipients));
-      context.send(
-          Arrays.stream(recipients),
-          new Message.BlockProposal(
-              context.getEpochNumber(), signed, certificates.getJustification(header)));
+    if (Disseminator.usesRelays(context) || !isFetched) {
+      forwardAsRelay(signed, isPulled);
+    }
+    if (Disseminator.usesRelays(context)) {
+      gossip.onBlockAdded(signed, (isPulled || isFetched) && !isOnPath(senderIndex, view));
     }
   }
 
-  public void prune() {
-    long firstView = Views.getFirstView(certificates.getCurrentWindow());
-    gatewayViews.headSet(firstView).clear();
-    relayedViews.headSet(firstView).clear();
-    gatewayWindows.headSet(certificates.getCurrentWindow()).clear();
+  void onOwnBlock(SignedBlock signed) {
+    gossip.onBlockAdded(signed, false);
+  }
+
+  /** A relay does not know the gateways, so any sender counts for it. */
+  private boolean isOnPath(int senderIndex, long view) {
+    return groups.get().isOwnRelay(senderIndex, view)
+        || groups.get().isOwnRelay(context.selfIndex, view);
+  }
+
+  private void forwardAsGateway(int senderIndex, int path, SignedBlock signed) {
+    BlockHeader header = signed.block().header();
+    if (path >= 0
+        && senderIndex == header.leaderIndex()
+        && gatewayViews.add(new ViewPath(header.view(), path))) {
+      sendBlock(groups.get().streamRelays(header.view(), path), signed);
+      // A slow node lets the leader replace it, and forwards until then.
+      if (availability.findDeclineReason().isEmpty()) {
+        context.send(senderIndex, new Message.RelayAck(context.getEpochNumber(), header.view()));
+      }
+    }
+  }
+
+  /** The group may have pulled a block that its primary relay had to pull, so that is announced. */
+  private void forwardAsRelay(SignedBlock signed, boolean isPulled) {
+    BlockHeader header = signed.block().header();
+    long view = header.view();
+    if (!groups.get().isOwnRelay(context.selfIndex, view) || !relayedViews.add(view)) {
+      return;
+    }
+    boolean isPrimary =
+        groups.get().getOwnRelay(view, RelayGroups.PRIMARY_PATH) == context.selfIndex;
+    if ((isPrimary && !isPulled) || signed.block().getBodyByteCount() < MIN_ANNOUNCED_BYTES) {
+      leaderRoute.onBlockRelayed(
+          signed.block().hash(), selectFollowers(groups.get().streamOwnGroup(), header));
+      sendBlock(groups.get().streamOwnGroup(), signed);
+    } else {
+      context.send(
+          selectFollowers(groups.get().streamOwnGroup(), header),
+          gossip.createAnnouncement(signed.block()));
+    }
+  }
+
+  private void sendBlock(IntStream nodeIndexes, SignedBlock signed) {
+    BlockHeader header = signed.block().header();
+    context.send(
+        selectFollowers(nodeIndexes, header),
+        new Message.BlockProposal(
+            context.getEpochNumber(), signed, certificates.getJustification(header)));
+  }
+
+  private IntStream selectFollowers(IntStream nodeIndexes, BlockHeader header) {
+    return nodeIndexes.filter(index -> index != context.selfIndex && index != header.leaderIndex());
+  }
+
+  public void tick() {
+    long committedView = certificates.getCommittedView();
+    gatewayViews.removeIf(forwarded -> forwarded.view() <= committedView);
+    relayedViews.removeIf(view -> view <= committedView);
+    puller.prune();
+    gossip.tick();
   }
 }

@@ -61,12 +61,6 @@ public final class Tuning {
   /** A smaller block goes to every gateway, since the copies cost the leader's link little. */
   public static final int SMALL_BLOCK_BYTES = 16 << 10;
 
-  /** How long a node announces blocks after one was late, so that a repeat costs no delay. */
-  public static final long GOSSIP_DURATION_MS = 60_000;
-
-  /** The wait for a relay's copy, or for a source's answer, before a node asks the next source. */
-  public static final long GOSSIP_RETRY_MS = 40;
-
   // Escalation.
 
   /** Replaces the view timeout as the delay of retries while blocks are not small. */
@@ -112,11 +106,6 @@ public final class Tuning {
   /** A proposal counts once more toward that share for each such part of its value. */
   public static final int VALUE_BYTES_PER_SHARE = 1_024;
 
-  /**
-   * A node keeps a member's further proposals back, because each new leader gets those in flight.
-   */
-  public static final int MEMBER_PROPOSALS_IN_FLIGHT = 1_024;
-
   // Clocks and slow nodes. journal/slow-nodes.md has the measurements.
 
   /** The most that a block's time may be ahead of a voter's clock. */
@@ -153,16 +142,13 @@ public final class Tuning {
   // Submissions and resends.
 
   /** Proposals that arrive within this time share one message to the leader. */
-  public static final long SUBMISSION_LINGER_MS = 5;
+  public static final long SUBMISSION_LINGER_MS = 8;
 
-  /** A proposal that no block holds after this time was probably lost or dropped. */
-  public static final long SUBMISSION_RESEND_MS = 2_000;
+  /** An input that no block holds after this time was probably lost or dropped. */
+  public static final long SUBMISSION_RESEND_MS = 1_000;
 
   /** How long a rejoin record is resent. By then its node has signed a newer one. */
   public static final long REJOIN_LIFETIME_MS = 3_000;
-
-  /** A member whose oldest proposal has waited this long may add only a few more. */
-  public static final long MAX_QUEUE_DELAY_MS = 1_500;
 
   /** Caps the backoff of a vote's resends, so that a healed network recovers within it. */
   public static final long MAX_VOTE_RESEND_MS = 2_000;
@@ -211,9 +197,6 @@ public final class Tuning {
 
   // Inputs on their way through a relay.
 
-  /** A relay sends the leader one message for the proposals that it receives within this time. */
-  public static final long RELAY_LINGER_MS = 20;
-
   /** A node uses a relay only for this long after a block has come through it. */
   public static final long RELAY_FRESHNESS_MS = 350;
 
@@ -256,9 +239,6 @@ public final class Tuning {
     checkState(
         RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,
         "a repeated rejoin record must have time to commit");
-    checkState(
-        MEMBER_PROPOSALS_IN_FLIGHT >= 6 * MEMBER_PROPOSALS_PER_BLOCK,
-        "the limit in flight must cover the blocks between a submission and its commit");
     checkState(HEARTBEAT_INTERVAL_MS > 2 * TICK_INTERVAL_MS, "ticks send the heartbeats");
     checkState(MAX_TICK_DELAY_MS > 2 * TICK_INTERVAL_MS, "one late tick must not count as a pause");
     checkState(MAINTENANCE_INTERVAL_MS > TICK_INTERVAL_MS, "ticks start the maintenance");

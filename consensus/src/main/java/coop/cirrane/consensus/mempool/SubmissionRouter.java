@@ -1,9 +1,7 @@
 package coop.cirrane.consensus.mempool;
 
-import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
-import coop.cirrane.consensus.host.LoadSignal;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
@@ -17,9 +15,8 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 
-/** Moves submissions between this node, relays and leaders. */
+/** Moves submissions between this node and the leaders. */
 public final class SubmissionRouter {
 
   private final EpochContext context;
@@ -28,7 +25,6 @@ public final class SubmissionRouter {
   private final Pacemaker pacemaker;
   private final Mempool mempool;
   private final Outbox outbox;
-  private final LeaderRoute leaderRoute;
   private final InputMonitor inputMonitor;
   private boolean hasUncoveredRejoin;
 
@@ -39,7 +35,6 @@ public final class SubmissionRouter {
       Pacemaker pacemaker,
       Mempool mempool,
       Outbox outbox,
-      LeaderRoute leaderRoute,
       InputMonitor inputMonitor) {
     this.inputMonitor = inputMonitor;
     this.context = context;
@@ -48,15 +43,9 @@ public final class SubmissionRouter {
     this.pacemaker = pacemaker;
     this.mempool = mempool;
     this.outbox = outbox;
-    this.leaderRoute = leaderRoute;
   }
 
   public void onSubmission(int senderIndex, BlockBody items) {
-    LeaderTargets targets = context.getTargets();
-    if (!context.leadsWithin(
-        certificates.getCurrentWindow(), targets.lastWindow() - targets.currentWindow())) {
-      leaderRoute.onProposals(senderIndex, items.proposals());
-    }
     if (isUpcomingLeader()) {
       addRejoins(senderIndex, items.rejoins());
       mempool.proposals.addProposals(senderIndex, items.proposals());
@@ -113,10 +102,6 @@ public final class SubmissionRouter {
     return context.getTargets();
   }
 
-  LoadSignal getLoad() {
-    return context.load;
-  }
-
   LedgerState getTipState() {
     return tree.getTipState();
   }
@@ -125,13 +110,6 @@ public final class SubmissionRouter {
     context.send(
         context.getTargets().streamLeadersAfter(sentWindow, context.schedule),
         new Message.Submission(context.getEpochNumber(), items));
-  }
-
-  /** Sends new proposals through this node's relay if that helps, and returns whether it did. */
-  boolean submitThroughRelay(BlockBody items) {
-    OptionalInt relay = leaderRoute.findProposalRelay(items.proposals().size());
-    context.send(relay.stream(), new Message.Submission(context.getEpochNumber(), items));
-    return relay.isPresent();
   }
 
   /** A recovering node may not know the leader, so it escalates a repeated record at once. */

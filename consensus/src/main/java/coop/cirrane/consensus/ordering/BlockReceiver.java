@@ -1,7 +1,5 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.dissemination.BlockGossip;
-import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.EpochContext;
@@ -32,8 +30,6 @@ public final class BlockReceiver {
   private final BlockFetcher fetcher;
   private final BlockBudget budget;
   private final Relay relay;
-  private final BlockGossip gossip;
-  private final LeaderRoute leaderRoute;
   private final EquivocationDetector detector;
 
   public BlockReceiver(
@@ -43,8 +39,6 @@ public final class BlockReceiver {
       Pacemaker pacemaker,
       BlockFetcher fetcher,
       Relay relay,
-      BlockGossip gossip,
-      LeaderRoute leaderRoute,
       EquivocationDetector detector) {
     this.context = context;
     this.certificates = certificates;
@@ -53,8 +47,6 @@ public final class BlockReceiver {
     this.fetcher = fetcher;
     budget = new BlockBudget(certificates, tree);
     this.relay = relay;
-    this.gossip = gossip;
-    this.leaderRoute = leaderRoute;
     this.detector = detector;
   }
 
@@ -63,13 +55,9 @@ public final class BlockReceiver {
     SignedBlock signed = proposal.block();
     BlockHeader header = signed.block().header();
     long window = Views.getWindow(header.view());
-    boolean isRequested =
-        gossip.onBlockMessage(senderIndex, header.view())
-            || fetcher.isRequested(signed.block().hash());
-    boolean isFromLeader = senderIndex == header.leaderIndex() && !isRequested;
     PendingBlock known = tree.find(signed.block().hash());
-    if (known != null && isFromLeader) {
-      relay.forwardBlock(known.signed, true); // A gateway can get another gateway's copy first.
+    if (known != null) {
+      relay.onDuplicate(senderIndex, proposal, known.signed);
     }
     if (known != null || header.view() <= certificates.getCommittedView()) {
       return;
@@ -96,17 +84,13 @@ public final class BlockReceiver {
     if ((isExpected || fetcher.isRequested(signed.block().hash()))
         && budget.hasSpace(signed.block())) {
       pacemaker.onHeartbeat(header.leaderIndex());
-      relay.forwardBlock(signed, isFromLeader);
+      relay.onNewBlock(senderIndex, proposal, fetcher.isRequested(signed.block().hash()));
       PendingBlock pending = PendingBlock.createReceived(signed);
-      if (senderIndex != header.leaderIndex() && !isRequested) {
-        leaderRoute.onBlockReceived(senderIndex);
-      }
       context.load.onBlock(pending.block());
       tree.add(pending);
       context.replica.listener().onBlockReceived(header);
       budget.evictExcessBlocks();
       fetcher.onBlockReceived(senderIndex, pending);
-      gossip.onBlockAdded(signed, isRequested);
     }
   }
 }

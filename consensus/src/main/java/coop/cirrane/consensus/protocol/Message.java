@@ -44,7 +44,9 @@ public sealed interface Message extends Encodable {
     int tag = reader.readTag(23);
     long epoch = reader.readLong();
     return switch (tag) {
-      case 0 -> new BlockProposal(epoch, SignedBlock.read(reader), readCertificates(reader));
+      case 0 ->
+          new BlockProposal(
+              epoch, SignedBlock.read(reader), readCertificates(reader), reader.readTag(3) - 1);
       case 1 -> new RelayAck(epoch, reader.readLong());
       case 2 -> new Vote(epoch, Statement.read(reader), reader.readUncompressedBlsSignature());
       case 3 -> new Certificates(epoch, readCertificates(reader));
@@ -82,7 +84,9 @@ public sealed interface Message extends Encodable {
               reader.readList(
                   ChainSegment.MAX_BLOCK_COUNT + ChainSegment.MAX_HEADER_COUNT, BlockHeader::read),
               Head.read(reader));
-      case 18 -> new RelayAssignment(epoch, reader.readLong());
+      case 18 ->
+          new BlockAnnouncement(
+              epoch, reader.readLong(), Digest.read(reader), readCertificates(reader));
       case 19 -> new Escalation(epoch, reader.readBoolean(), BlockBody.read(reader));
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
@@ -103,29 +107,43 @@ public sealed interface Message extends Encodable {
    * A block, from its leader, a relay or a node that was asked for it.
    *
    * @param certificates for the first block of a window, those that justify its parent
+   * @param gatewayPath the path, 0 or 1, whose relays the leader asks the receiver to serve, or -1
    */
-  record BlockProposal(long epoch, SignedBlock block, List<Certificate> certificates)
+  record BlockProposal(
+      long epoch, SignedBlock block, List<Certificate> certificates, int gatewayPath)
+      implements Message {
+    public BlockProposal(long epoch, SignedBlock block, List<Certificate> certificates) {
+      this(epoch, block, certificates, -1);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(0)
+          .writeLong(epoch)
+          .write(block)
+          .writeList(certificates)
+          .writeByte(gatewayPath + 1);
+    }
+  }
+
+  /**
+   * The sender holds a block, and serves it. {@code certificates} are as in {@link BlockProposal}.
+   */
+  record BlockAnnouncement(long epoch, long view, Digest blockHash, List<Certificate> certificates)
       implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(0).writeLong(epoch).write(block).writeList(certificates);
+      writer
+          .writeByte(18)
+          .writeLong(epoch)
+          .writeLong(view)
+          .write(blockHash)
+          .writeList(certificates);
     }
   }
 
-  /**
-   * A leader asks the receiver to be a gateway, from {@code firstView} to the end of that window.
-   */
-  record RelayAssignment(long epoch, long firstView) implements Message {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(18).writeLong(epoch).writeLong(firstView);
-    }
-  }
-
-  /**
-   * A gateway has forwarded the block of {@code view}, or accepts an assignment from the next view
-   * on.
-   */
+  /** A gateway has forwarded the block of {@code view}. */
   record RelayAck(long epoch, long view) implements Message {
     @Override
     public void write(ByteWriter writer) {
@@ -221,8 +239,7 @@ public sealed interface Message extends Encodable {
    * The sender's progress: a leader's heartbeat, a stalled node's resend, or a hint to a node that
    * is behind.
    *
-   * @param proposal a block that the sender holds and that is not notarized: the leader's newest,
-   *     or one that another node announces to its listeners
+   * @param proposal the leader's newest block, while it is not notarized
    */
   record Status(
       long epoch,

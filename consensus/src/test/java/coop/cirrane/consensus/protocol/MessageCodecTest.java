@@ -136,7 +136,8 @@ class MessageCodecTest {
     List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
     return List.of(
         new BlockProposal(epoch, values.nextSignedBlock(), certificates),
-        new Message.RelayAssignment(epoch, number),
+        new BlockProposal(epoch, values.nextSignedBlock(), certificates, 1),
+        new Message.BlockAnnouncement(epoch, number, values.nextDigest(), certificates),
         new RelayAck(epoch, number),
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),

@@ -34,7 +34,7 @@ public enum Flood {
   PROPOSALS,
   REJOINS,
   BLOCKS,
-  RELAY_ASSIGNMENTS,
+  BLOCK_ANNOUNCEMENTS,
   ANNOUNCEMENTS,
   QUERIES,
   NEXT_EPOCH;
@@ -77,9 +77,9 @@ public enum Flood {
                     adversary.createHeader(view, view - 1, adversary.drawDigest(), bodyHash)),
             List.of());
       }
-      case RELAY_ASSIGNMENTS ->
-          new Message.RelayAssignment(
-              epochNumber, adversary.findOwnView(adversary.drawStatement().view()));
+      case BLOCK_ANNOUNCEMENTS ->
+          new Message.BlockAnnouncement(
+              epochNumber, adversary.drawStatement().view(), adversary.drawDigest(), List.of());
       case ANNOUNCEMENTS ->
           new Status(
               epochNumber,

@@ -1,0 +1,95 @@
+package coop.cirrane.consensus.dissemination;
+
+import com.google.common.primitives.Ints;
+import coop.cirrane.consensus.collect.WeightedSampler;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.vote.Views;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Divides this node's zone into groups of about sqrt(n) nodes, each with an equal part of the heavy
+ * ones, and gives each group one relay per path and view. Every node derives the same relays, so no
+ * leader can give a node more work than its group. See journal/block-dissemination.md.
+ */
+final class RelayGroups {
+  /** Its relay sends the block. The members take turns, which spreads the bytes evenly. */
+  static final int PRIMARY_PATH = 0;
+
+  /** Its relay announces the block. It is drawn by weight, since most members may be faulty. */
+  static final int BACKUP_PATH = 1;
+
+  private static final int MAX_DRAW_COUNT = 16;
+
+  private record Group(int[] nodesByWeight, WeightedSampler sampler) {}
+
+  private final Schedule schedule;
+  private final List<Group> groups = new ArrayList<>();
+  private final int ownGroupIndex;
+
+  /** Requires that this node is in the snapshot. */
+  RelayGroups(EpochContext context) {
+    schedule = context.schedule;
+    int[] zoneNodes = schedule.getZone(context.selfIndex).nodesByWeight();
+    int groupCount =
+        Math.ceilDiv(zoneNodes.length, (int) Math.ceil(Math.sqrt(context.getNodeCount())));
+    long maxWeight =
+        Math.ceilDiv(2 * context.epoch.snapshot().totalWeight(), context.getNodeCount());
+    for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
+      int[] nodes =
+          IntStream.iterate(groupIndex, rank -> rank < zoneNodes.length, rank -> rank + groupCount)
+              .map(rank -> zoneNodes[rank])
+              .toArray();
+      groups.add(
+          new Group(
+              nodes,
+              new WeightedSampler(nodes, index -> Math.min(context.getWeight(index), maxWeight))));
+    }
+    ownGroupIndex = Ints.indexOf(zoneNodes, context.selfIndex) % groupCount;
+  }
+
+  /** Returns the relay of each group of the zone. */
+  IntStream streamRelays(long view, int path) {
+    return groups.stream().mapToInt(group -> getRelay(group, view, path));
+  }
+
+  int getOwnRelay(long view, int path) {
+    return getRelay(groups.get(ownGroupIndex), view, path);
+  }
+
+  boolean isOwnRelay(int nodeIndex, long view) {
+    return nodeIndex == getOwnRelay(view, PRIMARY_PATH)
+        || nodeIndex == getOwnRelay(view, BACKUP_PATH);
+  }
+
+  /** Returns this node's group, heaviest first. */
+  IntStream streamOwnGroup() {
+    return Arrays.stream(groups.get(ownGroupIndex).nodesByWeight());
+  }
+
+  /** A group of one or two nodes may get the leader, or one relay for both paths. */
+  private int getRelay(Group group, long view, int path) {
+    int[] nodes = group.nodesByWeight();
+    int leaderIndex = schedule.getLeader(Views.getWindow(view));
+    // Most quorums wait for the heaviest member, so it takes a turn only for the leader.
+    int primaryIndex = nodes[nodes.length - 1 - Math.floorMod(view, Math.max(1, nodes.length - 1))];
+    if (primaryIndex == leaderIndex) {
+      primaryIndex = nodes[0];
+    }
+    if (path == PRIMARY_PATH) {
+      return primaryIndex;
+    }
+    RandomGenerator random = schedule.createGenerator(Schedule.Purpose.RELAYS, view);
+    for (int draw = 0; draw < MAX_DRAW_COUNT; draw++) {
+      int nodeIndex = group.sampler().sample(random.nextLong());
+      if (nodeIndex != primaryIndex && nodeIndex != leaderIndex) {
+        return nodeIndex;
+      }
+    }
+    return primaryIndex;
+  }
+}

@@ -1,0 +1,152 @@
+package coop.cirrane.consensus.mempool;
+
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * One member's proposals that this node has accepted and no final block holds. The rate at which
+ * blocks take them limits both how many are in flight and how many may wait. Leaders serve members
+ * in turn, so that rate is the member's fair part of an overloaded cluster. See
+ * journal/fair-admission.md.
+ */
+final class MemberQueue {
+  /** The drain rate is the best count of these intervals, which loses an eighth in each. */
+  private static final long RATE_INTERVAL_MS = 1_000;
+
+  /** Assumed for a member without recent proposals. */
+  private static final double INITIAL_DRAIN_RATE = 1_000;
+
+  private static final long IDLE_TIMEOUT_MS = 5_000;
+  private static final int MIN_IN_FLIGHT_COUNT = 256;
+  private static final int MIN_QUEUE_LIMIT = 32;
+
+  /** The queue holds this time at the drain rate, and a burst of any size for an interval. */
+  private static final long QUEUE_TIME_MS = 1_500;
+
+  /** An interval without an opened proposal is a stall, which extends the queue up to this time. */
+  private static final long MAX_STALL_MS = 10_000;
+
+  static final class Pending {
+    final SignedProposal proposal;
+    final MemberQueue queue;
+    final long acceptedMs;
+
+    /** The last window whose leader has it, or -1 if it is due. */
+    long sentWindow = -1;
+
+    long sentMs;
+    int resendCount;
+
+    private Pending(SignedProposal proposal, MemberQueue queue, long acceptedMs) {
+      this.proposal = proposal;
+      this.queue = queue;
+      this.acceptedMs = acceptedMs;
+      sentMs = acceptedMs;
+    }
+  }
+
+  private final SequencedSet<Pending> inFlight = new LinkedHashSet<>();
+  private final SequencedSet<Pending> waiting = new LinkedHashSet<>();
+  private long byteCount;
+
+  /** In proposals per interval. */
+  private double drainRate = INITIAL_DRAIN_RATE;
+
+  private long intervalStartMs;
+  private int intervalOpenedCount;
+
+  /** When a block last opened a proposal, or the queue stopped being empty. */
+  private long progressMs;
+
+  /** The proposals that stalls have added to the limit. */
+  private double stallAllowance;
+
+  MemberQueue(long nowMs) {
+    intervalStartMs = nowMs;
+    progressMs = nowMs;
+  }
+
+  int size() {
+    return inFlight.size() + waiting.size();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  Pending getOldest() {
+    return (inFlight.isEmpty() ? waiting : inFlight).getFirst();
+  }
+
+  boolean isIdle(long nowMs) {
+    return size() == 0 && nowMs - progressMs > IDLE_TIMEOUT_MS;
+  }
+
+  boolean isFull(long nowMs) {
+    return size() >= MIN_QUEUE_LIMIT + scaleDrainRate(QUEUE_TIME_MS) + computeStallAllowance(nowMs)
+        && nowMs - getOldest().acceptedMs > RATE_INTERVAL_MS;
+  }
+
+  /** Returns whether proposals wait only because the member has more than its part of a block. */
+  boolean isServedBacklog(long sinceMs) {
+    return size() > Tuning.MEMBER_PROPOSALS_PER_BLOCK && progressMs >= sinceMs;
+  }
+
+  private double computeStallAllowance(long nowMs) {
+    return Math.min(
+        scaleDrainRate(MAX_STALL_MS), stallAllowance + scaleDrainRate(nowMs - progressMs));
+  }
+
+  private double scaleDrainRate(long durationMs) {
+    return drainRate * durationMs / RATE_INTERVAL_MS;
+  }
+
+  Pending add(SignedProposal signed, long nowMs) {
+    if (size() == 0) {
+      progressMs = nowMs;
+      stallAllowance = 0;
+    }
+    Pending pending = new Pending(signed, this, nowMs);
+    waiting.add(pending);
+    byteCount += ProposalPool.estimateByteCount(signed);
+    return pending;
+  }
+
+  void remove(Pending pending) {
+    if (!inFlight.remove(pending)) {
+      waiting.remove(pending);
+    }
+    byteCount -= ProposalPool.estimateByteCount(pending.proposal);
+  }
+
+  /** Counts a proposal that a final block opened. A stall changes no rate, since none is opened. */
+  void countOpened(long nowMs) {
+    if (nowMs - progressMs >= RATE_INTERVAL_MS) {
+      stallAllowance = computeStallAllowance(nowMs);
+    }
+    // A backlog that outlasts its stall shrinks even if the load equals the capacity.
+    stallAllowance = Math.clamp(stallAllowance - 1.0 / 8, 0, size());
+    progressMs = nowMs;
+    if (nowMs - intervalStartMs >= RATE_INTERVAL_MS) {
+      drainRate = Math.max(intervalOpenedCount, drainRate * 7 / 8);
+      intervalStartMs = nowMs;
+      intervalOpenedCount = 0;
+    }
+    drainRate = Math.max(drainRate, ++intervalOpenedCount);
+  }
+
+  /** Puts waiting proposals in flight, up to an interval's worth, and returns all in flight. */
+  Collection<Pending> releaseWaiting() {
+    while (!waiting.isEmpty() && inFlight.size() < Math.max(MIN_IN_FLIGHT_COUNT, drainRate)) {
+      inFlight.add(waiting.removeFirst());
+    }
+    return inFlight;
+  }
+
+  Collection<Pending> getInFlight() {
+    return inFlight;
+  }
+}

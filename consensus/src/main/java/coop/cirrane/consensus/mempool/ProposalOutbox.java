@@ -1,0 +1,232 @@
+package coop.cirrane.consensus.mempool;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.MemberQueue.Pending;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.Rejection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The proposals that this node has accepted and no final block holds. Each goes to a window's
+ * leader once, and again only with a growing delay.
+ */
+final class ProposalOutbox {
+  private static final long MAX_BYTE_COUNT = 16 << 20;
+  private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
+
+  private final ReplicaContext replica;
+  private final Supplier<SubmissionRouter> router;
+  private final BiConsumer<Digest, Rejection> onDropped;
+  private final Map<Digest, Pending> byId = new HashMap<>();
+  private final Map<String, MemberQueue> queuesByMember = new LinkedHashMap<>();
+  private long byteCount;
+  private boolean isSendScheduled;
+  private long lastSendMs = ReplicaContext.NEVER_MS;
+
+  ProposalOutbox(
+      ReplicaContext replica,
+      Supplier<SubmissionRouter> router,
+      BiConsumer<Digest, Rejection> onDropped) {
+    this.replica = replica;
+    this.router = router;
+    this.onDropped = onDropped;
+  }
+
+  int size() {
+    return byId.size();
+  }
+
+  Optional<SignedProposal> find(Digest proposalId) {
+    return Optional.ofNullable(byId.get(proposalId)).map(pending -> pending.proposal);
+  }
+
+  Optional<Rejection> add(SignedProposal signed) {
+    Optional<Rejection> rejection = checkProposal(signed);
+    Pending known = byId.get(signed.id());
+    if (known != null) {
+      rejection.ifPresent(found -> drop(known, found));
+    } else if (rejection.isEmpty()) {
+      rejection = enqueue(signed);
+    }
+    return rejection.filter(found -> found.code() != Rejection.Code.DUPLICATE);
+  }
+
+  /** A member may take half of the free space. */
+  private Optional<Rejection> enqueue(SignedProposal signed) {
+    long nowMs = replica.getNowMs();
+    String memberId = signed.proposal().memberId();
+    MemberQueue queue = queuesByMember.computeIfAbsent(memberId, _ -> new MemberQueue(nowMs));
+    if (queue.getByteCount() >= MAX_BYTE_COUNT - byteCount) {
+      return refuse(
+          "this node's queue holds "
+              + size()
+              + " proposals and has no space for member "
+              + memberId);
+    }
+    if (queue.isFull(nowMs)) {
+      return refuse(
+          "%s proposals of member %s wait for a block, the oldest for %s ms"
+              .formatted(queue.size(), memberId, nowMs - queue.getOldest().acceptedMs));
+    }
+    byId.put(signed.id(), queue.add(signed, nowMs));
+    byteCount += ProposalPool.estimateByteCount(signed);
+    replica.listener().onProposalAccepted(signed.id());
+    scheduleSend();
+    return Optional.empty();
+  }
+
+  private static Optional<Rejection> refuse(String message) {
+    return Optional.of(new Rejection(Rejection.Code.OVERLOADED, message));
+  }
+
+  /**
+   * Only a final block makes a deadline pass. Until then a leader with another clock can open the
+   * proposal, so it is forwarded; a leader that finds it late writes that block.
+   */
+  private Optional<Rejection> checkProposal(SignedProposal signed) {
+    LedgerState state = replica.getFinalizedState();
+    return state.checkProposal(
+        signed, Math.min(replica.getBlockTimeMs(state), signed.proposal().deadlineMs()));
+  }
+
+  void onCommitted(Block block) {
+    if (byId.isEmpty()) {
+      return;
+    }
+    for (SignedProposal signed : block.getBody().proposals()) {
+      Pending pending = byId.get(signed.id());
+      if (pending != null) {
+        pending.queue.countOpened(replica.getNowMs());
+        remove(pending);
+      }
+    }
+    dropRefused();
+    scheduleSend();
+  }
+
+  /** Proposals that the ledger refuses would otherwise hold up their member's later ones. */
+  private void dropRefused() {
+    for (MemberQueue queue : queuesByMember.values()) {
+      while (queue.size() > 0) {
+        Optional<Rejection> rejection = checkProposal(queue.getOldest().proposal);
+        if (rejection.isEmpty()) {
+          break;
+        }
+        drop(queue.getOldest(), rejection.get());
+      }
+    }
+  }
+
+  void dropAll(Rejection rejection) {
+    for (MemberQueue queue : queuesByMember.values()) {
+      while (queue.size() > 0) {
+        drop(queue.getOldest(), rejection);
+      }
+    }
+  }
+
+  private void drop(Pending pending, Rejection rejection) {
+    remove(pending);
+    if (rejection.code() != Rejection.Code.DUPLICATE) {
+      onDropped.accept(pending.proposal.id(), rejection);
+    }
+  }
+
+  private void remove(Pending pending) {
+    byId.remove(pending.proposal.id());
+    pending.queue.remove(pending);
+    byteCount -= ProposalPool.estimateByteCount(pending.proposal);
+  }
+
+  void onEpochStarted() {
+    byId.values().forEach(pending -> pending.sentWindow = -1);
+  }
+
+  /** Sends again what a full pool or a broken connection may have dropped. */
+  void runMaintenance() {
+    long nowMs = replica.getNowMs();
+    queuesByMember.values().removeIf(queue -> queue.isIdle(nowMs));
+    dropRefused();
+    for (MemberQueue queue : queuesByMember.values()) {
+      if (!queue.isServedBacklog(nowMs - Tuning.SUBMISSION_RESEND_MS)) {
+        for (Pending pending : queue.getInFlight()) {
+          if (pending.sentWindow >= 0
+              && nowMs - pending.sentMs >= Outbox.computeResendDelayMs(pending.resendCount)) {
+            pending.resendCount++;
+            pending.sentWindow = -1;
+          }
+        }
+      }
+    }
+    scheduleSend();
+  }
+
+  /** The first proposal after a pause leaves at once, and those that follow it share a message. */
+  private void scheduleSend() {
+    if (!isSendScheduled && !byId.isEmpty()) {
+      isSendScheduled = true;
+      replica
+          .host()
+          .schedule(
+              Math.max(0, lastSendMs + Tuning.SUBMISSION_LINGER_MS - replica.getNowMs()),
+              () -> {
+                isSendScheduled = false;
+                sendDueProposals();
+              });
+    }
+  }
+
+  /** Sends each proposal in flight that the tip lacks to the target leaders that lack it. */
+  void sendDueProposals() {
+    long nowMs = replica.getNowMs();
+    long lastWindow = router.get().getTargets().lastWindow();
+    Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
+    Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
+    for (MemberQueue queue : queuesByMember.values()) {
+      for (Pending pending : queue.releaseWaiting()) {
+        if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
+          dueBySentWindow
+              .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
+              .add(pending.proposal);
+          pending.sentWindow = lastWindow;
+          pending.sentMs = nowMs;
+          lastSendMs = nowMs;
+        }
+      }
+    }
+    dueBySentWindow.forEach(
+        (sentWindow, due) -> {
+          for (List<SignedProposal> chunk : Lists.partition(due, MAX_PROPOSALS_PER_MESSAGE)) {
+            router.get().submitToLeaders(sentWindow, BlockBody.ofProposals(chunk));
+          }
+        });
+  }
+
+  /** Returns each member's first proposals in flight that were accepted before {@code timeMs}. */
+  Stream<SignedProposal> streamOverdue(long timeMs, int maxCount) {
+    return queuesByMember.values().stream()
+        .filter(queue -> !queue.isServedBacklog(timeMs))
+        .flatMap(
+            queue ->
+                queue.getInFlight().stream()
+                    .takeWhile(pending -> pending.acceptedMs < timeMs)
+                    .limit(maxCount))
+        .map(pending -> pending.proposal);
+  }
+}
