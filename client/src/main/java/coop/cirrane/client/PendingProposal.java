@@ -34,6 +34,9 @@ final class PendingProposal {
   /** The index of the node at which the search for a connection starts. */
   int firstNodeIndex;
 
+  /** What pays for the next attempt, if the last one was refused for now. */
+  ResendBudget.@Nullable Cause refusalCause;
+
   int retryCount;
   long retryTimeNs;
   int hedgeCount;

@@ -9,6 +9,7 @@ import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,16 +120,21 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (nowNs - lastTickNs < 4 * TICK_NS) {
       pool.checkLiveness(nowNs);
     }
-    pool.updateExpectedLedgerSize(nowNs);
+    pool.sampleLedgerSize(nowNs);
     budget.advanceTime(nowNs);
+    List<PendingProposal> oftenRefused = new ArrayList<>();
     for (PendingProposal pending : List.copyOf(pendingById.values())) {
       expireCallers(pending, nowNs);
       if (pending.callers.isEmpty()) {
         remove(pending);
+      } else if (pending.retryCount > 1) {
+        oftenRefused.add(pending);
       } else {
         route(pending, nowNs);
       }
     }
+    // Proposals that a quota keeps refusing must not take the budget from a first retry.
+    oftenRefused.forEach(pending -> route(pending, nowNs));
     scheduleTick(nowNs);
   }
 
@@ -201,8 +207,7 @@ final class ReceiptTracker implements StreamPool.Listener {
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
   private static ResendBudget.@Nullable Cause findResendCause(PendingProposal pending, long nowNs) {
-    ResendBudget.Cause cause =
-        pending.retryCount > 0 && pending.holders.isEmpty() ? ResendBudget.Cause.RETRY : null;
+    ResendBudget.Cause cause = pending.holders.isEmpty() ? pending.refusalCause : null;
     for (StreamConnection holder : pending.holders) {
       if (!holder.isSuspect()) {
         return ResendBudget.Cause.HEDGE;
@@ -227,7 +232,8 @@ final class ReceiptTracker implements StreamPool.Listener {
       if (!connection.isSuspect()) {
         return connection.isResponsive() ? connection : null;
       }
-      if (fallback == null
+      if ((fallback == null
+              || connection.getReportedLedgerSize() > fallback.getReportedLedgerSize())
           && connection.isResponsive()
           && pending.holders.stream().noneMatch(StreamConnection::isResponsive)) {
         fallback = connection;
@@ -284,6 +290,14 @@ final class ReceiptTracker implements StreamPool.Listener {
               + Backoff.computeDelayNs(
                   INITIAL_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS, pending.retryCount);
     }
+    if (pending.retryCount == 0) {
+      budget.recordFirstRefusal();
+    }
+    // A node that has just fallen behind refuses everything, which another node can take.
+    pending.refusalCause =
+        isOverloaded || pending.retryCount > 0
+            ? ResendBudget.Cause.RETRY
+            : ResendBudget.Cause.FAILOVER;
     pending.retryCount++;
     if (!isOverloaded || pending.retryCount % RETRIES_PER_NODE == 0) {
       pending.firstNodeIndex = connections.indexOf(connection) + 1;
@@ -301,6 +315,9 @@ final class ReceiptTracker implements StreamPool.Listener {
         pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
     pending.holders.remove(connection);
     remove(pending);
+    if (!pendingById.isEmpty()) {
+      pool.openStandbyConnection();
+    }
     pending.callers.forEach(caller -> caller.result().complete(Optional.of(receipt)));
   }
 

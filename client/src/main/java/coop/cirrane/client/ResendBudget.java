@@ -19,13 +19,18 @@ final class ResendBudget {
   private static final double RATE_WINDOW_SECONDS = 2;
   private static final double MIN_FAILOVER_CAPACITY = 16;
   private static final double HEDGE_CAPACITY = 64;
-  private static final double RETRY_CAPACITY = 256;
+  private static final double RETRY_WINDOW_SECONDS = 1;
+  private static final double MIN_RETRY_COUNT = 8;
   private static final long FAILOVER_RECOVERY_NS = 10_000_000_000L;
   private static final long MAX_LATENCY_SAMPLE_NS = 10_000_000_000L;
 
   private double failoverTokens = MIN_FAILOVER_CAPACITY;
   private double hedgeTokens = 8;
-  private double retryTokens = 8;
+
+  // About the counts of the last RETRY_WINDOW_SECONDS.
+  private double recentAcceptedCount;
+  private double recentReceiptCount;
+  private double recentRetryCount;
 
   /** About the number of proposals in the last {@link #RATE_WINDOW_SECONDS}. */
   private double recentProposalCount;
@@ -44,24 +49,46 @@ final class ResendBudget {
     double seconds = (nowNs - timeNs) / NS_PER_SECOND;
     timeNs = nowNs;
     recentProposalCount *= Math.exp(-seconds / RATE_WINDOW_SECONDS);
-    addTokens(seconds, seconds / 2, 4 * seconds);
+    double retryDecay = Math.exp(-seconds / RETRY_WINDOW_SECONDS);
+    recentAcceptedCount *= retryDecay;
+    recentReceiptCount *= retryDecay;
+    recentRetryCount *= retryDecay;
+    addTokens(seconds, seconds / 2);
   }
 
   /** One failover may move all recent proposals. Repeated failovers may move a tenth. */
   void recordProposal() {
     recentProposalCount++;
-    addTokens(timeNs - lastFailoverNs >= FAILOVER_RECOVERY_NS ? 1 : 0.1, 0.05, 0);
+    addTokens(timeNs - lastFailoverNs >= FAILOVER_RECOVERY_NS ? 1 : 0.1, 0.02);
+    recentAcceptedCount++;
   }
 
-  /** Retries follow the rate at which the cluster decides, and a useful hedge is free. */
+  /** Notes that a node refused a proposal for the first time. */
+  void recordFirstRefusal() {
+    recentAcceptedCount = Math.max(0, recentAcceptedCount - 1);
+  }
+
+  /** A useful hedge is free. */
   void recordReceipt(long latencyNs, boolean isFromHedge) {
     smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS) - smoothedLatencyNs) / 16;
-    addTokens(0, isFromHedge ? 1 : 0, 2);
+    addTokens(0, isFromHedge ? 1 : 0);
+    recentReceiptCount++;
   }
 
   /** A permanent refusal is an answer too, so it pays for the retry that obtained it. */
   void recordRefusal() {
-    addTokens(0, 0, 1);
+    recentRetryCount = Math.max(0, recentRetryCount - 1);
+  }
+
+  /**
+   * Beside a steady load, retries add a tenth. A backlog without such a load, like the rest of a
+   * large file, is retried at twice the rate of the receipts.
+   */
+  private double getRetryLimit() {
+    return MIN_RETRY_COUNT
+        + Math.max(
+            Math.min(recentAcceptedCount, recentReceiptCount) / 10,
+            2 * recentReceiptCount - 3 * recentAcceptedCount);
   }
 
   /** Returns how long a receipt may take at present before it counts as overdue. */
@@ -73,7 +100,7 @@ final class ResendBudget {
     return switch (cause) {
       case FAILOVER -> failoverTokens >= 1;
       case HEDGE -> hedgeTokens >= 1;
-      case RETRY -> retryTokens >= 1;
+      case RETRY -> recentRetryCount + 1 <= getRetryLimit();
     };
   }
 
@@ -84,14 +111,13 @@ final class ResendBudget {
         lastFailoverNs = timeNs;
       }
       case HEDGE -> hedgeTokens--;
-      case RETRY -> retryTokens--;
+      case RETRY -> recentRetryCount++;
     }
   }
 
-  private void addTokens(double failoverIncome, double hedgeIncome, double retryIncome) {
+  private void addTokens(double failoverIncome, double hedgeIncome) {
     failoverTokens =
         Math.min(MIN_FAILOVER_CAPACITY + recentProposalCount, failoverTokens + failoverIncome);
     hedgeTokens = Math.min(HEDGE_CAPACITY, hedgeTokens + hedgeIncome);
-    retryTokens = Math.min(RETRY_CAPACITY, retryTokens + retryIncome);
   }
 }

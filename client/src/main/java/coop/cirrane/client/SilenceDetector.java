@@ -8,7 +8,7 @@ final class SilenceDetector {
   static final long IDLE_INTERVAL_NS = 100_000_000L;
   static final long MIN_TIMEOUT_NS = 200_000_000L;
   static final long MAX_TIMEOUT_NS = 2_000_000_000L;
-  private static final long MAX_PING_INTERVAL_NS = 500_000_000L;
+  private static final long MAX_PING_INTERVAL_NS = 250_000_000L;
 
   private long lastReadNs;
   private long lastPingNs;

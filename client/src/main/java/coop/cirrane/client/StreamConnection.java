@@ -110,6 +110,14 @@ final class StreamConnection {
         || (isBehind && nowNs - progressTimeNs > DOWN_INTERVAL_NS);
   }
 
+  boolean isBehind() {
+    return isBehind;
+  }
+
+  long getReportedLedgerSize() {
+    return reportedLedgerSize;
+  }
+
   void applyPong(StreamFrame.Pong pong, long expectedLedgerSize) {
     isBehind = !pong.isReady() || pong.localLedgerSize() < expectedLedgerSize;
     if (!isBehind || (pong.isReady() && pong.localLedgerSize() > reportedLedgerSize)) {
@@ -171,6 +179,7 @@ final class StreamConnection {
       close("no answer");
     } else if (!isSilent && silenceDetector.isSilent(nowNs)) {
       isSilent = true;
+      isBehind = true; // Until a pong, since a node that resumes first sends old receipts.
       silentSinceNs = nowNs;
     } else if (isOpen && silenceDetector.isPingDue(nowNs)) {
       silenceDetector.recordPing(nowNs);

@@ -9,7 +9,9 @@ import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,8 +28,13 @@ final class StreamPool implements StreamConnection.Listener {
   /** Frames that are at least this far apart cost a busy node fewer wake-ups. */
   private static final long FLUSH_INTERVAL_NS = 4_000_000L;
 
-  /** A node is behind if it lacks an entry that was verified one to two intervals ago. */
-  private static final long LAG_INTERVAL_NS = 500_000_000L;
+  /** A node is behind if it lacks an entry that was verified this long ago. */
+  private static final long MAX_LAG_NS = 450_000_000L;
+
+  /** It stays so until its lag is below this, so that it is not used while it catches up. */
+  private static final long CAUGHT_UP_LAG_NS = 150_000_000L;
+
+  private record LedgerSample(long timeNs, long verifiedSize) {}
 
   /** Receives the events of all streams on the event loop. */
   interface Listener {
@@ -49,9 +56,7 @@ final class StreamPool implements StreamConnection.Listener {
   private final Map<StreamConnection, Integer> unverifiedByteCounts = new HashMap<>();
   private final List<CompletableFuture<Boolean>> connectResults = new ArrayList<>();
   private long lastFlushNs = System.nanoTime();
-  private long lagSampleTimeNs = System.nanoTime();
-  private long sampledLedgerSize;
-  private long expectedLedgerSize;
+  private final Deque<LedgerSample> ledgerSamples = new ArrayDeque<>();
   private String lastConnectionFailure = "no node answers";
 
   StreamPool(ClientContext context, EventLoop eventLoop, List<URI> nodes, Listener listener) {
@@ -94,11 +99,26 @@ final class StreamPool implements StreamConnection.Listener {
     usedConnections.forEach(connection -> connection.checkLiveness(nowNs));
   }
 
-  void updateExpectedLedgerSize(long nowNs) {
-    if (nowNs - lagSampleTimeNs >= LAG_INTERVAL_NS) {
-      lagSampleTimeNs = nowNs;
-      expectedLedgerSize = sampledLedgerSize;
-      sampledLedgerSize = context.getVerifiedLedgerSize();
+  void sampleLedgerSize(long nowNs) {
+    ledgerSamples.add(new LedgerSample(nowNs, context.getVerifiedLedgerSize()));
+    while (nowNs - ledgerSamples.getFirst().timeNs() > 2 * MAX_LAG_NS) {
+      ledgerSamples.removeFirst();
+    }
+  }
+
+  private long getExpectedLedgerSize(StreamConnection connection) {
+    long timeNs = System.nanoTime() - (connection.isBehind() ? CAUGHT_UP_LAG_NS : MAX_LAG_NS);
+    return ledgerSamples.stream()
+        .filter(sample -> sample.timeNs() - timeNs <= 0)
+        .mapToLong(LedgerSample::verifiedSize)
+        .max()
+        .orElse(0);
+  }
+
+  /** Connects to the second node, so that a failover needs no handshake. */
+  void openStandbyConnection() {
+    if (connections.size() > 1) {
+      useConnection(connections.get(1), System.nanoTime());
     }
   }
 
@@ -139,7 +159,7 @@ final class StreamPool implements StreamConnection.Listener {
   @Override
   public void onFrame(StreamConnection connection, StreamFrame frame) {
     switch (frame) {
-      case StreamFrame.Pong pong -> connection.applyPong(pong, expectedLedgerSize);
+      case StreamFrame.Pong pong -> connection.applyPong(pong, getExpectedLedgerSize(connection));
       case StreamFrame.Refused refused ->
           refused.proposalIds().forEach(id -> listener.onRefusal(connection, id, refused.error()));
       case StreamFrame.Receipts receipts -> startVerification(connection, receipts.bundleBytes());

@@ -49,4 +49,21 @@ class ResendBudgetTest {
     IntStream.range(0, 50).forEach(_ -> budget.recordReceipt(0, false));
     assertEquals(100, spendAll(Cause.RETRY));
   }
+
+  @Test
+  void retriesAddATenthToALoadOfWhichTheClusterRefusesHalf() {
+    int retryCount = 0;
+    for (int index = 0; index < 30_000; index++) {
+      nowNs += 1_000_000;
+      budget.advanceTime(nowNs);
+      budget.recordProposal();
+      if (index % 2 == 0) {
+        budget.recordReceipt(0, false);
+      } else {
+        budget.recordFirstRefusal();
+      }
+      retryCount += spendAll(Cause.RETRY);
+    }
+    assertTrue(retryCount > 1_000 && retryCount < 2_000, "retries: " + retryCount);
+  }
 }
