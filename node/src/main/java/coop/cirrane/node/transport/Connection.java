@@ -28,7 +28,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * Frames are encrypted this many bytes at a time, and only while the socket accepts them. A block
    * for many peers thus stays one shared array instead of one ciphertext per peer.
    */
-  private static final int CHUNK_BYTES = 64 << 10;
+  static final int CHUNK_BYTES = 64 << 10;
 
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(20);
 

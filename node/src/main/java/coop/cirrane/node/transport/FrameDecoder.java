@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder {
   private static final int INITIAL_CAPACITY = 16 << 10;
-  private static final int GROWTH_FACTOR = 4;
+  private static final int GROWTH_FACTOR = 16;
   private static final byte[] EMPTY = new byte[0];
 
   /** A complete frame. */

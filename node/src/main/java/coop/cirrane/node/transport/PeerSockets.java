@@ -35,6 +35,10 @@ final class PeerSockets implements AutoCloseable {
       new PooledByteBufAllocator(true, 1, 1, 8 << 10, 7, 256, 64, true);
 
   private static final int READ_BYTES = 64 << 10;
+
+  /** A block arrives in one poll, so no other task runs between its parts. */
+  private static final int MAX_READS_PER_POLL = 8;
+
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
   private static final int ACCEPTS_PER_INTERVAL = 5;
   private static final long ACCEPT_INTERVAL_MS = 20;
@@ -43,10 +47,10 @@ final class PeerSockets implements AutoCloseable {
       ImmutableMap.<ChannelOption<?>, Object>builder()
           .put(ChannelOption.ALLOCATOR, ALLOCATOR)
           .put(ChannelOption.TCP_NODELAY, true)
-          // One read per peer and poll is fair, and saves the read that would return EAGAIN.
+          // Only a full read is followed by another, which saves the one that would return EAGAIN.
           .put(
               ChannelOption.RECVBUF_ALLOCATOR,
-              new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1))
+              new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_POLL))
           .put(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(4 << 10, 8 << 10))
           // The default window is 64 KB until it has been used, which delays the first block on
           // each connection by two round trips. See journal/peer-transport.md.

@@ -40,6 +40,8 @@ final class PeerTls {
     SslHandler handler = (isClient ? clientContext : serverContext).newHandler(channel.alloc());
     // Connection limits the time of the handshake and the hello together.
     handler.setHandshakeTimeoutMillis(0);
+    // One call into BoringSSL and one output buffer per chunk, instead of one per record.
+    handler.setWrapDataSize(Connection.CHUNK_BYTES);
     return handler;
   }
 }
