@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A proposal whose receipt a client waits for. Confined to the client's event loop. */
@@ -16,6 +17,7 @@ final class PendingProposal {
   record Caller(CompletableFuture<Optional<VerifiedReceipt>> result, long deadlineNs) {}
 
   final Digest id;
+  private final long creationTimeNs;
   final List<Caller> callers = new ArrayList<>(1);
 
   /** The connections that hold a subscription, in the order of sending. */
@@ -45,7 +47,15 @@ final class PendingProposal {
 
   PendingProposal(Digest id, long nowNs) {
     this.id = id;
+    creationTimeNs = nowNs;
     retryTimeNs = nowNs;
     sendTimeNs = nowNs;
+  }
+
+  /** Returns whether the client has waited for longer than remains until the deadline. */
+  boolean isPastHalfOfLifetime(long nowNs) {
+    return proposal != null
+        && proposal.proposal().deadlineMs()
+            < System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(nowNs - creationTimeNs);
   }
 }

@@ -170,6 +170,13 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     ResendBudget.Cause cause = findResendCause(pending, nowNs);
+    if (cause == ResendBudget.Cause.RETRY
+        && pending.lastError != null
+        && pending.lastError.code() == ErrorCode.OVERLOADED
+        && pending.isPastHalfOfLifetime(nowNs)) {
+      fail(pending, pending.lastError); // It would open with too little time left for its ballots.
+      return;
+    }
     boolean isHedge = cause == ResendBudget.Cause.HEDGE;
     if ((isHedge
             && nowNs - pending.sendTimeNs

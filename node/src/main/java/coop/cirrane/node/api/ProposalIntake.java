@@ -33,7 +33,7 @@ final class ProposalIntake implements AutoCloseable {
   private static final long MAX_QUEUE_DELAY_NS = 1_000_000_000L;
 
   /** How long the replica's overload refusal stands for a member's further proposals. */
-  private static final long OVERLOAD_INTERVAL_NS = 250_000_000L;
+  private static final long OVERLOAD_INTERVAL_NS = 100_000_000L;
 
   /** A proposal whose answer needs a later head is checked again this often. */
   private static final long POLL_INTERVAL_MS = 100;

@@ -192,6 +192,13 @@ class RefusalTest {
                   .body()
                   .contains("budget_bytes"));
 
+      SignedProposal brief =
+          limited.createProposal(member, ProposalType.DISPATCH_RULE, "key", largeValue, 2_000);
+      assertEquals(
+          ErrorCode.OVERLOADED,
+          getError(client.propose(brief, TIMEOUT)).code(),
+          "the client stops before the deadline");
+
       for (int count = 0; count < 3; count++) {
         SignedProposal governance =
             limited.createProposal(member, ProposalType.WEIGHT_CHANGE, "node-4", "10", 600_000);
