@@ -1,10 +1,12 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.Batch;
 import java.util.BitSet;
 
 /**
@@ -33,6 +35,9 @@ final class AwaitingBatch {
   /** A decided position can still get a late ballot. */
   final BitSet decidedPositions = new BitSet();
 
+  /** See {@link BlankPositions#unconditionalPositions}. */
+  final BitSet unconditionalPositions = new BitSet();
+
   final byte[] states;
   final char[] reasonIndexes;
 
@@ -42,12 +47,12 @@ final class AwaitingBatch {
   boolean isListed;
   boolean isRemoved;
 
-  AwaitingBatch(Digest openingHash, long height, long openedMs, int size) {
-    this.openingHash = openingHash;
-    this.height = height;
-    this.openedMs = openedMs;
-    states = new byte[size];
-    reasonIndexes = new char[size];
+  AwaitingBatch(Batch batch) {
+    openingHash = batch.openingHash();
+    height = batch.openingHeader().height();
+    openedMs = batch.openingHeader().timestampMs();
+    states = new byte[batch.size()];
+    reasonIndexes = new char[batch.size()];
   }
 
   int size() {
@@ -56,6 +61,10 @@ final class AwaitingBatch {
 
   State getState(int position) {
     return STATES.get(states[position]);
+  }
+
+  boolean hasState(State state) {
+    return Bytes.contains(states, (byte) state.ordinal());
   }
 
   boolean isOpenAndAwaiting(int position) {

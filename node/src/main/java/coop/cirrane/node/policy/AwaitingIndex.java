@@ -52,16 +52,16 @@ final class AwaitingIndex {
 
   /**
    * Adds a batch with the positions that await the rules. A known batch keeps its states, since a
-   * choice on a blank position may be on its way to the replica.
+   * choice on a blank position may be on its way to the replica. Returns whether the batch is new.
    */
-  AwaitingBatch addPositions(AwaitingBatch candidate, BitSet positions) {
+  boolean addBatch(AwaitingBatch candidate, BitSet positions) {
     AwaitingBatch known = batchesByHash.putIfAbsent(candidate.openingHash, candidate);
     AwaitingBatch batch = known == null ? candidate : known;
     candidate.decidedPositions.stream().forEach(position -> markDecided(batch, position));
     if (known == null) {
       positions.stream().forEach(position -> setState(batch, position, State.RULES));
     }
-    return batch;
+    return known == null;
   }
 
   Optional<AwaitingBatch> findBatch(Digest openingHash) {

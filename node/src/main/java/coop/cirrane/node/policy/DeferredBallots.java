@@ -6,14 +6,12 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.AwaitingBatch.State;
-import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -81,21 +79,41 @@ final class DeferredBallots {
     webhook.ifPresent(WebhookDispatcher::close);
   }
 
-  void addBatch(AwaitingBatch candidate, BitSet blankPositions) {
-    AwaitingBatch batch = index.addPositions(candidate, blankPositions);
-    if (ledger.getTimeMs() - batch.openedMs <= MAX_FRESH_AGE_MS) {
-      evaluateBatch(batch, true, state -> state == State.RULES);
-    } else {
+  void addBatch(BlankPositions blanks) {
+    if (!index.addBatch(blanks.batch, blanks.positions)) {
+      return;
+    }
+    AwaitingBatch batch = blanks.batch;
+    if (ledger.getTimeMs() - batch.openedMs > MAX_FRESH_AGE_MS) {
       addToBacklog(batch);
+      return;
+    }
+    if (blanks.hasVerdictsOf(rules)) {
+      batch.unconditionalPositions.or(blanks.unconditionalPositions);
+      for (int position = 0; position < batch.size(); position++) {
+        Verdict verdict = blanks.findVerdict(position);
+        if (verdict != null && blanks.positions.get(position)) {
+          ruleFailures.recordVerdict(rules, verdict);
+          index.defer(batch, position, verdict);
+        }
+      }
+    }
+    evaluateBatch(batch, state -> state == State.RULES);
+    if (batch.hasState(State.WEBHOOK)) {
+      webhook.orElseThrow().addCommitted(batch);
     }
   }
 
   void onEntries(List<Entry> entries) {
+    AwaitingBatch batch = null;
     for (Entry entry : entries) {
       if (entry.content() instanceof Entry.Decision decision) {
-        index
-            .findBatch(decision.openingHash())
-            .ifPresent(batch -> index.markDecided(batch, decision.position()));
+        if (batch == null || !batch.openingHash.equals(decision.openingHash())) {
+          batch = index.findBatch(decision.openingHash()).orElse(null);
+        }
+        if (batch != null) {
+          index.markDecided(batch, decision.position());
+        }
       }
     }
   }
@@ -138,9 +156,9 @@ final class DeferredBallots {
             : null;
     if (stale != null) {
       reloadedHeight = stale.height;
-      evaluateBatch(stale, false, state -> state != State.NONE);
+      evaluateOldBatch(stale, state -> state != State.NONE);
     } else if (!backlog.isEmpty()) {
-      evaluateBatch(backlog.remove(), false, state -> state == State.RULES);
+      evaluateOldBatch(backlog.remove(), state -> state == State.RULES);
     } else {
       lastReloadHeight = reloadedHeight;
       return;
@@ -148,7 +166,15 @@ final class DeferredBallots {
     scheduleBacklog();
   }
 
-  private void evaluateBatch(AwaitingBatch batch, boolean isFresh, Predicate<State> isSelected) {
+  private void evaluateOldBatch(AwaitingBatch batch, Predicate<State> isSelected) {
+    batch.unconditionalPositions.clear();
+    evaluateBatch(batch, isSelected);
+    if (batch.hasState(State.WEBHOOK)) {
+      webhook.ifPresent(dispatcher -> dispatcher.addBacklog(batch, 0));
+    }
+  }
+
+  private void evaluateBatch(AwaitingBatch batch, Predicate<State> isSelected) {
     int[] positions =
         IntStream.range(0, batch.size())
             .filter(position -> isSelected.test(batch.getState(position)))
@@ -166,7 +192,6 @@ final class DeferredBallots {
       return;
     }
     List<DeferredChoice> choices = new ArrayList<>();
-    boolean needsWebhook = false;
     for (int position : positions) {
       SignedProposal proposal = proposals.get(position);
       Choice choice = votes.getChoice(proposal.id());
@@ -176,7 +201,6 @@ final class DeferredBallots {
         choice = verdict.action().toChoice();
         if (choice == Choice.BLANK) {
           index.defer(batch, position, verdict);
-          needsWebhook |= verdict.action() == Action.WEBHOOK;
           continue;
         }
       }
@@ -185,9 +209,6 @@ final class DeferredBallots {
     }
     if (!choices.isEmpty()) {
       replica.castBallots().accept(choices);
-    }
-    if (needsWebhook) {
-      webhook.orElseThrow().enqueue(batch, isFresh);
     }
   }
 

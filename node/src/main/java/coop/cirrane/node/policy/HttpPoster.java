@@ -11,9 +11,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -30,7 +30,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -48,8 +47,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Posts JSON to one URL over reused HTTP/1.1 connections, on one thread. It follows no redirects.
- * The JDK's client needs over three times the CPU per request (journal/deferred-ballots.md).
+ * Posts JSON to one URL over reused HTTP/1.1 connections, on one event loop. It follows no
+ * redirects. The JDK's client needs over three times the CPU per request
+ * (journal/deferred-ballots.md).
  */
 final class HttpPoster implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
@@ -66,10 +66,10 @@ final class HttpPoster implements AutoCloseable {
   private final boolean isTls;
   private final int port;
   private final Optional<Path> caFile;
-  private final EventLoop loop =
-      new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
-          .next();
+  private final EventLoop loop;
+
+  /** Once closed, it also closes each channel that is added. */
+  private final ChannelGroup channels;
 
   /** A name lookup blocks, and must not delay the timeouts. */
   private final ExecutorService resolver =
@@ -87,7 +87,9 @@ final class HttpPoster implements AutoCloseable {
   private record Exchange(
       byte[] body, Optional<String> token, int timeoutMs, CompletableFuture<Response> response) {}
 
-  HttpPoster(URI url, Optional<Path> caFile) {
+  HttpPoster(EventLoop loop, URI url, Optional<Path> caFile) {
+    this.loop = loop;
+    channels = new DefaultChannelGroup(loop, true);
     this.url = URI.create(url.toASCIIString());
     this.caFile = caFile;
     isTls = url.getScheme().equals("https");
@@ -184,6 +186,7 @@ final class HttpPoster implements AutoCloseable {
                   }
                 })
             .connect(addresses.getFirst(), port);
+    channels.add(connecting.channel());
     closeOnFailure(exchange, connecting.channel());
     connecting.addListener(
         _ -> {
@@ -227,7 +230,9 @@ final class HttpPoster implements AutoCloseable {
   @Override
   public void close() {
     resolver.shutdownNow();
-    loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!loop.isShuttingDown()) {
+      channels.close();
+    }
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -302,7 +307,7 @@ final class HttpPoster implements AutoCloseable {
       running = null;
       idleConnections.remove(this);
       channel.close();
-      if (exchange != null && isReused && !resolver.isShutdown()) {
+      if (exchange != null && isReused && !resolver.isShutdown() && !loop.isShuttingDown()) {
         resolveAndConnect(exchange);
       } else if (exchange != null) {
         exchange.response().completeExceptionally(cause);

@@ -13,9 +13,21 @@ final class LedgerViews {
   private LedgerViews() {}
 
   /** The state after one block, for the replica thread. */
-  record BlockView(LedgerState state) implements LedgerView {
+  static final class BlockView implements LedgerView {
+    private final LedgerState state;
+    private int readCount;
+
+    BlockView(LedgerState state) {
+      this.state = state;
+    }
+
+    int getReadCount() {
+      return readCount;
+    }
+
     @Override
     public Optional<KeyValue> findValue(String type, String key) {
+      readCount++;
       Optional<KeyValue> row = state.findValue(type, key);
       return GovernedValues.isGoverned(type)
           ? GovernedValues.findCurrent(state.copyPendingChanges().getSnapshot(), type, key, row)
@@ -24,6 +36,7 @@ final class LedgerViews {
 
     @Override
     public List<String> listOffenders() {
+      readCount++;
       return state.epoch().snapshot().nodes().stream()
           .map(NodeInfo::nodeId)
           .filter(state::hasOffense)
@@ -32,6 +45,7 @@ final class LedgerViews {
 
     @Override
     public long getTimeMs() {
+      readCount++;
       return state.timestampMs();
     }
   }

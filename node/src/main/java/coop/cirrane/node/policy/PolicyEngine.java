@@ -3,14 +3,11 @@ package coop.cirrane.node.policy;
 import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -23,12 +20,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
@@ -48,12 +43,10 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   private final ManualVoteScanner scanner;
 
   /** The blank positions of batches whose block is not final. The replica thread owns it. */
-  private final Map<Digest, Blanks> speculativeBlanks = new HashMap<>();
+  private final Map<Digest, BlankPositions> speculativeBlanks = new HashMap<>();
 
   private volatile RuleSet rules;
   private volatile PolicyStatus status;
-
-  private record Blanks(AwaitingBatch batch, BitSet positions) {}
 
   /**
    * Loads the policy and opens the stored manual votes. An absent or invalid policy is not an
@@ -105,58 +98,25 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
 
   @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    BitSet blankPositions = new BitSet();
-    IntStream.range(0, batch.size())
-        .filter(position -> castChoices.get(position) == Choice.BLANK)
-        .forEach(blankPositions::set);
-    BlockHeader header = batch.openingHeader();
-    var blanks =
-        new Blanks(
-            new AwaitingBatch(
-                batch.openingHash(), header.height(), header.timestampMs(), batch.size()),
-            blankPositions);
+    var blanks = new BlankPositions(batch, castChoices);
     LedgerState finalized = replica.finalizedState().get();
-    if (header.height() <= finalized.height()) {
+    if (blanks.batch.height <= finalized.height()) {
       // After a restart this is a backlog of any size, which the replica thread must not read.
       ledger.updateTime(finalized);
-      Optional<Batch> current = finalized.findBatch(batch.openingHash());
-      blankPositions.stream()
-          .filter(position -> current.map(held -> held.isDecided(position)).orElse(true))
-          .forEach(blanks.batch().decidedPositions::set);
-      deferBlanks(blanks);
+      Batch current = finalized.findBatch(batch.openingHash()).orElse(null);
+      blanks.positions.stream()
+          .filter(position -> current == null || current.isDecided(position))
+          .forEach(blanks.batch.decidedPositions::set);
+      if (!blanks.positions.isEmpty()) {
+        thread.execute(() -> deferred.addBatch(blanks));
+      }
       return castChoices;
     }
-    ChoiceVector choices = evaluateRules(batch, castChoices, state);
-    IntStream.range(0, batch.size())
-        .filter(position -> choices.get(position) != Choice.BLANK)
-        .forEach(blankPositions::clear);
-    if (!blankPositions.isEmpty()) {
+    ChoiceVector choices = blanks.applyRules(rules, batch, state, votes);
+    if (!blanks.positions.isEmpty()) {
       speculativeBlanks.put(batch.openingHash(), blanks);
     }
-    return choices;
-  }
-
-  private ChoiceVector evaluateRules(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    RuleSet currentRules = rules;
-    var view = new LedgerViews.BlockView(state);
-    List<SignedProposal> proposals = batch.proposals();
-    return ChoiceVector.create(
-        batch.size(),
-        position -> {
-          SignedProposal proposal = proposals.get(position);
-          Choice choice = castChoices.get(position);
-          // A power loss can make a block that the operator has voted on speculative again.
-          choice = choice != Choice.BLANK ? choice : votes.getChoice(proposal.id());
-          return choice != Choice.BLANK
-              ? choice
-              : currentRules.evaluate(proposal.proposal(), proposal.id(), view).action().toChoice();
-        });
-  }
-
-  private void deferBlanks(Blanks blanks) {
-    if (!blanks.positions().isEmpty()) {
-      thread.execute(() -> deferred.addBatch(blanks.batch(), blanks.positions()));
-    }
+    return castChoices.fillBlanks(choices);
   }
 
   @Override
@@ -174,10 +134,16 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     if (entries.stream().anyMatch(entry -> entry.content() instanceof Entry.Offense)) {
       ledger.updateOffenders(state);
     }
-    Optional.ofNullable(speculativeBlanks.get(state.blockHash())).ifPresent(this::deferBlanks);
-    speculativeBlanks.values().removeIf(blanks -> blanks.batch().height <= state.height());
-    if (!entries.isEmpty()) {
-      thread.execute(() -> deferred.onEntries(entries));
+    BlankPositions opened = speculativeBlanks.get(state.blockHash());
+    speculativeBlanks.values().removeIf(blanks -> blanks.batch.height <= state.height());
+    if (opened != null || !entries.isEmpty()) {
+      thread.execute(
+          () -> {
+            if (opened != null) {
+              deferred.addBatch(opened);
+            }
+            deferred.onEntries(entries);
+          });
     }
   }
 

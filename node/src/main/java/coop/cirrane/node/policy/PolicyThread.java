@@ -1,9 +1,14 @@
 package coop.cirrane.node.policy;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -23,15 +28,19 @@ interface PolicyThread extends Executor {
   /** Waits for the running task, and drops the others. */
   void close();
 
-  /** Starts a thread that reports an exception of a task to {@code onFailure}. */
+  /** Returns the event loop for the webhook's connections. */
+  EventLoop getEventLoop();
+
+  /**
+   * Starts a thread that reports an exception of a task to {@code onFailure}. It is the event loop
+   * too, so that a request and its response pass through no other thread.
+   */
   static PolicyThread start(InstantSource clock, Consumer<Throwable> onFailure) {
-    var executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name("policy").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    EventLoop loop = createEventLoop();
     return new PolicyThread() {
+      private volatile boolean isClosed;
+
+      // Scheduled tasks take turns with the connections, also if each one schedules the next.
       @Override
       public void execute(Runnable task) {
         schedule(task, 0);
@@ -39,17 +48,26 @@ interface PolicyThread extends Executor {
 
       @Override
       public void schedule(Runnable task, long delayMs) {
-        var _ = executor.schedule(() -> runTask(task), delayMs, TimeUnit.MILLISECONDS);
+        try {
+          var _ = loop.schedule(() -> runTask(task), delayMs, TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException e) {
+          checkState(isClosed, "the policy thread refuses a task: %s", e);
+        }
       }
 
       private void runTask(Runnable task) {
         try {
-          if (!executor.isShutdown()) {
+          if (!isClosed) {
             task.run();
           }
         } catch (RuntimeException | Error e) {
           onFailure.accept(e);
         }
+      }
+
+      @Override
+      public EventLoop getEventLoop() {
+        return loop;
       }
 
       @Override
@@ -64,8 +82,15 @@ interface PolicyThread extends Executor {
 
       @Override
       public void close() {
-        executor.close();
+        isClosed = true;
+        loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
       }
     };
+  }
+
+  static EventLoop createEventLoop() {
+    return new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("policy", true), NioIoHandler.newFactory())
+        .next();
   }
 }

@@ -1,16 +1,16 @@
 package coop.cirrane.node.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the requests to one webhook and decodes its responses. The policy thread calls it. */
 final class WebhookClient {
@@ -28,21 +27,19 @@ final class WebhookClient {
   private static final String LATER = "later";
   private static final long MAX_RETRY_AFTER_MS = 60_000;
 
+  /** About the length of one vote in a response. */
+  private static final int VOTE_BYTES = 72;
+
   /** The field names are IDs that never recur, so a table of known names would only grow. */
-  private static final ObjectMapper RESPONSE_MAPPER =
-      JsonMapper.builder(
-              Json.MAPPER
-                  .getFactory()
-                  .rebuild()
-                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-                  .build())
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+  private static final JsonFactory RESPONSE_FACTORY =
+      Json.MAPPER
+          .getFactory()
+          .rebuild()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 
   private final WebhookEndpoint endpoint;
-
-  /** Created on first use, as it costs two threads. */
-  private @Nullable HttpPoster poster;
+  private final HttpPoster poster;
 
   /** The answers of one response by item ID, and the items that a later response will answer. */
   record Votes(Map<Digest, Action> actions, Set<Digest> laterIds) {}
@@ -59,7 +56,8 @@ final class WebhookClient {
     }
   }
 
-  WebhookClient(WebhookEndpoint endpoint) {
+  WebhookClient(EventLoop loop, WebhookEndpoint endpoint) {
+    poster = new HttpPoster(loop, endpoint.url(), endpoint.caFile());
     this.endpoint = endpoint;
   }
 
@@ -69,9 +67,6 @@ final class WebhookClient {
       token = readToken();
     } catch (IOException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
-    }
-    if (poster == null) {
-      poster = new HttpPoster(endpoint.url(), endpoint.caFile());
     }
     return poster
         .post(body, token, endpoint.timeoutMs())
@@ -107,26 +102,40 @@ final class WebhookClient {
   /** A response with any invalid part is refused as a whole. */
   static Votes parseVotes(int status, byte[] body) throws IOException {
     checkArgument(status == 200, "expected HTTP status 200, got %s", status);
-    JsonNode json = RESPONSE_MAPPER.readTree(body).path("votes");
-    checkArgument(json.isObject(), "the response must have an object named votes");
-    var votes = new Votes(new HashMap<>(), new HashSet<>());
-    json.forEachEntry(
-        (id, vote) -> {
-          if (vote.asText().equals(LATER)) {
-            votes.laterIds().add(Digest.fromHex(id));
+    Votes votes = null;
+    try (JsonParser parser = RESPONSE_FACTORY.createParser(body)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          if (parser.nextToken() == JsonToken.START_OBJECT && name.equals("votes")) {
+            votes = readVotes(parser, body.length / VOTE_BYTES);
           } else {
-            votes
-                .actions()
-                .put(Digest.fromHex(id), Action.parse("a vote", vote.asText(), Action.MANUAL));
+            parser.skipChildren();
           }
-        });
+        }
+      }
+      checkArgument(
+          votes != null && parser.nextToken() == null,
+          "the response must be one object with an object named votes");
+    }
+    return requireNonNull(votes);
+  }
+
+  private static Votes readVotes(JsonParser parser, int expectedCount) throws IOException {
+    var votes = new Votes(HashMap.newHashMap(expectedCount), HashSet.newHashSet(expectedCount / 2));
+    for (String id = parser.nextFieldName(); id != null; id = parser.nextFieldName()) {
+      parser.nextToken();
+      String vote = parser.getText();
+      if (vote.equals(LATER)) {
+        votes.laterIds().add(Digest.fromHex(id));
+      } else {
+        votes.actions().put(Digest.fromHex(id), Action.parse("a vote", vote, Action.MANUAL));
+      }
+    }
     return votes;
   }
 
   /** Aborts the running requests. */
   void close() {
-    if (poster != null) {
-      poster.close();
-    }
+    poster.close();
   }
 }

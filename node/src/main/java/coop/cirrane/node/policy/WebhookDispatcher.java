@@ -31,8 +31,14 @@ final class WebhookDispatcher {
   /** The least time between two paced requests. This is the retry budget. */
   private static final long TURN_INTERVAL_MS = 50;
 
-  /** The least time between two requests for repeats that each fit in one. */
-  private static final long REPEAT_INTERVAL_MS = 500;
+  /** The least time between two paced requests, while no open proposal waits for one. */
+  private static final long REPEAT_INTERVAL_MS = 250;
+
+  /** A node that commits an older block is catching up. */
+  private static final long MAX_NEW_AGE_MS = 3_000;
+
+  /** Lets the blocks that follow in a catch-up show which proposals are still open. */
+  private static final long CATCH_UP_DELAY_MS = 300;
 
   private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
@@ -82,19 +88,35 @@ final class WebhookDispatcher {
     this.replica = replica;
     this.index = index;
     endpoint = rules.findWebhook().orElseThrow();
-    client = new WebhookClient(endpoint);
+    client = new WebhookClient(thread.getEventLoop(), endpoint);
     writer = new WebhookRequestWriter(origin, ledger, rules);
     window = new WebhookWindow(endpoint.maxRequestsInFlight());
     pending = new PendingAnswers(thread, index);
   }
 
-  void enqueue(AwaitingBatch batch, boolean isNew) {
-    if (isNew && !window.isDown()) {
-      queue.addNew(batch);
+  /** Takes a batch that this node has just committed. */
+  void addCommitted(AwaitingBatch batch) {
+    if (thread.getWallTimeMs() - batch.openedMs > MAX_NEW_AGE_MS) {
+      addBacklog(batch, CATCH_UP_DELAY_MS);
+    } else if (window.isDown()) {
+      addBacklog(batch, 0);
     } else {
-      queue.addRepeat(batch, thread.getElapsedMs());
-      nextBacklogMs = Long.MIN_VALUE;
+      queue.addNew(batch);
+      dispatch();
     }
+  }
+
+  void addBacklog(AwaitingBatch batch, long delayMs) {
+    queue.addRepeat(batch, thread.getElapsedMs() + delayMs);
+    if (delayMs == 0) {
+      resumeBacklog();
+    } else {
+      thread.schedule(this::resumeBacklog, delayMs);
+    }
+  }
+
+  private void resumeBacklog() {
+    nextBacklogMs = Long.MIN_VALUE;
     dispatch();
   }
 
@@ -146,6 +168,8 @@ final class WebhookDispatcher {
           hasBacklog && canSend(Kind.FIRST_ATTEMPT, nowMs),
           hasRetry && canSend(Kind.RETRY, nowMs),
           nowMs);
+    }
+    if (hasRetry || queue.hasBacklog(nowMs)) {
       scheduleWakeUp();
     }
     castChoices();
@@ -174,7 +198,7 @@ final class WebhookDispatcher {
     } else {
       isRetryTurn = true;
       queue.drainBacklog(this::addPositions, nowMs);
-      nextBacklogMs = queue.hasBacklog(nowMs) ? nowMs : nowMs + REPEAT_INTERVAL_MS;
+      nextBacklogMs = queue.isRepeatDue(nowMs) ? nowMs : nowMs + REPEAT_INTERVAL_MS;
       sendRequest(Kind.FIRST_ATTEMPT, null);
     }
   }

@@ -61,7 +61,7 @@ final class WebhookQueue {
     return isRepeatDue(nowMs) || !decidedBatches.isEmpty();
   }
 
-  private boolean isRepeatDue(long nowMs) {
+  boolean isRepeatDue(long nowMs) {
     return !repeats.isEmpty() && repeats.element().dueMs <= nowMs;
   }
 

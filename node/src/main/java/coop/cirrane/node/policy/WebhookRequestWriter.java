@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one request at a time into a reused buffer, within the limits of a request. */
@@ -37,6 +38,9 @@ final class WebhookRequestWriter {
   private static final Verdict TOO_LARGE =
       Verdict.createManual(
           "the webhook's request would exceed " + MAX_SINGLE_BODY_BYTES + " bytes");
+
+  private static final RuleSet.ChangeVerdict UNCONDITIONAL =
+      new RuleSet.ChangeVerdict(new Verdict(Action.WEBHOOK, "webhook", false), Optional.empty());
 
   private final WebhookRequest.Origin origin;
   private final LedgerView ledger;
@@ -97,8 +101,8 @@ final class WebhookRequestWriter {
 
   /**
    * Adds the changes that the rules pass to the webhook, or returns false if the request is full. A
-   * question that gets no item has its verdict. The rules are evaluated again, so that they and the
-   * webhook see the same state of each key.
+   * question that gets no item has its verdict. Rules that read the ledger are evaluated again, so
+   * that they and the webhook see the same state of each key.
    */
   boolean addQuestion(WebhookQuestion question, SignedProposal proposal) {
     if (itemCount > 0 && itemCount + proposal.proposal().changeCount() > MAX_ITEM_COUNT) {
@@ -107,7 +111,10 @@ final class WebhookRequestWriter {
     List<PolicyInput> inputs = PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger);
     List<Change> changes = new ArrayList<>(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
-      RuleSet.ChangeVerdict change = rules.evaluateChange(inputs.get(index));
+      RuleSet.ChangeVerdict change =
+          question.batch.unconditionalPositions.get(question.position)
+              ? UNCONDITIONAL
+              : rules.evaluateChange(inputs.get(index));
       if (change.verdict().action() == Action.WEBHOOK) {
         Digest itemId =
             inputs.size() == 1

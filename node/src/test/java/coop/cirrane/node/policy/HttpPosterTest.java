@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -48,6 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpPosterTest {
   private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 
+  private final EventLoop loop = PolicyThread.createEventLoop();
   private ServerSocket server;
   private HttpPoster poster;
 
@@ -56,12 +58,15 @@ class HttpPosterTest {
     server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     poster =
         new HttpPoster(
-            URI.create("http://localhost:" + server.getLocalPort() + "?a=%20"), Optional.empty());
+            loop,
+            URI.create("http://localhost:" + server.getLocalPort() + "?a=%20"),
+            Optional.empty());
   }
 
   @AfterEach
   void stopServer() throws IOException {
     poster.close();
+    loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     server.close();
   }
 
@@ -179,6 +184,7 @@ class HttpPosterTest {
     poster.close();
     poster =
         new HttpPoster(
+            loop,
             URI.create("https://localhost:" + server.getLocalPort() + "?a=%20"),
             Optional.of(caFile).filter(_ -> isTrusted));
     var result = post();

@@ -15,6 +15,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import java.io.IOException;
@@ -172,6 +173,16 @@ class PolicyEngineTest {
   }
 
   @Test
+  void verdictOnANewBlockYieldsToAReloadBeforeTheBlockIsFinal() throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(1);
+    ExecutedBlock block = fixture.receiveBlock(proposals);
+    fixture.reload(APPROVE_ALL);
+    fixture.engine.onCommitted(fixture.chain.commit(block), Optional.empty());
+    fixture.runTasks();
+    assertEquals(Choice.YES, fixture.getBallot(proposals.getFirst()));
+  }
+
+  @Test
   void failedWriteCastsNoBallot() throws IOException {
     SignedProposal proposal = fixture.commitProposal();
     Path obstacle = Files.createFile(directory.resolve(ManualVoteStore.DIRECTORY_NAME));
@@ -269,16 +280,16 @@ class PolicyEngineTest {
     fixture.advanceTime(60_000);
     assertEquals(0, fixture.blockReadCount);
     fixture.passWithoutThisNode(fixture.commitProposal());
-    assertEquals(1, fixture.blockReadCount);
+    assertEquals(0, fixture.blockReadCount);
     assertEquals(20, fixture.listAwaiting(BallotCursor.START, 1_500, 20).ballots().size());
-    assertEquals(3, fixture.blockReadCount);
+    assertEquals(2, fixture.blockReadCount);
     assertEquals(Result.ACCEPTED, fixture.castVote(backlog.get(1_234), Choice.NO));
-    assertEquals(4, fixture.blockReadCount);
+    assertEquals(3, fixture.blockReadCount);
 
     // After a restart, the replica thread reads none of it, and a new proposal goes first.
     Files.writeString(fixture.policyFile, APPROVE_ALL);
     fixture.restart();
-    assertEquals(4, fixture.blockReadCount);
+    assertEquals(3, fixture.blockReadCount);
     fixture.receiveBlock(fixture.createProposals(1));
     assertEquals(1, fixture.ballots.size());
     fixture.runTasks();

@@ -20,6 +20,7 @@ import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.RuleSet;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,9 @@ final class PolicyFixture implements AutoCloseable {
   PolicyEngine engine;
   int blockReadCount;
 
+  /** How far the node's clock is ahead of the block time, as it is during a catch-up. */
+  long clockOffsetMs;
+
   private record Timer(long dueMs, long sequence, Runnable task) {}
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -79,6 +83,11 @@ final class PolicyFixture implements AutoCloseable {
     timers.clear();
     ballots.clear();
     startEngine();
+    askAgain();
+  }
+
+  /** Asks about all batches as if the replica had no choice on them. */
+  void askAgain() {
     chain.getState().getBatches().forEach(batch -> decide(batch, chain.getState()));
   }
 
@@ -257,7 +266,13 @@ final class PolicyFixture implements AutoCloseable {
   }
 
   private final class TestThread implements PolicyThread {
+    private final EventLoop loop = PolicyThread.createEventLoop();
     private volatile boolean isClosed;
+
+    @Override
+    public EventLoop getEventLoop() {
+      return loop;
+    }
 
     @Override
     public void execute(Runnable task) {
@@ -278,12 +293,13 @@ final class PolicyFixture implements AutoCloseable {
 
     @Override
     public long getWallTimeMs() {
-      return chain.getTimeMs();
+      return chain.getTimeMs() + clockOffsetMs;
     }
 
     @Override
     public void close() {
       isClosed = true;
+      loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
   }
 }

@@ -484,4 +484,23 @@ class WebhookTest {
     respond(poll, 200, Map.of());
     assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
   }
+
+  @Test
+  void afterACatchUpOpenProposalsAreSentBeforeDecidedOnes() throws Exception {
+    fixture.clockOffsetMs = 30_000;
+    SignedProposal decided = fixture.commitProposal();
+    SignedProposal open = fixture.commitProposal();
+    fixture.passWithoutThisNode(decided);
+    assertEquals(0, fixture.engine.countWebhookRequests());
+    fixture.advanceTime(300);
+    assertEquals(List.of(open.id().toHex(), decided.id().toHex()), takeRequest().listIds());
+  }
+
+  @Test
+  void answerOnItsWayAtAnEpochChangeIsNotRequestedAgain() throws Exception {
+    fixture.commitProposal();
+    answerAll(takeRequest(), "yes");
+    fixture.askAgain();
+    assertEquals(0, serveRequests(5_000));
+  }
 }

@@ -1,8 +1,7 @@
 package coop.cirrane.node.policy.rules;
 
 import coop.cirrane.core.ballot.Choice;
-import java.util.Arrays;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** What a rule, a webhook or an operator does with a proposal. */
@@ -13,6 +12,8 @@ public enum Action {
   MANUAL(Choice.BLANK),
   WEBHOOK(Choice.BLANK);
 
+  private static final Action[] ACTIONS = values();
+
   private final Choice choice;
 
   Action(Choice choice) {
@@ -21,14 +22,14 @@ public enum Action {
 
   /** Parses a name up to and including {@code lastAllowed}, in the order of the constants. */
   public static Action parse(String parameterName, String text, Action lastAllowed) {
-    List<Action> allowed = Arrays.asList(values()).subList(0, lastAllowed.ordinal() + 1);
-    return allowed.stream()
-        .filter(action -> action.toString().equalsIgnoreCase(text))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    parameterName + " must be one of " + allowed + ", got \"" + text + "\""));
+    for (Action action : ACTIONS) {
+      if (action.compareTo(lastAllowed) <= 0 && action.name().equalsIgnoreCase(text)) {
+        return action;
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s must be one of %s, got \"%s\""
+            .formatted(parameterName, EnumSet.range(YES, lastAllowed), text));
   }
 
   /** Returns the ballot, which is blank for an action that defers it. */
