@@ -1,15 +1,20 @@
 package coop.cirrane.testbed.votes;
 
 import coop.cirrane.core.ballot.Choice;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Answers the requests of one node by the delayed pattern. All its work runs on one executor. */
+/**
+ * Answers the requests of one node by the delayed pattern. Thread-safe, so that each request stays
+ * on the thread of its connection.
+ */
 final class NodeWebhook {
   /** Late answers that become due within this interval share a response. */
   private static final long POLL_TICK_MS = 40;
@@ -22,15 +27,25 @@ final class NodeWebhook {
   /** Keeps a response below the 1 MiB that a node accepts. */
   private static final int MAX_VOTES_PER_POLL = 10_000;
 
+  private static final int MAX_VOTE_LENGTH = 75;
+
+  private record Poll(
+      long number, long endMs, ScheduledExecutorService executor, Consumer<String> respond) {}
+
   private record Answer(WebhookRequest.Item item, Choice choice, long dueMs) {}
 
   private final DelayedPattern.Node node;
   private final int nodeIndex;
   private final Map<String, Integer> thresholdsByType;
   private final AnswerRecorder recorder;
-  private final ScheduledExecutorService executor;
-  private final PriorityQueue<Answer> lateAnswers =
-      new PriorityQueue<>(Comparator.comparingLong(Answer::dueMs));
+
+  /**
+   * By the poll tick in which they become due. A heap of single answers costs a cache miss per
+   * level.
+   */
+  private final NavigableMap<Long, List<Answer>> lateAnswers = new TreeMap<>();
+
+  private int lateAnswerCount;
 
   /** Counts polls, so that one which the node has abandoned takes no answers. */
   private long pollCount;
@@ -39,20 +54,19 @@ final class NodeWebhook {
       DelayedPattern.Node node,
       int nodeIndex,
       Map<String, Integer> thresholdsByType,
-      AnswerRecorder recorder,
-      ScheduledExecutorService executor) {
+      AnswerRecorder recorder) {
     this.node = node;
     this.nodeIndex = nodeIndex;
     this.thresholdsByType = thresholdsByType;
     this.recorder = recorder;
-    this.executor = executor;
   }
 
-  /** Passes the response body to {@code respond} when it is due. Thread-safe. */
-  void answerRequest(WebhookRequest request, Consumer<CharSequence> respond) {
+  /** Passes the response body to {@code respond} on {@code executor} when it is due. */
+  synchronized void answerRequest(
+      WebhookRequest request, ScheduledExecutorService executor, Consumer<String> respond) {
     if (request.items().isEmpty()) {
-      long endMs = System.currentTimeMillis() + request.waitMs();
-      executor.execute(() -> schedulePoll(++pollCount, endMs, respond));
+      schedulePoll(
+          new Poll(++pollCount, System.currentTimeMillis() + request.waitMs(), executor, respond));
     } else {
       executor.schedule(
           () -> respond.accept(answerItems(request.items())),
@@ -61,9 +75,9 @@ final class NodeWebhook {
     }
   }
 
-  private CharSequence answerItems(List<WebhookRequest.Item> items) {
+  private synchronized String answerItems(List<WebhookRequest.Item> items) {
     long nowMs = System.currentTimeMillis();
-    StringBuilder body = startBody();
+    StringBuilder body = startBody(items.size());
     for (WebhookRequest.Item item : items) {
       Integer thresholdPercent = thresholdsByType.get(item.type());
       Choice choice =
@@ -76,41 +90,56 @@ final class NodeWebhook {
       int delayMs = node.getAnswerDelayMs(item.proposalIdPrefix(), thresholdPercent);
       if (delayMs == 0) {
         appendAnswer(body, item, choice, nowMs);
-      } else if (lateAnswers.size() < MAX_LATE_ANSWER_COUNT) {
-        lateAnswers.add(new Answer(item, choice, nowMs + delayMs));
+      } else if (lateAnswerCount < MAX_LATE_ANSWER_COUNT) {
+        long dueMs = nowMs + delayMs;
+        lateAnswers
+            .computeIfAbsent(dueMs / POLL_TICK_MS, _ -> new ArrayList<>())
+            .add(new Answer(item, choice, dueMs));
+        lateAnswerCount++;
         appendVote(body, item, "later");
       }
     }
-    return body.append("}}");
+    return body.append("}}").toString();
   }
 
-  private void schedulePoll(long pollNumber, long endMs, Consumer<CharSequence> respond) {
-    executor.schedule(
-        () -> answerPoll(pollNumber, endMs, respond), POLL_TICK_MS, TimeUnit.MILLISECONDS);
+  private void schedulePoll(Poll poll) {
+    poll.executor.schedule(
+        () -> answerPoll(poll).ifPresentOrElse(poll.respond, () -> schedulePoll(poll)),
+        POLL_TICK_MS,
+        TimeUnit.MILLISECONDS);
   }
 
-  private void answerPoll(long pollNumber, long endMs, Consumer<CharSequence> respond) {
+  /** Returns empty while the poll is held. */
+  private synchronized Optional<String> answerPoll(Poll poll) {
     long nowMs = System.currentTimeMillis();
-    boolean isCurrent = pollNumber == pollCount;
-    StringBuilder body = startBody();
-    int answerCount = 0;
-    while (isCurrent
-        && answerCount < MAX_VOTES_PER_POLL
-        && !lateAnswers.isEmpty()
-        && lateAnswers.element().dueMs() <= nowMs) {
-      Answer answer = lateAnswers.remove();
-      appendAnswer(body, answer.item(), answer.choice(), nowMs);
-      answerCount++;
+    boolean isCurrent = poll.number == pollCount;
+    List<Answer> answers = isCurrent ? takeDueAnswers(nowMs) : List.of();
+    if (isCurrent && answers.isEmpty() && nowMs < poll.endMs) {
+      return Optional.empty();
     }
-    if (isCurrent && answerCount == 0 && nowMs < endMs) {
-      schedulePoll(pollNumber, endMs, respond);
-    } else {
-      respond.accept(body.append("}}"));
-    }
+    StringBuilder body = startBody(answers.size());
+    answers.forEach(answer -> appendAnswer(body, answer.item, answer.choice, nowMs));
+    return Optional.of(body.append("}}").toString());
   }
 
-  private static StringBuilder startBody() {
-    return new StringBuilder("{\"votes\":{");
+  private List<Answer> takeDueAnswers(long nowMs) {
+    List<Answer> due = new ArrayList<>();
+    lateAnswers
+        .headMap(nowMs / POLL_TICK_MS, true)
+        .values()
+        .removeIf(
+            answers -> {
+              answers.removeIf(
+                  answer ->
+                      answer.dueMs <= nowMs && due.size() < MAX_VOTES_PER_POLL && due.add(answer));
+              return answers.isEmpty();
+            });
+    lateAnswerCount -= due.size();
+    return due;
+  }
+
+  private static StringBuilder startBody(int voteCount) {
+    return new StringBuilder(MAX_VOTE_LENGTH * (voteCount + 1)).append("{\"votes\":{");
   }
 
   private void appendAnswer(

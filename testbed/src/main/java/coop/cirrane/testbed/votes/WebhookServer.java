@@ -7,7 +7,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,6 +29,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +41,22 @@ import org.jspecify.annotations.Nullable;
 public final class WebhookServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 32 << 20;
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          Math.min(Runtime.getRuntime().availableProcessors(), 8), NioIoHandler.newFactory());
+  /** A thread that serves more nodes finds more work per wake-up. These keep it a quarter busy. */
+  private static final int NODES_PER_THREAD = 25;
+
+  private final EventLoopGroup group;
   private final Map<String, NodeWebhook> webhooks = new HashMap<>();
   private final AnswerRecorder recorder;
 
   /** Listens on {@code url}: with TLS on all interfaces if it is https, and else on its address. */
   public WebhookServer(Genesis genesis, List<String> nodeIds, URI url, WebhookCertificate tls)
       throws IOException {
+    int threadCount =
+        Math.clamp(
+            Math.ceilDiv(nodeIds.size(), NODES_PER_THREAD),
+            1,
+            Runtime.getRuntime().availableProcessors());
+    group = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
     recorder = new AnswerRecorder(genesis, nodeIds);
     var pattern = new DelayedPattern(WeightTable.fromSnapshot(genesis.snapshot()));
     Map<String, Integer> thresholdsByType =
@@ -58,7 +66,7 @@ public final class WebhookServer implements AutoCloseable {
       int nodeIndex = index;
       pattern
           .findNode(nodeIds.get(index))
-          .map(node -> new NodeWebhook(node, nodeIndex, thresholdsByType, recorder, group.next()))
+          .map(node -> new NodeWebhook(node, nodeIndex, thresholdsByType, recorder))
           .ifPresent(webhook -> webhooks.put(nodeIds.get(nodeIndex), webhook));
     }
     try {
@@ -122,18 +130,20 @@ public final class WebhookServer implements AutoCloseable {
         WebhookRequest request = WebhookRequest.parse(new ByteBufInputStream(message.content()));
         NodeWebhook webhook = webhooks.get(request.nodeId());
         checkArgument(webhook != null, "node_id is not one of this server's nodes");
-        webhook.answerRequest(request, body -> respond(context, HttpResponseStatus.OK, body));
+        webhook.answerRequest(
+            request, context.executor(), body -> respond(context, HttpResponseStatus.OK, body));
       } catch (IOException | IllegalArgumentException e) {
         respond(context, HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
       }
     }
 
-    private void respond(
-        ChannelHandlerContext context, HttpResponseStatus status, CharSequence body) {
+    private void respond(ChannelHandlerContext context, HttpResponseStatus status, String body) {
       var response =
           new DefaultFullHttpResponse(
-              HttpVersion.HTTP_1_1, status, ByteBufUtil.writeAscii(context.alloc(), body));
-      HttpUtil.setContentLength(response, body.length());
+              HttpVersion.HTTP_1_1,
+              status,
+              Unpooled.wrappedBuffer(body.getBytes(StandardCharsets.UTF_8)));
+      HttpUtil.setContentLength(response, response.content().readableBytes());
       context.writeAndFlush(response);
     }
 
