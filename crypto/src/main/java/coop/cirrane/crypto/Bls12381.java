@@ -175,20 +175,35 @@ final class Bls12381 {
   /** Writes the affine sum to {@code output}. Fails on an invalid key or an identity sum. */
   private static boolean sumKeys(Arena arena, List<BlsPublicKey> keys, MemorySegment output)
       throws Throwable {
-    MemorySegment points = allocate(arena, (long) keys.size() * P2_AFFINE_SIZE);
+    List<byte[]> addends = BlsKeyTable.listAddends(keys);
+    if (addends == null) {
+      return false;
+    }
+    sumPoints(arena, addends, output);
+    return !(boolean) Blst.P2_AFFINE_IS_INF.invokeExact(output);
+  }
+
+  /** Returns the sum of affine G2 points. The identity is all zeros, as an addend too. */
+  static byte[] sumPoints(List<byte[]> addends) {
+    return callNative(
+        arena -> {
+          MemorySegment output = allocate(arena, P2_AFFINE_SIZE);
+          sumPoints(arena, addends, output);
+          return output.toArray(JAVA_BYTE);
+        });
+  }
+
+  private static void sumPoints(Arena arena, List<byte[]> addends, MemorySegment output)
+      throws Throwable {
+    MemorySegment points = allocate(arena, (long) addends.size() * P2_AFFINE_SIZE);
     long offset = 0;
-    for (BlsPublicKey key : keys) {
-      byte[] point = key.getPoint();
-      if (point == null) {
-        return false;
-      }
+    for (byte[] point : addends) {
       MemorySegment.copy(point, 0, points, JAVA_BYTE, offset, P2_AFFINE_SIZE);
       offset += P2_AFFINE_SIZE;
     }
     MemorySegment sum = allocate(arena, P2_SIZE);
-    Blst.P2S_ADD.invokeExact(sum, wrapContiguous(arena, points), (long) keys.size());
+    Blst.P2S_ADD.invokeExact(sum, wrapContiguous(arena, points), (long) addends.size());
     Blst.P2_TO_AFFINE.invokeExact(output, sum);
-    return !(boolean) Blst.P2_AFFINE_IS_INF.invokeExact(output);
   }
 
   private static boolean parseSignature(

@@ -97,11 +97,7 @@ public record Epoch(Genesis genesis, Snapshot snapshot) {
    */
   public Optional<BlsCheck> createCheck(NodeSet signers, byte[] message, BlsSignature signature) {
     return signers.nodeCount() == snapshot.nodeCount() && signers.size() > 0
-        ? Optional.of(
-            new BlsCheck(
-                signers.stream().mapToObj(index -> snapshot.getNode(index).blsKey()).toList(),
-                message,
-                signature))
+        ? Optional.of(new BlsCheck(snapshot.selectBlsKeys(signers), message, signature))
         : Optional.empty();
   }
 

@@ -3,14 +3,18 @@ package coop.cirrane.core.epoch;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.crypto.BlsKeyTable;
+import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,6 +42,7 @@ public final class Snapshot implements Encodable {
   private final Map<String, MemberInfo> membersById = new HashMap<>();
   private final Map<String, Integer> nodeIndexesById = new HashMap<>();
   private final int[] weights;
+  private final BlsKeyTable blsKeys;
   private final long totalWeight;
   private final Digest hash;
 
@@ -80,6 +85,7 @@ public final class Snapshot implements Encodable {
     this.members = ImmutableList.sortedCopyOf(Comparator.comparing(MemberInfo::memberId), members);
     this.nodes = ImmutableList.sortedCopyOf(Comparator.comparing(NodeInfo::nodeId), nodes);
     weights = this.nodes.stream().mapToInt(NodeInfo::weight).toArray();
+    blsKeys = new BlsKeyTable(Lists.transform(this.nodes, NodeInfo::blsKey));
     totalWeight = Arrays.stream(weights).asLongStream().sum();
     buildIndexes();
     hash = Domain.SNAPSHOT.hash(this);
@@ -184,6 +190,10 @@ public final class Snapshot implements Encodable {
 
   public NodeInfo getNode(int nodeIndex) {
     return nodes.get(nodeIndex);
+  }
+
+  List<BlsPublicKey> selectBlsKeys(NodeSet signers) {
+    return blsKeys.selectKeys(BitSet.valueOf(signers.toBitmap()));
   }
 
   public int getWeight(int nodeIndex) {
