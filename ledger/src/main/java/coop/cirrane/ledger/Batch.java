@@ -23,8 +23,13 @@ public interface Batch {
   /** Returns the number of positions. */
   int size();
 
-  /** Returns the proposals by position, the decided ones included. May read the store. */
-  List<SignedProposal> proposals();
+  /** Returns the batch's proposals, for any thread and beyond the lifetime of this view. */
+  PackedBatch packed();
+
+  /** See {@link PackedBatch#proposals}. */
+  default List<SignedProposal> proposals() {
+    return packed().proposals();
+  }
 
   /** Returns the choices that the chain has recorded for a node; blank where it has none. */
   ChoiceVector getRecordedChoices(int nodeIndex);
@@ -72,11 +77,7 @@ public interface Batch {
   long getRequiredWeight(int position, Epoch epoch);
 
   /** Returns whether a block that records {@code leaf} would add a ballot of the node. */
-  default boolean lacksBallots(int nodeIndex, BallotLeaf leaf) {
-    return leaf.fitsBatchSize(size())
-        && (!hasSheet(nodeIndex)
-            || leaf.choices().countNewBallots(getRecordedChoices(nodeIndex)) > 0);
-  }
+  boolean lacksBallots(int nodeIndex, BallotLeaf leaf);
 
   /** Returns whether {@code choices} has a ballot on a proposal without an outcome. */
   default boolean hasOpenBallot(ChoiceVector choices) {

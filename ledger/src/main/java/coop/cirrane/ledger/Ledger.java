@@ -25,6 +25,14 @@ public interface Ledger {
   /** Returns the current epoch or an earlier one. Thread-safe. */
   Optional<Epoch> findEpoch(long epochNumber);
 
+  /**
+   * Returns the batch that a final block opened, while it is in the finalized state. Thread-safe.
+   */
+  Optional<PackedBatch> findPackedBatch(long openingHeight);
+
+  /** Like {@link #findPackedBatch(long)}. */
+  Optional<PackedBatch> findPackedBatch(Digest openingHash);
+
   /** Returns the head that closed an earlier epoch. Thread-safe. */
   Optional<Head> findClosingHead(long epochNumber);
 

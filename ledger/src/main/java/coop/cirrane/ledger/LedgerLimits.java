@@ -70,6 +70,6 @@ public final class LedgerLimits {
         + proposal.firstType().length()
         + proposal.keyByteCount()
         + proposal.valueByteCount()
-        + Digest.LENGTH * signed.signature().path().size();
+        + Digest.LENGTH * signed.getSignaturePathLength();
   }
 }

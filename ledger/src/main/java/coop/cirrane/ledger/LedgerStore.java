@@ -73,8 +73,7 @@ public interface LedgerStore extends StateReader {
    */
   void installCheckpoint(CheckpointBase base, List<StateChange> changes);
 
-  /** Returns for how many keys a state machine may cache the version, to save reads. */
-  default int getVersionCacheKeyCount() {
-    return 1 << 17;
+  default MemoryLimits getMemoryLimits() {
+    return MemoryLimits.DEFAULT;
   }
 }

@@ -21,6 +21,7 @@ import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.tally.TallyCache;
 import coop.cirrane.ledger.tally.TallyRows;
 import java.util.Arrays;
 import java.util.Collections;
@@ -234,7 +235,10 @@ class BallotLimitsTest {
     assertEquals(
         "yn", block.state().findBatch(batch).orElseThrow().getRecordedChoices(0).toString());
     assertEquals("{1}", block.addedBallots().getFirst().positions().toString());
-    Tally secondRow = new Tally(block.epoch().snapshot(), 2);
+    Tally secondRow =
+        new TallyCache(chain.store(), 0)
+            .createTally(block.epoch().snapshot(), 1, 2, 0)
+            .createChild();
     TallyRows.applyRow(
         secondRow,
         StateTable.openActive(chain.store()).getState(StateKeys.forBallotRecords(1, 1)),

@@ -24,7 +24,6 @@ import coop.cirrane.ledger.checkpoint.CheckpointSource;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import coop.cirrane.ledger.execution.StateMachine;
-import coop.cirrane.ledger.state.OpenIndex;
 import coop.cirrane.ledger.state.StateLog;
 import coop.cirrane.ledger.table.Namespaces;
 import coop.cirrane.ledger.table.OpenedId;
@@ -198,7 +197,7 @@ class CheckpointTest {
     SignedProposal open = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
     Digest batch = chain.openBatch(open);
     chain.vote(batch, "y", 0);
-    for (int count = 0; count <= OpenIndex.INDEX_DELAY_BLOCKS; count++) {
+    for (int count = 0; count <= store.getMemoryLimits().unindexedBlockCount(); count++) {
       chain.commitEmptyBlock();
     }
     chain.installRelease(RulesVersion.SECOND);

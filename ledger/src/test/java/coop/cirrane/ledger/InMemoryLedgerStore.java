@@ -23,6 +23,11 @@ import org.pcollections.TreePMap;
 
 /** A store whose writes are durable only after {@link #sync}. */
 public final class InMemoryLedgerStore implements LedgerStore {
+  /** Small, so that tests reach the index rows, and hundreds of simulated nodes fit one heap. */
+  public static final MemoryLimits DEFAULT_LIMITS =
+      new MemoryLimits(1 << 17, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
+
+  private final MemoryLimits limits;
   private Contents contents = Contents.EMPTY;
   private Contents syncedContents = Contents.EMPTY;
   private final List<Contents> unsyncedVersions = new ArrayList<>();
@@ -82,6 +87,19 @@ public final class InMemoryLedgerStore implements LedgerStore {
     }
   }
 
+  public InMemoryLedgerStore() {
+    this(DEFAULT_LIMITS);
+  }
+
+  public InMemoryLedgerStore(MemoryLimits limits) {
+    this.limits = limits;
+  }
+
+  @Override
+  public MemoryLimits getMemoryLimits() {
+    return limits;
+  }
+
   /** Makes all writes so far durable. */
   public synchronized void sync() {
     syncedContents = contents;
@@ -94,7 +112,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   /** Returns the store as a power loss leaves it, with the first unsynced writes only. */
   public synchronized InMemoryLedgerStore copyAfterPowerLoss(int survivingWriteCount) {
-    InMemoryLedgerStore copy = new InMemoryLedgerStore();
+    InMemoryLedgerStore copy = new InMemoryLedgerStore(limits);
     copy.contents =
         survivingWriteCount == 0 ? syncedContents : unsyncedVersions.get(survivingWriteCount - 1);
     copy.sync();

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ProposalRules;
@@ -45,7 +46,9 @@ class LedgerFuzzTest {
         table.getState(StateKeys.forBatch(height)),
         random,
         2_000,
-        row -> BatchSummary.decodeRow(row, tip.header()));
+        row ->
+            BatchSummary.decodeRow(
+                ((StateMachine) chain.ledger()).getContext(), row, tip.header()));
     CodecAssertions.assertMutationsAreRejectedOrCanonical(
         ByteReader.decode(table.getState(StateKeys.forBudgets()), ByteBudgets::read),
         ByteBudgets::read,

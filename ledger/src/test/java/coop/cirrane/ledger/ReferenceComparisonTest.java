@@ -36,8 +36,14 @@ class ReferenceComparisonTest {
   void matchesReferenceAcrossForksAndRestarts(long seed) throws InvalidBlockException {
     Random random = new Random(seed);
     RandomInputs inputs = new RandomInputs(seed);
-    InMemoryLedgerStore followerStore = new InMemoryLedgerStore();
-    TestChain leader = new TestChain(inputs.network());
+    // With these limits, every block evicts and spills. They must not change a result.
+    MemoryLimits tinyLimits = new MemoryLimits(16, 8 << 10, 2 << 10, 4 << 10, 6, 20);
+    InMemoryLedgerStore followerStore =
+        seed % 2 == 0 ? new InMemoryLedgerStore(tinyLimits) : new InMemoryLedgerStore();
+    TestChain leader =
+        new TestChain(
+            inputs.network(),
+            new InMemoryLedgerStore(seed % 3 == 0 ? tinyLimits : MemoryLimits.DEFAULT));
     TestChain follower = new TestChain(inputs.network(), followerStore);
     ReferenceLedger reference = new ReferenceLedger();
     Deque<ExecutedBlock> unfinalized = new ArrayDeque<>();

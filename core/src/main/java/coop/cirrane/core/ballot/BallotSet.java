@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -20,21 +18,18 @@ import coop.cirrane.crypto.Ed25519Check;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's ballots on many batches, under one Ed25519 signature of their Merkle root. See
- * journal/ballot-sets.md.
- *
- * @param leaves one per batch, ordered by opening hash
+ * A node's ballots on many batches, under one Ed25519 signature of their Merkle root. Immutable.
+ * See journal/ballot-sets.md.
  */
-public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signature signature) {
+public final class BallotSet {
   public static final int MAX_LEAF_COUNT = 256;
 
   /** The encoded size of the leaves' choices. */
@@ -42,50 +37,67 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
 
   private static final int MAX_TABLE_SIZE = 1 << 16;
 
-  public BallotSet {
+  private final int signerIndex;
+  private final PackedLeaves leaves;
+  private final Ed25519Signature signature;
+
+  /** {@code leaves} has one leaf per batch, ordered by opening hash. */
+  public BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signature signature) {
     checkArgument(signerIndex >= 0, "signerIndex must be >= 0, got %s", signerIndex);
-    leaves = ImmutableList.copyOf(leaves);
-    checkLeaves(leaves);
+    this.signerIndex = signerIndex;
+    this.leaves = PackedLeaves.copyOf(leaves);
+    this.signature = signature;
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code leaves} can form a set. */
   public static void checkLeaves(List<BallotLeaf> leaves) {
-    checkArgument(
-        !leaves.isEmpty() && leaves.size() <= MAX_LEAF_COUNT,
-        "the leaf count must be in 1..%s, got %s",
-        MAX_LEAF_COUNT,
-        leaves.size());
-    int byteCount = 0;
-    for (int index = 0; index < leaves.size(); index++) {
-      byteCount += leaves.get(index).choices().getByteCount();
-      checkArgument(
-          index == 0
-              || leaves.get(index - 1).openingHash().compareTo(leaves.get(index).openingHash()) < 0,
-          "the leaves must have distinct opening hashes in ascending order");
-    }
-    checkArgument(
-        byteCount <= MAX_CHOICE_BYTES,
-        "the choices of a set must have at most %s bytes, got %s",
-        MAX_CHOICE_BYTES,
-        byteCount);
+    var _ = PackedLeaves.copyOf(leaves);
   }
 
+  public int signerIndex() {
+    return signerIndex;
+  }
+
+  /** Returns a view that creates each leaf on access. */
+  public List<BallotLeaf> leaves() {
+    return leaves;
+  }
+
+  public Ed25519Signature signature() {
+    return signature;
+  }
+
+  public int getLeafCount() {
+    return leaves.size();
+  }
+
+  public Digest getOpeningHash(int leafIndex) {
+    return leaves.getOpeningHash(leafIndex);
+  }
+
+  public SparseChoices getChoices(int leafIndex) {
+    return leaves.getChoices(leafIndex);
+  }
+
+  /** Returns the encoded size of the leaves' choices. */
+  public int getChoiceByteCount() {
+    return leaves.getChoiceByteCount();
+  }
+
+  /** Hashes the leaves of a set only once, however often they are passed. */
   public static byte[] toSignedBytes(EpochId epochId, List<BallotLeaf> leaves) {
-    return toSignedBytes(epochId, leaves.size(), buildTree(leaves).computeRoot());
+    MerkleTree tree =
+        leaves instanceof PackedLeaves packed ? packed.getTree() : new MerkleTree(leaves);
+    return toSignedBytes(epochId, leaves.size(), tree.computeRoot());
   }
 
   static byte[] toSignedBytes(EpochId epochId, int leafCount, Digest root) {
     return epochId.startMessage(Domain.BALLOT_SET).writeInt(leafCount).write(root).toBytes();
   }
 
-  private static MerkleTree buildTree(List<BallotLeaf> leaves) {
-    Digest[] leafHashes = new Digest[leaves.size()];
-    Arrays.setAll(leafHashes, index -> leaves.get(index).computeHash());
-    return new MerkleTree(leafHashes);
-  }
-
+  /** Returns the tree of the leaves. The set keeps it, at 16 bytes per leaf. */
   public MerkleTree buildTree() {
-    return buildTree(leaves);
+    return leaves.getTree();
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
@@ -96,7 +108,7 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
   public static boolean verifyAll(SignatureScheme scheme, Epoch epoch, List<BallotSet> sets) {
     List<Ed25519Check> checks = new ArrayList<>(sets.size());
     for (BallotSet set : sets) {
-      if (set.signerIndex < 0 || set.signerIndex >= epoch.snapshot().nodeCount()) {
+      if (set.signerIndex >= epoch.snapshot().nodeCount()) {
         return false;
       }
       checks.add(
@@ -110,9 +122,11 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
 
   /** Returns the index of the leaf for a batch, or -1. */
   public int findLeafIndex(Digest openingHash) {
-    return Math.max(
-        -1,
-        Collections.binarySearch(Lists.transform(leaves, BallotLeaf::openingHash), openingHash));
+    return leaves.findIndex(openingHash);
+  }
+
+  public LeafProof proveLeaf(int leafIndex) {
+    return proveLeaf(leafIndex, buildTree());
   }
 
   /**
@@ -120,7 +134,7 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
    */
   public LeafProof proveLeaf(int leafIndex, MerkleNodeSource tree) {
     return new LeafProof(
-        leaves.get(leafIndex).choices(),
+        getChoices(leafIndex),
         leafIndex,
         leaves.size(),
         tree.proveInclusion(leafIndex, leaves.size()),
@@ -129,29 +143,27 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
 
   /** Returns an upper bound on the set's encoded size, without the table of opening hashes. */
   public int getByteCount() {
-    int byteCount = 4 + Ed25519Signature.LENGTH;
-    for (BallotLeaf leaf : leaves) {
-      byteCount += 3 + leaf.choices().getByteCount();
-    }
-    return byteCount;
+    return 4 + Ed25519Signature.LENGTH + 3 * leaves.size() + leaves.getChoiceByteCount();
   }
 
   /** Writes the sets after one sorted table of their opening hashes, to which the leaves refer. */
   public static void writeAll(ByteWriter writer, List<BallotSet> sets) {
     Map<Digest, Integer> tableIndexes = new HashMap<>();
-    sets.forEach(
-        set -> set.leaves.forEach(leaf -> tableIndexes.putIfAbsent(leaf.openingHash(), 0)));
+    for (BallotSet set : sets) {
+      for (int index = 0; index < set.getLeafCount(); index++) {
+        tableIndexes.putIfAbsent(set.getOpeningHash(index), 0);
+      }
+    }
     List<Digest> table = tableIndexes.keySet().stream().sorted().toList();
     for (int index = 0; index < table.size(); index++) {
       tableIndexes.put(table.get(index), index);
     }
     writer.writeList(table).writeCount(sets.size());
     for (BallotSet set : sets) {
-      writer.writeCount(set.signerIndex).writeCount(set.leaves.size());
-      int previousIndex = -1;
-      for (BallotLeaf leaf : set.leaves) {
-        int tableIndex = requireNonNull(tableIndexes.get(leaf.openingHash()));
-        writer.writeCount(tableIndex - previousIndex - 1).write(leaf.choices());
+      writer.writeCount(set.signerIndex).writeCount(set.getLeafCount());
+      for (int index = 0, previousIndex = -1; index < set.getLeafCount(); index++) {
+        int tableIndex = requireNonNull(tableIndexes.get(set.getOpeningHash(index)));
+        set.leaves.writeChoices(index, writer.writeCount(tableIndex - previousIndex - 1));
         previousIndex = tableIndex;
       }
       writer.writeFixed(set.signature.toBytes());
@@ -164,23 +176,37 @@ public record BallotSet(int signerIndex, List<BallotLeaf> leaves, Ed25519Signatu
     checkArgument(
         Comparators.isInStrictOrder(table, Comparator.naturalOrder()),
         "the opening hashes must be distinct and in ascending order");
-    BitSet usedIndexes = new BitSet();
-    List<BallotSet> sets = reader.readList(maxCount, _ -> read(reader, table, usedIndexes));
-    checkArgument(
-        usedIndexes.cardinality() == table.size(),
-        "no leaf refers to opening hash %s",
-        usedIndexes.nextClearBit(0));
+    Digest[] openingHashes = table.toArray(Digest[]::new);
+    boolean[] isUsed = new boolean[table.size()];
+    List<BallotSet> sets =
+        reader.readList(
+            maxCount,
+            _ ->
+                new BallotSet(
+                    reader.readCount(Limits.MAX_NODE_COUNT - 1),
+                    PackedLeaves.read(reader, openingHashes, isUsed),
+                    reader.readEd25519Signature()));
+    for (int index = 0; index < isUsed.length; index++) {
+      checkArgument(isUsed[index], "no leaf refers to opening hash %s", index);
+    }
     return sets;
   }
 
-  private static BallotSet read(ByteReader reader, List<Digest> table, BitSet usedIndexes) {
-    int signerIndex = reader.readCount(Limits.MAX_NODE_COUNT - 1);
-    BallotLeaf[] leaves = new BallotLeaf[reader.readCount(MAX_LEAF_COUNT)];
-    for (int index = 0, tableIndex = -1; index < leaves.length; index++) {
-      tableIndex += 1 + reader.readCount(table.size() - tableIndex - 2);
-      usedIndexes.set(tableIndex);
-      leaves[index] = new BallotLeaf(table.get(tableIndex), SparseChoices.read(reader));
-    }
-    return new BallotSet(signerIndex, ImmutableList.copyOf(leaves), reader.readEd25519Signature());
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof BallotSet set
+        && signerIndex == set.signerIndex
+        && signature.equals(set.signature)
+        && leaves.equals(set.leaves);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(signerIndex, signature);
+  }
+
+  @Override
+  public String toString() {
+    return "BallotSet[signerIndex=" + signerIndex + ", leaves=" + leaves + "]";
   }
 }

@@ -6,6 +6,9 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal")
 public final class ChoiceVector implements Encodable {
   private static final Choice[] CHOICES = Choice.values();
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final int size;
   private final byte[] packed;
@@ -34,18 +40,20 @@ public final class ChoiceVector implements Encodable {
 
   /**
    * Returns a vector that is blank but for the choices packed in {@code source} from {@code offset}
-   * to its end. They start at {@code firstIndex}, and their ballots must fit {@code size}.
+   * to {@code endOffset}. They start at {@code firstIndex}, and their ballots must fit {@code
+   * size}.
    */
-  static ChoiceVector createFromRange(int size, int firstIndex, byte[] source, int offset) {
+  static ChoiceVector createFromRange(
+      int size, int firstIndex, byte[] source, int offset, int endOffset) {
     byte[] packed = new byte[Math.ceilDiv(size, 4)];
     int shift = (firstIndex & 3) << 1;
     int target = firstIndex >> 2;
     if (shift == 0) {
-      System.arraycopy(source, offset, packed, target, source.length - offset);
+      System.arraycopy(source, offset, packed, target, endOffset - offset);
       return new ChoiceVector(size, packed);
     }
     int carry = 0;
-    for (int index = offset; index < source.length; index++) {
+    for (int index = offset; index < endOffset; index++) {
       carry |= Byte.toUnsignedInt(source[index]) << shift;
       packed[target++] = (byte) carry;
       carry >>>= 8;
@@ -54,6 +62,50 @@ public final class ChoiceVector implements Encodable {
       packed[target] = (byte) carry;
     }
     return new ChoiceVector(size, packed);
+  }
+
+  /** Returns the vector whose choice i is the two bits at 2 * (i % 32) of word i / 32. */
+  public static ChoiceVector fromWords(int size, long[] words) {
+    byte[] packed = new byte[Math.ceilDiv(size, 4)];
+    for (int index = 0; index < packed.length; index++) {
+      packed[index] = (byte) (words[index >> 3] >>> (index << 3));
+    }
+    return new ChoiceVector(size, packed);
+  }
+
+  /** Sets the bits of this vector in {@code words}, which have the layout of {@link #fromWords}. */
+  public void addToWords(long[] words) {
+    addToWords(words, 0, packed, 0, packed.length);
+  }
+
+  /** Adds a range as {@link #createFromRange} takes it. */
+  static void addToWords(long[] words, int firstIndex, byte[] source, int offset, int endOffset) {
+    int shift = (firstIndex & 31) << 1;
+    for (int wordIndex = firstIndex >> 5; offset < endOffset; wordIndex++, offset += Long.BYTES) {
+      long word = readWord(source, offset, endOffset);
+      words[wordIndex] |= word << shift;
+      long carry = word >>> 1 >>> (Long.SIZE - 1 - shift);
+      if (carry != 0) {
+        words[wordIndex + 1] |= carry;
+      }
+    }
+  }
+
+  /** Reads up to eight bytes before {@code endOffset}, the least significant first. */
+  private static long readWord(byte[] source, int offset, int endOffset) {
+    if (endOffset - offset >= Long.BYTES) {
+      return (long) WORDS.get(source, offset);
+    }
+    long word = 0;
+    for (int index = endOffset - 1; index >= offset; index--) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(source[index]);
+    }
+    return word;
+  }
+
+  /** Returns the lower bit of each of the 32 choices in {@code word} that is not blank. */
+  public static long markBallots(long word) {
+    return (word | word >>> 1) & 0x5555_5555_5555_5555L;
   }
 
   public static ChoiceVector createBlank(int size) {
@@ -115,10 +167,10 @@ public final class ChoiceVector implements Encodable {
   /** Returns the number of positions that are not blank. */
   public int countBallots() {
     int count = 0;
-    for (byte choices : packed) {
-      count += Integer.bitCount(maskBallots(choices));
+    for (int offset = 0; offset < packed.length; offset += Long.BYTES) {
+      count += Long.bitCount(markBallots(readWord(packed, offset, packed.length)));
     }
-    return count / 2;
+    return count;
   }
 
   /** Returns this vector with its blank positions filled from {@code later}, of the same size. */
@@ -186,36 +238,6 @@ public final class ChoiceVector implements Encodable {
   /** Reads what {@link #addWeight} has summed for a choice that is not blank. */
   public static long getWeight(long[] weights, int index, Choice choice) {
     return weights[4 * index + choice.ordinal()];
-  }
-
-  /**
-   * Returns four vectors with one choice per row: those at the positions 4 * {@code groupIndex} to
-   * 4 * {@code groupIndex} + 3. A position past the end of the rows is blank.
-   */
-  public static ChoiceVector[] extractColumns(ChoiceVector[] rows, int groupIndex) {
-    byte[][] columns = new byte[4][Math.ceilDiv(rows.length, 4)];
-    for (int byteIndex = 0; byteIndex < columns[0].length; byteIndex++) {
-      int matrix = 0;
-      for (int row = 4 * byteIndex; row < Math.min(4 * byteIndex + 4, rows.length); row++) {
-        matrix |= Byte.toUnsignedInt(rows[row].packed[groupIndex]) << ((row & 3) << 3);
-      }
-      // Transposes 4x4 two-bit cells: first within each 2x2 block, then the blocks.
-      int difference = (matrix ^ (matrix >>> 6)) & 0x00cc00cc;
-      matrix ^= difference ^ (difference << 6);
-      difference = (matrix ^ (matrix >>> 12)) & 0x0000f0f0;
-      matrix ^= difference ^ (difference << 12);
-      for (int column = 0; column < 4; column++) {
-        columns[column][byteIndex] = (byte) (matrix >>> (column << 3));
-      }
-    }
-    ChoiceVector[] vectors = new ChoiceVector[4];
-    Arrays.setAll(vectors, column -> new ChoiceVector(rows.length, columns[column]));
-    return vectors;
-  }
-
-  /** Returns whether two groups of four positions hold the same choices. */
-  public boolean hasEqualGroups(int firstGroupIndex, int secondGroupIndex) {
-    return packed[firstGroupIndex] == packed[secondGroupIndex];
   }
 
   /** Returns whether some position holds two different choices, neither of them blank. */

@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * One or more ballots at distinct positions of a batch. The encoding takes about two bytes per
  * ballot at most, whatever the batch size: it is a list of gaps, or the range from the first ballot
- * to the last if that is dense.
+ * to the last if that is dense. An instance is a view of its encoding, which can be part of the
+ * array of a {@link BallotSet}.
  */
 @SuppressWarnings("EnumOrdinal")
 public final class SparseChoices implements Encodable {
   private static final Choice[] CHOICES = Choice.values();
 
-  private final byte[] encoding;
-  private final short ballotCount;
-  private final short endPosition;
+  private final byte[] bytes;
+  private final int startOffset;
+  private final int endOffset;
+
+  /** See {@link #skip}. */
+  private final int summary;
 
   /** Receives ballots in the order of their positions. */
   @FunctionalInterface
@@ -29,10 +33,12 @@ public final class SparseChoices implements Encodable {
     void accept(int position, Choice choice);
   }
 
-  private SparseChoices(byte[] encoding, int ballotCount, int endPosition) {
-    this.encoding = encoding;
-    this.ballotCount = (short) ballotCount;
-    this.endPosition = (short) endPosition;
+  /** Requires an encoding that {@link #skip} has accepted, and its result. */
+  SparseChoices(byte[] bytes, int startOffset, int endOffset, int summary) {
+    this.bytes = bytes;
+    this.startOffset = startOffset;
+    this.endOffset = endOffset;
+    this.summary = summary;
   }
 
   /** Returns the ballots of {@code choices}, which must not be all blank. */
@@ -59,15 +65,31 @@ public final class SparseChoices implements Encodable {
         writer.writeCount(4 * (position - previous - 1) + choices.get(position).ordinal());
       }
     }
-    return new SparseChoices(writer.toBytes(), ballotCount, endPosition);
+    return new SparseChoices(
+        writer.toBytes(), 0, writer.size(), summarize(ballotCount, endPosition));
   }
 
   private static boolean isDense(int ballotCount, int span) {
     return span + 12 <= 4 * ballotCount;
   }
 
+  private static int summarize(int ballotCount, int endPosition) {
+    return ballotCount << Short.SIZE | endPosition;
+  }
+
+  int getSummary() {
+    return summary;
+  }
+
   public static SparseChoices read(ByteReader reader) {
     int startOffset = reader.getOffset();
+    int summary = skip(reader);
+    byte[] encoding = reader.copySince(startOffset);
+    return new SparseChoices(encoding, 0, encoding.length, summary);
+  }
+
+  /** Validates and consumes an encoding. Returns its ballot count and end position in one value. */
+  static int skip(ByteReader reader) {
     int gapCount = reader.readCount(Limits.MAX_BATCH_SIZE);
     int ballotCount = gapCount;
     int firstPosition = 0;
@@ -85,9 +107,9 @@ public final class SparseChoices implements Encodable {
     }
     for (int index = 0; index < gapCount; index++) {
       int item = reader.readCount(4 * Limits.MAX_BATCH_SIZE);
-      checkArgument(item % 4 != 0, "a listed choice must not be blank");
-      firstPosition = index == 0 ? item / 4 : firstPosition;
-      endPosition += item / 4 + 1;
+      checkArgument((item & 3) != 0, "a listed choice must not be blank");
+      firstPosition = index == 0 ? item >> 2 : firstPosition;
+      endPosition += (item >> 2) + 1;
     }
     checkArgument(
         endPosition <= Limits.MAX_BATCH_SIZE,
@@ -99,49 +121,68 @@ public final class SparseChoices implements Encodable {
         "%s ballots in %s positions must use the other encoding",
         ballotCount,
         endPosition - firstPosition);
-    return new SparseChoices(reader.copySince(startOffset), ballotCount, endPosition);
+    return summarize(ballotCount, endPosition);
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeFixed(encoding);
+    writer.writeFixed(bytes, startOffset, getByteCount());
   }
 
   public int getByteCount() {
-    return encoding.length;
+    return endOffset - startOffset;
   }
 
   public int countBallots() {
-    return ballotCount;
+    return summary >>> Short.SIZE;
   }
 
   /** Returns the position after the last ballot, which is the least batch size that fits. */
   public int getEndPosition() {
-    return endPosition;
+    return summary & 0xffff;
   }
 
   /** Returns whether the encoding is the dense one, which {@link #toVector} copies by bytes. */
   public boolean isRange() {
-    return encoding[0] == 0;
+    return bytes[startOffset] == 0;
+  }
+
+  /** Every count of a valid encoding has at most two bytes. */
+  private int getCount(int offset) {
+    // Without a branch, since half of the gaps of late ballots take two bytes.
+    int hasSecondByte = bytes[offset] >>> 31;
+    return (bytes[offset] & 0x7f) | (bytes[offset + hasSecondByte] << 7 & -hasSecondByte);
+  }
+
+  private int skipCount(int offset) {
+    return offset + 1 + (bytes[offset] >>> 31);
+  }
+
+  private int getRangeStart() {
+    return getCount(startOffset + 1);
+  }
+
+  private int getRangeOffset() {
+    return skipCount(skipCount(startOffset + 1));
   }
 
   public Choice get(int position) {
-    if (position >= endPosition) {
+    if (position >= getEndPosition()) {
       return Choice.BLANK;
     }
-    ByteReader reader = new ByteReader(encoding);
-    if (reader.readCount(Limits.MAX_BATCH_SIZE) == 0) {
-      int index = position - reader.readCount(Limits.MAX_BATCH_SIZE);
-      reader.readCount(Limits.MAX_BATCH_SIZE);
-      return index < 0 ? Choice.BLANK : getPacked(reader.getOffset(), index);
+    if (isRange()) {
+      int index = position - getRangeStart();
+      return index < 0
+          ? Choice.BLANK
+          : CHOICES[(bytes[getRangeOffset() + (index >> 2)] >> ((index & 3) << 1)) & 3];
     }
     int item = 0;
     int itemPosition = -1;
-    while (itemPosition < position) {
-      item = reader.readCount(4 * Limits.MAX_BATCH_SIZE);
-      itemPosition += item / 4 + 1;
+    for (int offset = skipCount(startOffset); itemPosition < position; offset = skipCount(offset)) {
+      item = getCount(offset);
+      itemPosition += (item >> 2) + 1;
     }
-    return itemPosition == position ? CHOICES[item % 4] : Choice.BLANK;
+    return itemPosition == position ? CHOICES[item & 3] : Choice.BLANK;
   }
 
   public void forEachBallot(BallotConsumer consumer) {
@@ -152,43 +193,59 @@ public final class SparseChoices implements Encodable {
 
   /** Returns 4 * position + the choice's ordinal for each ballot, in order. */
   public int[] listBallots() {
-    int[] ballots = new int[ballotCount];
-    ByteReader reader = new ByteReader(encoding);
-    if (reader.readCount(Limits.MAX_BATCH_SIZE) == 0) {
-      int firstPosition = reader.readCount(Limits.MAX_BATCH_SIZE);
-      reader.readCount(Limits.MAX_BATCH_SIZE);
+    int[] ballots = new int[countBallots()];
+    copyBallots(ballots);
+    return ballots;
+  }
+
+  /** Writes the result of {@link #listBallots} to the start of {@code ballots}. */
+  public void copyBallots(int[] ballots) {
+    if (isRange()) {
+      int firstPosition = getRangeStart();
       // A blank is overwritten by the next position, and the range ends with a ballot.
-      for (int index = 0, count = 0, offset = reader.getOffset(); count < ballots.length; index++) {
-        int choice = (encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3;
+      for (int index = 0, count = 0, offset = getRangeOffset(); count < countBallots(); index++) {
+        int choice = (bytes[offset + (index >> 2)] >> ((index & 3) << 1)) & 3;
         ballots[count] = 4 * (firstPosition + index) + choice;
         count += (choice | choice >> 1) & 1;
       }
-      return ballots;
+      return;
     }
-    for (int index = 0, offset = reader.getOffset(), next = 0; index < ballots.length; index++) {
-      int item = encoding[offset++];
-      if (item < 0) { // A valid item has at most two bytes.
-        item = (item & 0x7f) | encoding[offset++] << 7;
-      }
+    for (int index = 0, offset = skipCount(startOffset), next = 0;
+        offset < endOffset;
+        index++, offset = skipCount(offset)) {
+      int item = getCount(offset);
       ballots[index] = 4 * next + item;
       next += (item >> 2) + 1;
     }
-    return ballots;
+  }
+
+  /**
+   * Sets the bits of these ballots in {@code words}, which have the layout of {@link
+   * ChoiceVector#fromWords} and cover {@link #getEndPosition}.
+   */
+  public void addToWords(long[] words) {
+    if (isRange()) {
+      ChoiceVector.addToWords(words, getRangeStart(), bytes, getRangeOffset(), endOffset);
+      return;
+    }
+    for (int offset = skipCount(startOffset), position = -1;
+        offset < endOffset;
+        offset = skipCount(offset)) {
+      int item = getCount(offset);
+      position += (item >> 2) + 1;
+      words[position >> 5] |= (long) (item & 3) << (position << 1);
+    }
   }
 
   /** Adds {@code weight} for each ballot, as {@link ChoiceVector#addWeight} does. */
   public void addWeight(long[] weights, long weight) {
     if (isRange()) {
-      toVector(endPosition).addWeight(weights, weight);
+      toVector(getEndPosition()).addWeight(weights, weight);
       return;
     }
     for (int ballot : listBallots()) {
       weights[ballot] += weight;
     }
-  }
-
-  private Choice getPacked(int offset, int index) {
-    return CHOICES[(encoding[offset + (index >> 2)] >> ((index & 3) << 1)) & 3];
   }
 
   /** Returns a mask that has at least the bit of each position, modulo 64. */
@@ -197,16 +254,19 @@ public final class SparseChoices implements Encodable {
       return -1;
     }
     long mask = 0;
-    for (int ballot : listBallots()) {
-      mask |= 1L << (ballot >> 2);
+    for (int offset = skipCount(startOffset), position = -1;
+        offset < endOffset;
+        offset = skipCount(offset)) {
+      position += (getCount(offset) >> 2) + 1;
+      mask |= 1L << position;
     }
     return mask;
   }
 
   public BitSet listPositions() {
-    BitSet positions = new BitSet(endPosition);
-    if (ballotCount == endPosition) {
-      positions.set(0, endPosition);
+    BitSet positions = new BitSet(getEndPosition());
+    if (countBallots() == getEndPosition()) {
+      positions.set(0, getEndPosition());
       return positions;
     }
     for (int ballot : listBallots()) {
@@ -217,7 +277,7 @@ public final class SparseChoices implements Encodable {
 
   /** Returns whether {@code known} has each of these ballots, with the same choice. */
   public boolean isPartOf(ChoiceVector known) {
-    if (endPosition > known.size()) {
+    if (getEndPosition() > known.size()) {
       return false;
     }
     if (isRange()) {
@@ -246,13 +306,10 @@ public final class SparseChoices implements Encodable {
 
   /** Requires that {@code size} is at least {@link #getEndPosition}. */
   public ChoiceVector toVector(int size) {
-    checkArgument(size >= endPosition, "size must be >= %s, got %s", endPosition, size);
+    checkArgument(size >= getEndPosition(), "size must be >= %s, got %s", getEndPosition(), size);
     if (isRange()) {
-      ByteReader reader = new ByteReader(encoding);
-      reader.readByte();
-      int firstPosition = reader.readCount(Limits.MAX_BATCH_SIZE);
-      reader.readCount(Limits.MAX_BATCH_SIZE);
-      return ChoiceVector.createFromRange(size, firstPosition, encoding, reader.getOffset());
+      return ChoiceVector.createFromRange(
+          size, getRangeStart(), bytes, getRangeOffset(), endOffset);
     }
     ChoiceVector.Builder builder = new ChoiceVector.Builder(size);
     forEachBallot(builder::set);
@@ -261,16 +318,18 @@ public final class SparseChoices implements Encodable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof SparseChoices choices && Arrays.equals(encoding, choices.encoding);
+    return other instanceof SparseChoices choices
+        && Arrays.equals(
+            bytes, startOffset, endOffset, choices.bytes, choices.startOffset, choices.endOffset);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(encoding);
+    return Arrays.hashCode(Arrays.copyOfRange(bytes, startOffset, endOffset));
   }
 
   @Override
   public String toString() {
-    return toVector(endPosition).toString();
+    return toVector(getEndPosition()).toString();
   }
 }

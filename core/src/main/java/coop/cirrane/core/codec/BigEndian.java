@@ -28,4 +28,11 @@ final class BigEndian {
   static void setLong(byte[] bytes, int offset, long value) {
     LONGS.set(bytes, offset, value);
   }
+
+  static void setLongs(byte[] bytes, int offset, long first, long second, long third, long fourth) {
+    LONGS.set(bytes, offset, first);
+    LONGS.set(bytes, offset + 8, second);
+    LONGS.set(bytes, offset + 16, third);
+    LONGS.set(bytes, offset + 24, fourth);
+  }
 }

@@ -43,6 +43,10 @@ public final class ByteReader {
     return offset < buffer.length;
   }
 
+  public int getRemainingCount() {
+    return buffer.length - offset;
+  }
+
   public int getOffset() {
     return offset;
   }
@@ -89,6 +93,21 @@ public final class ByteReader {
   }
 
   public int readCount(int maxCount) {
+    if (offset + 1 < buffer.length) {
+      int first = buffer[offset];
+      int second = buffer[offset + 1] & (first >> 31);
+      int count = (first & 0x7f) | second << 7;
+      // The first test fails if a second byte belongs to the count and is 0, or is not its last.
+      if (((first & (second - 1)) | second) >= 0 && count <= maxCount) {
+        offset += 1 + (first >>> 31);
+        return count;
+      }
+    }
+    return readLongCount(maxCount);
+  }
+
+  /** Handles every count, including what the faster path for one or two bytes leaves to it. */
+  private int readLongCount(int maxCount) {
     long count = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
       int group = readByte();
@@ -165,12 +184,20 @@ public final class ByteReader {
   /** Consumes {@code byteCount} bytes, and returns their offset. */
   @CanIgnoreReturnValue
   private int consumeBytes(int byteCount) {
-    int remainingCount = buffer.length - offset;
-    if (byteCount < 0 || remainingCount < byteCount) {
-      throw new DecodingException(
-          "expected " + byteCount + " bytes at offset " + offset + ", got " + remainingCount);
+    if (byteCount < 0 || buffer.length - offset < byteCount) {
+      throw createTruncationError(byteCount);
     }
     offset += byteCount;
     return offset - byteCount;
+  }
+
+  private DecodingException createTruncationError(int byteCount) {
+    return new DecodingException(
+        "expected "
+            + byteCount
+            + " bytes at offset "
+            + offset
+            + ", got "
+            + (buffer.length - offset));
   }
 }

@@ -3,10 +3,12 @@ package coop.cirrane.core.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Builds a canonical encoding. Fixed-width integers are big-endian; counts and lengths are minimal
@@ -61,7 +63,34 @@ public final class ByteWriter {
   }
 
   @CanIgnoreReturnValue
+  public ByteWriter writeDigest(Digest digest) {
+    int offset = reserve(Digest.LENGTH);
+    digest.copyTo(buffer, offset);
+    return this;
+  }
+
+  /** Writes the hash of {@code bytes}. */
+  @CanIgnoreReturnValue
+  public ByteWriter writeHashOf(byte[] bytes) {
+    int offset = reserve(Digest.LENGTH);
+    Sha256.getInstance().hashInto(bytes, 0, bytes.length, buffer, offset);
+    return this;
+  }
+
+  @CanIgnoreReturnValue
   public ByteWriter writeCount(int count) {
+    if (count >>> 14 != 0 || size + 2 > buffer.length) {
+      return writeLongCount(count);
+    }
+    int hasSecondByte = (0x7f - count) >>> 31;
+    buffer[size] = (byte) (count | hasSecondByte << 7);
+    buffer[size + 1] = (byte) (count >>> 7);
+    size += 1 + hasSecondByte;
+    return this;
+  }
+
+  /** Handles every count, including what the faster path for one or two bytes leaves to it. */
+  private ByteWriter writeLongCount(int count) {
     checkArgument(count >= 0, "count must be >= 0, got %s", count);
     int remainder = count;
     for (; remainder >= 0x80; remainder >>>= 7) {
@@ -85,6 +114,14 @@ public final class ByteWriter {
   public ByteWriter writeFixed(byte[] bytes, int startOffset, int length) {
     int offset = reserve(length);
     System.arraycopy(bytes, startOffset, buffer, offset, length);
+    return this;
+  }
+
+  /** Writes the remaining bytes of {@code source} without a length, and does not consume them. */
+  @CanIgnoreReturnValue
+  public ByteWriter writeFixed(ByteBuffer source) {
+    int offset = reserve(source.remaining());
+    source.get(source.position(), buffer, offset, source.remaining());
     return this;
   }
 
@@ -127,6 +164,28 @@ public final class ByteWriter {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
+  /** Returns a copy of the bytes, after which {@link #clear} is safe. */
+  public byte[] copyBytes() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  /** Starts again in the same buffer. Requires that {@link #toBytes} was never called. */
+  @CanIgnoreReturnValue
+  public ByteWriter clear() {
+    size = 0;
+    return this;
+  }
+
+  /** Writes the hash of the bytes to {@code output} at {@code outputOffset}. */
+  public void hashInto(Sha256 sha256, byte[] output, int outputOffset) {
+    sha256.hashInto(buffer, 0, size, output, outputOffset);
+  }
+
+  /** Passes the buffer and the number of its bytes to {@code consumer}, which must not keep it. */
+  public void passTo(ObjIntConsumer<byte[]> consumer) {
+    consumer.accept(buffer, size);
+  }
+
   public Digest toDigest() {
     return Digest.hash(buffer, 0, size);
   }
@@ -136,8 +195,12 @@ public final class ByteWriter {
     int offset = size;
     size = Math.addExact(offset, byteCount);
     if (size > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + DEFAULT_CAPACITY));
+      growBuffer();
     }
     return offset;
+  }
+
+  private void growBuffer() {
+    buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + DEFAULT_CAPACITY));
   }
 }

@@ -33,16 +33,20 @@ public record Digest(long word0, long word1, long word2, long word3)
 
   /** Hashes the concatenation of the arguments. */
   public static Digest hash(byte[] prefix, Digest first, Digest second) {
-    return Sha256.start(prefix, 0, prefix.length).append(first).append(second).finish();
+    return Sha256.start(prefix, 0, prefix.length).append(first, second).finish();
   }
 
   public static Digest fromBytes(byte[] bytes) {
     checkArgument(bytes.length == LENGTH, "a hash must have 32 bytes, got %s", bytes.length);
+    return fromBytes(bytes, 0);
+  }
+
+  public static Digest fromBytes(byte[] bytes, int offset) {
     return new Digest(
-        BigEndian.getLong(bytes, 0),
-        BigEndian.getLong(bytes, 8),
-        BigEndian.getLong(bytes, 16),
-        BigEndian.getLong(bytes, 24));
+        BigEndian.getLong(bytes, offset),
+        BigEndian.getLong(bytes, offset + 8),
+        BigEndian.getLong(bytes, offset + 16),
+        BigEndian.getLong(bytes, offset + 24));
   }
 
   public static Digest fromHex(String hex) {
@@ -65,20 +69,17 @@ public record Digest(long word0, long word1, long word2, long word3)
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+    writer.writeDigest(this);
   }
 
   public byte[] toBytes() {
     byte[] bytes = new byte[LENGTH];
-    copyTo(bytes);
+    copyTo(bytes, 0);
     return bytes;
   }
 
-  void copyTo(byte[] bytes) {
-    BigEndian.setLong(bytes, 0, word0);
-    BigEndian.setLong(bytes, 8, word1);
-    BigEndian.setLong(bytes, 16, word2);
-    BigEndian.setLong(bytes, 24, word3);
+  void copyTo(byte[] bytes, int offset) {
+    BigEndian.setLongs(bytes, offset, word0, word1, word2, word3);
   }
 
   public String toHex() {

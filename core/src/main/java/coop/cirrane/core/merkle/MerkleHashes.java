@@ -8,8 +8,10 @@ import coop.cirrane.core.codec.Encodable;
 public final class MerkleHashes {
   public static final Digest EMPTY_ROOT = Digest.hash(new byte[0]);
 
-  private static final byte[] LEAF_PREFIX = {0};
-  private static final byte[] NODE_PREFIX = {1};
+  static final byte LEAF_TAG = 0;
+  static final byte NODE_TAG = 1;
+  private static final byte[] LEAF_PREFIX = {LEAF_TAG};
+  private static final byte[] NODE_PREFIX = {NODE_TAG};
 
   private MerkleHashes() {}
 
@@ -22,6 +24,11 @@ public final class MerkleHashes {
   /** Like {@link #hashLeaf(Encodable)}, with a buffer for {@code byteCount} encoded bytes. */
   public static Digest hashLeaf(Encodable leaf, int byteCount) {
     return new ByteWriter(1 + byteCount).writeFixed(LEAF_PREFIX).write(leaf).toDigest();
+  }
+
+  /** Like {@link #hashLeaf(Encodable)}, with a buffer that it clears. */
+  public static Digest hashLeaf(Encodable leaf, ByteWriter buffer) {
+    return buffer.clear().writeByte(LEAF_TAG).write(leaf).toDigest();
   }
 
   public static Digest hashChildren(Digest left, Digest right) {

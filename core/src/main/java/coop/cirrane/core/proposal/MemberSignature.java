@@ -20,18 +20,35 @@ public record MemberSignature(
       Integer.numberOfTrailingZeros(Limits.MAX_PROPOSAL_SET_SIZE);
 
   public MemberSignature {
-    checkArgument(
-        setIndex >= 0 && setIndex < setSize && setSize <= Limits.MAX_PROPOSAL_SET_SIZE,
-        "expected 0 <= set_index < set_size <= %s, got %s and %s",
-        Limits.MAX_PROPOSAL_SET_SIZE,
-        setIndex,
-        setSize);
+    checkSetIndex(setIndex, setSize);
     checkArgument(
         path.size() <= MAX_PATH_LENGTH,
         "path must have at most %s hashes, got %s",
         MAX_PATH_LENGTH,
         path.size());
     path = List.copyOf(path);
+  }
+
+  private static void checkSetIndex(int setIndex, int setSize) {
+    if (setIndex < 0 || setIndex >= setSize || setSize > Limits.MAX_PROPOSAL_SET_SIZE) {
+      throw new IllegalArgumentException(
+          "expected 0 <= set_index < set_size <= "
+              + Limits.MAX_PROPOSAL_SET_SIZE
+              + ", got "
+              + setIndex
+              + " and "
+              + setSize);
+    }
+  }
+
+  /** Returns the bytes that {@link #read} would accept, without decoding them. */
+  static byte[] readEncoding(ByteReader reader) {
+    int startOffset = reader.getOffset();
+    checkSetIndex(
+        reader.readCount(Limits.MAX_PROPOSAL_SET_SIZE),
+        reader.readCount(Limits.MAX_PROPOSAL_SET_SIZE));
+    reader.skipFixed(Digest.LENGTH * reader.readCount(MAX_PATH_LENGTH) + Ed25519Signature.LENGTH);
+    return reader.copySince(startOffset);
   }
 
   public static MemberSignature read(ByteReader reader) {

@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.crypto.Ed25519PublicKey;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -265,6 +266,16 @@ public final class Proposal implements Encodable {
   public String value() {
     checkSingleChange();
     return decodeText(valueOffset, valueByteCount);
+  }
+
+  /** Returns a read-only view of the UTF-8 bytes of the first change's key. */
+  public ByteBuffer firstKeyBytes() {
+    return ByteBuffer.wrap(encoding, keyOffset, keyByteCount).asReadOnlyBuffer();
+  }
+
+  /** Returns a read-only view of the UTF-8 bytes of the first change's value. */
+  public ByteBuffer firstValueBytes() {
+    return ByteBuffer.wrap(encoding, valueOffset, valueByteCount).asReadOnlyBuffer();
   }
 
   /** Requires {@code changeCount() == 1}. */

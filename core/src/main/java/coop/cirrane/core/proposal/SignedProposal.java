@@ -33,13 +33,13 @@ public final class SignedProposal implements Encodable {
   private final Digest id;
 
   public SignedProposal(Proposal proposal, MemberSignature signature) {
-    this(proposal, signature.encode());
+    this(proposal, signature.encode(), proposal.computeId());
   }
 
-  private SignedProposal(Proposal proposal, byte[] signatureEncoding) {
+  private SignedProposal(Proposal proposal, byte[] signatureEncoding, Digest id) {
     this.proposal = proposal;
     this.signatureEncoding = signatureEncoding;
-    id = proposal.computeId();
+    this.id = id;
   }
 
   public static SignedProposal sign(Digest ledgerId, Proposal proposal, Ed25519Signer signer) {
@@ -103,9 +103,12 @@ public final class SignedProposal implements Encodable {
 
   public static SignedProposal read(ByteReader reader) {
     Proposal proposal = Proposal.read(reader);
-    int signatureOffset = reader.getOffset();
-    var _ = MemberSignature.read(reader); // Validates the encoding.
-    return new SignedProposal(proposal, reader.copySince(signatureOffset));
+    return new SignedProposal(proposal, MemberSignature.readEncoding(reader), proposal.computeId());
+  }
+
+  /** Like {@link #read}, for bytes of which the caller has computed the ID before. */
+  public static SignedProposal readWithKnownId(ByteReader reader, Digest id) {
+    return new SignedProposal(Proposal.read(reader), MemberSignature.readEncoding(reader), id);
   }
 
   @Override
@@ -119,6 +122,11 @@ public final class SignedProposal implements Encodable {
 
   public MemberSignature signature() {
     return MemberSignature.read(new ByteReader(signatureEncoding));
+  }
+
+  /** Returns the length of the member signature's path, without decoding it. */
+  public int getSignaturePathLength() {
+    return (signatureEncoding.length - Ed25519Signature.LENGTH) / Digest.LENGTH;
   }
 
   public int signatureByteCount() {

@@ -48,6 +48,7 @@ public final class CheckpointImport {
   /** These take 32 MB. Each mention of a further key costs a read of the store. */
   private static final int MAX_MEMORY_KEY_COUNT = 1_500_000;
 
+  private final StateContext context;
   private final SignatureScheme scheme;
   private final int latestRulesVersion;
   private final LedgerStore store;
@@ -73,6 +74,7 @@ public final class CheckpointImport {
       StateContext context, CheckpointSource source, Digest keySalt, int maxMemoryKeyCount) {
     this.keySalt = keySalt.toBytes();
     this.maxMemoryKeyCount = maxMemoryKeyCount;
+    this.context = context;
     scheme = context.scheme;
     latestRulesVersion = context.latestRulesVersion;
     store = context.store;
@@ -258,7 +260,7 @@ public final class CheckpointImport {
 
   private void fetchOpeningBlocks(BlockHeader tipHeader) throws CheckpointException {
     Map<Long, Digest> hashesByHeight = new TreeMap<>();
-    ChainState.readBatches(staging, tipHeader)
+    ChainState.readBatches(context, staging, tipHeader)
         .forEach(batch -> hashesByHeight.put(batch.height(), batch.hash()));
     fetchAndStage(
         hashesByHeight.keySet().stream()

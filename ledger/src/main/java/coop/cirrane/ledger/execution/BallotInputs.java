@@ -1,12 +1,12 @@
 package coop.cirrane.ledger.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
@@ -28,12 +28,10 @@ import coop.cirrane.ledger.tally.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +52,16 @@ final class BallotInputs {
   private final boolean isVersion1;
   private final int nodeCount;
   private final NavigableMap<Long, BatchUpdate> updatesByHeight = new TreeMap<>();
-  private final Map<Digest, BatchUpdate> votedBatches = new HashMap<>();
+  private final Map<Digest, LeafTarget> targets = new HashMap<>();
   private final List<Map.Entry<Digest, List<BallotRecord>>> recordRuns = new ArrayList<>();
   private final List<BallotSet> sets = new ArrayList<>();
-  private final Set<Digest> setOpeningHashes = new HashSet<>();
+
+  /** By leaf of the set that is being admitted. */
+  private final LeafTarget[] leafTargets = new LeafTarget[BallotSet.MAX_LEAF_COUNT];
+
+  private final @Nullable SparseChoices[] newChoicesByLeaf =
+      new SparseChoices[BallotSet.MAX_LEAF_COUNT];
+
   private final List<LateBallots> lateBallots = new ArrayList<>();
   private final List<Withdrawal> withdrawals = new ArrayList<>();
   private final Map<Integer, UncountedBallots.Conflict> conflictsBySigner = new TreeMap<>();
@@ -65,12 +69,27 @@ final class BallotInputs {
   private final int[] version1LaterSheetCounts;
   private @Nullable SignerBudgets budgets;
   private boolean hasTakenTokens;
+
+  @SuppressWarnings("UnusedVariable") // See Tally.prefetchRow.
+  private long prefetchedBits;
+
+  private int votedBatchCount;
   private int load;
   private int byteCount;
   private int cost;
 
-  /** The new ballots of one leaf. */
-  private record NewBallots(BatchUpdate update, SparseChoices choices) {}
+  /** What the block knows about an opening hash. */
+  private static final class LeafTarget {
+    /** Null if no batch with this hash accepts ballots. */
+    final @Nullable BatchUpdate update;
+
+    /** Whether an admitted set has put the hash into the body's table. */
+    boolean isInTable;
+
+    LeafTarget(@Nullable BatchUpdate update) {
+      this.update = update;
+    }
+  }
 
   BallotInputs(ChainState parent, Overlay overlay, Admissions admissions, long timestampMs) {
     this.admissions = admissions;
@@ -100,11 +119,13 @@ final class BallotInputs {
         || !record.attestation().fitsNodeCount(nodeCount)) {
       return Optional.of("a ballot record does not match the size of its batch or of the snapshot");
     }
-    if (!chargeSigners(update.getTally(), record)) {
+    int[] signers = Tally.listSigners(record);
+    long[] words = update.getTally().toWords(record.choices());
+    if (!chargeSigners(update, signers, words)) {
       return Optional.of("a ballot record adds no ballot of a signer that is within its limit");
     }
-    for (int signerIndex : Tally.listSigners(record)) {
-      findConflict(update, signerIndex, record.choices());
+    for (int signerIndex : signers) {
+      findConflict(update, signerIndex, words);
     }
     registerVote(update);
     update.addRecord(record);
@@ -122,11 +143,12 @@ final class BallotInputs {
    * signer suffices, so that a node at its limit cannot keep a whole group out of the block. A
    * signer's first record in a batch is free.
    */
-  private boolean chargeSigners(Tally tally, BallotRecord record) {
+  private boolean chargeSigners(BatchUpdate update, int[] signers, long[] words) {
+    Tally tally = update.getTally();
     int payerIndex = -1;
     long newBallotCount = 0;
-    for (int nodeIndex : Tally.listSigners(record)) {
-      int count = record.choices().subtract(tally.getChoices(nodeIndex)).countBallots();
+    for (int nodeIndex : signers) {
+      int count = tally.countNewBallots(nodeIndex, words);
       if (count > 0 && !tally.hasSheet(nodeIndex)) {
         return true;
       }
@@ -138,7 +160,7 @@ final class BallotInputs {
     if (payerIndex >= 0 && isVersion1) {
       version1LaterSheetCounts[payerIndex]++;
     } else if (payerIndex >= 0) {
-      takeTokens(payerIndex, Math.ceilDiv(record.choices().size(), 4), newBallotCount);
+      takeTokens(payerIndex, Math.ceilDiv(update.size, 4), newBallotCount);
     }
     return payerIndex >= 0;
   }
@@ -159,50 +181,69 @@ final class BallotInputs {
     if (isVersion1 || signerIndex >= nodeCount || getBudgets().getWaitMs(signerIndex) > 0) {
       return Optional.of("a ballot set is of rules version 1, names no node, or lacks a token");
     }
-    List<NewBallots> additions = new ArrayList<>(set.leaves().size());
+    findTargets(set);
     int addedByteCount = set.getByteCount();
-    int chargedByteCount = 0;
+    int chargedByteCount = set.getChoiceByteCount();
     int ballotCount = 0;
     int newBallotCount = 0;
     int addedBatchCount = 0;
     int addedLoad = 0;
-    for (BallotLeaf leaf : set.leaves()) {
-      addedByteCount += setOpeningHashes.contains(leaf.openingHash()) ? 0 : Digest.LENGTH;
-      chargedByteCount += leaf.choices().getByteCount();
-      ballotCount += leaf.choices().countBallots();
-      BatchUpdate update = votedBatches.get(leaf.openingHash());
-      if (update == null) {
-        // The limit comes first, because finding new ballots can load the tally from the store.
-        BatchSummary batch = parent.findActiveBatch(leaf.openingHash()).orElse(null);
-        if (batch != null && !hasRoomForBatches(++addedBatchCount, addedLoad += batch.getLoad())) {
-          return Optional.of(TOO_MANY_BATCHES);
-        }
-        update = batch == null ? null : getOrCreateUpdate(batch);
+    for (int index = 0; index < set.getLeafCount(); index++) {
+
+      SparseChoices choices = set.getChoices(index);
+      LeafTarget target = leafTargets[index];
+      BatchUpdate update = target.update;
+      addedByteCount += target.isInTable ? 0 : Digest.LENGTH;
+      ballotCount += choices.countBallots();
+      // The limit comes first, because finding new ballots can load the tally from the store.
+      if (update != null
+          && !update.hasBallots()
+          && !hasRoomForBatches(++addedBatchCount, addedLoad += update.batch.getLoad())) {
+        return Optional.of(TOO_MANY_BATCHES);
       }
-      SparseChoices newChoices = update == null ? null : findNewChoices(update, signerIndex, leaf);
-      if (update == null || newChoices == null) {
+      SparseChoices newChoices =
+          update == null ? null : findNewChoices(update, signerIndex, choices);
+      if (newChoices == null) {
         chargedByteCount += Digest.LENGTH;
       } else {
         newBallotCount += newChoices.countBallots();
-        additions.add(new NewBallots(update, newChoices));
       }
+
+      newChoicesByLeaf[index] = newChoices;
     }
-    if (additions.isEmpty() || !hasRoom(1, addedByteCount)) {
-      return Optional.of(additions.isEmpty() ? "a ballot set adds no ballot" : BLOCK_FULL);
+    if (newBallotCount == 0 || !hasRoom(1, addedByteCount)) {
+      return Optional.of(newBallotCount == 0 ? "a ballot set adds no ballot" : BLOCK_FULL);
     }
     if (newBallotCount < ballotCount) {
       findUncountedBallots(set);
     }
-    for (NewBallots addition : additions) {
-      registerVote(addition.update());
-      addition.update().addBallots(signerIndex, addition.choices());
+    for (int index = 0; index < set.getLeafCount(); index++) {
+      LeafTarget target = leafTargets[index];
+      SparseChoices newChoices = newChoicesByLeaf[index];
+      target.isInTable = true;
+      if (newChoices != null) {
+        registerVote(requireNonNull(target.update));
+        target.update.addBallots(signerIndex, newChoices);
+      }
     }
     takeTokens(signerIndex, chargedByteCount, newBallotCount);
-    set.leaves().forEach(leaf -> setOpeningHashes.add(leaf.openingHash()));
     sets.add(set);
     cost++;
     byteCount += addedByteCount;
     return Optional.empty();
+  }
+
+  /**
+   * Fills {@link #leafTargets}, and starts to fetch the signer's rows into the processor's cache.
+   */
+  private void findTargets(BallotSet set) {
+    for (int index = 0; index < set.getLeafCount(); index++) {
+      leafTargets[index] = findTarget(set.getOpeningHash(index));
+    }
+    for (int index = 0; index < set.getLeafCount(); index++) {
+      BatchUpdate update = leafTargets[index].update;
+      prefetchedBits ^= update == null ? 0 : update.getTally().prefetchRow(set.signerIndex());
+    }
   }
 
   private void findUncountedBallots(BallotSet set) {
@@ -212,7 +253,9 @@ final class BallotInputs {
       hasVoidLeaf |= update == null || !leaf.fitsBatchSize(update.batch.header().batchSize());
       if (update != null) {
         findConflict(
-            update, set.signerIndex(), leaf.choices().toVector(leaf.choices().getEndPosition()));
+            update,
+            set.signerIndex(),
+            update.getTally().toWords(leaf.choices().toVector(leaf.choices().getEndPosition())));
       }
     }
     if (hasVoidLeaf) {
@@ -220,14 +263,9 @@ final class BallotInputs {
     }
   }
 
-  private void findConflict(BatchUpdate update, int signerIndex, ChoiceVector choices) {
-    ChoiceVector counted = update.getTally().getChoices(signerIndex);
-    if (counted.conflictsWith(choices)) {
-      int position = counted.findNextBallot(0);
-      while (choices.get(position) == Choice.BLANK
-          || choices.get(position) == counted.get(position)) {
-        position = counted.findNextBallot(position + 1);
-      }
+  private void findConflict(BatchUpdate update, int signerIndex, long[] words) {
+    int position = update.getTally().findConflict(signerIndex, words);
+    if (position >= 0) {
       conflictsBySigner.putIfAbsent(
           signerIndex, new UncountedBallots.Conflict(signerIndex, update.batch.hash(), position));
     }
@@ -239,16 +277,16 @@ final class BallotInputs {
   }
 
   private static @Nullable SparseChoices findNewChoices(
-      BatchUpdate update, int signerIndex, BallotLeaf leaf) {
-    ChoiceVector recorded = update.getTally().getChoices(signerIndex);
-    SparseChoices choices = leaf.choices();
-    int count = leaf.fitsBatchSize(recorded.size()) ? choices.countNewBallots(recorded) : 0;
+      BatchUpdate update, int signerIndex, SparseChoices choices) {
+    Tally tally = update.getTally();
+    int count =
+        choices.getEndPosition() <= update.size ? tally.countNewBallots(signerIndex, choices) : 0;
     if (count == 0) {
       return null;
     }
     return count == choices.countBallots()
         ? choices
-        : SparseChoices.of(choices.toVector(recorded.size()).subtract(recorded));
+        : SparseChoices.of(choices.toVector(update.size).subtract(tally.getChoices(signerIndex)));
   }
 
   /**
@@ -287,9 +325,9 @@ final class BallotInputs {
 
   private boolean hasRoomForBatches(int addedCount, int addedLoad) {
     return isVersion1
-        ? votedBatches.size() + addedCount <= LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK
+        ? votedBatchCount + addedCount <= LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK
             && load + addedLoad <= LedgerLimits.MAX_VOTED_PROPOSALS_PER_BLOCK
-        : votedBatches.size() + addedCount <= BallotLimits.MAX_BATCHES_PER_BLOCK
+        : votedBatchCount + addedCount <= BallotLimits.MAX_BATCHES_PER_BLOCK
             && load + addedLoad <= BallotLimits.MAX_LOAD_PER_BLOCK;
   }
 
@@ -300,7 +338,7 @@ final class BallotInputs {
   private void registerVote(BatchUpdate update) {
     if (!update.hasBallots()) {
       updatesByHeight.put(update.batch.height(), update);
-      votedBatches.put(update.batch.hash(), update);
+      votedBatchCount++;
       load += getLoad(update);
     }
   }
@@ -335,32 +373,41 @@ final class BallotInputs {
       return rejection.map(Rejection::message);
     }
     BatchUpdate update = registerUpdate(location.orElseThrow().batch());
-    if (update.withdrawalsByPosition.putIfAbsent(location.orElseThrow().position(), withdrawal)
-        != null) {
+    if (!update.addWithdrawal(location.orElseThrow().position(), withdrawal)) {
       return Optional.of("the block already withdraws proposal " + withdrawal.proposalId());
     }
     withdrawals.add(withdrawal);
     return Optional.empty();
   }
 
-  /** Has the block evaluate the batch, even if it holds no input for it. */
+  /** Has the block evaluate a batch that is not void, even if it holds no input for it. */
   BatchUpdate registerUpdate(BatchSummary batch) {
-    BatchUpdate update = getOrCreateUpdate(parent.carryOver(batch));
+    BatchUpdate update = requireNonNull(findUpdate(batch.hash()));
     updatesByHeight.put(batch.height(), update);
     return update;
   }
 
   private @Nullable BatchUpdate findUpdate(Digest openingHash) {
-    return parent.findActiveBatch(openingHash).map(this::getOrCreateUpdate).orElse(null);
+    return findTarget(openingHash).update;
   }
 
-  private BatchUpdate getOrCreateUpdate(BatchSummary batch) {
-    BatchUpdate update = updatesByHeight.get(batch.height());
-    return update != null ? update : new BatchUpdate(batch, parent.getTally(batch), isVersion1);
+  private LeafTarget findTarget(Digest openingHash) {
+    LeafTarget target = targets.get(openingHash);
+    if (target == null) {
+      target =
+          new LeafTarget(
+              parent
+                  .findActiveBatch(openingHash)
+                  .map(batch -> new BatchUpdate(batch, parent.getTally(batch), isVersion1))
+                  .orElse(null));
+      targets.put(openingHash, target);
+    }
+    return target;
   }
 
   boolean hasBallots(Digest openingHash) {
-    return votedBatches.containsKey(openingHash);
+    LeafTarget target = targets.get(openingHash);
+    return target != null && target.update != null && target.update.hasBallots();
   }
 
   /** Returns the updates in the order of their opening heights. */

@@ -1,6 +1,5 @@
 package coop.cirrane.ledger.execution;
 
-import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -9,11 +8,10 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
-import coop.cirrane.core.merkle.MerkleTree;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.UncountedBallots;
+import coop.cirrane.ledger.state.BatchContents;
 import coop.cirrane.ledger.state.BatchIndex;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
@@ -63,7 +61,7 @@ final class BlockExecution {
   private final Optional<Snapshot> nextSnapshot;
   private final byte[] logSegment;
   private final StateRoot root;
-  private BatchIndex batches;
+  private final BatchIndex.Editor batches;
 
   BlockExecution(
       ChainState parent,
@@ -81,7 +79,7 @@ final class BlockExecution {
     this.timestampMs = timestampMs;
     this.newBatch = newBatch;
     height = parent.height() + 1;
-    batches = parent.batches;
+    batches = new BatchIndex.Editor(parent.batches);
     uncountedBallots = ballots.listUncountedBallots();
     RecentLeaders leaders = RecentLeaders.EMPTY;
     long expiryTimeMs = timestampMs;
@@ -120,16 +118,14 @@ final class BlockExecution {
 
   /** See {@link BatchSummary#encodeOpeningRow}. */
   private void completeParentRow() {
-    BatchSummary batch = batches.byHeight().get(parent.height());
+    BatchSummary batch = parent.batches.byHeight().get(parent.height());
     if (batch != null) {
       writeBatchRow(batch);
     }
   }
 
   private void writeBatchRow(BatchSummary batch) {
-    overlay.updateRow(
-        StateKeys.forBatch(batch.height()),
-        batch.encodeRow(parent.epoch(), () -> parent.getTerms(batch)));
+    overlay.updateRow(StateKeys.forBatch(batch.height()), batch.encodeRow(parent.epoch()));
   }
 
   /** Has the block evaluate the batches with the earliest deadlines before {@code expiryTimeMs}. */
@@ -139,7 +135,7 @@ final class BlockExecution {
     int batchCount = 0;
     int proposalCount = 0;
     int byteCount = 0;
-    for (BatchIndex.Timer deadline : batches.deadlines()) {
+    for (BatchIndex.Timer deadline : parent.batches.deadlines()) {
       if (deadline.timeMs() >= expiryTimeMs
           || batchCount == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
           || proposalCount >= Limits.MAX_BATCH_SIZE
@@ -162,22 +158,19 @@ final class BlockExecution {
     if (stored.tallyEpoch() != batch.tallyEpoch()) {
       deleteBallotRows(stored);
     }
-    previousBatches.add(batch);
+    previousBatches.add(stored);
     if (update.hasBallots()) {
       batch = update.writeRows(overlay);
-      parent.context.batchCache.putTally(batch, update.getTally());
+      addedBallots.add(update.getTally().listAddedBallots(batch.hash()));
     }
     batch = evaluator.decideBatch(batch, update);
     writeBatchRow(batch);
-    batches = batches.putBatch(batch, () -> parent.getTerms(update.batch));
-    if (update.hasBallots()) {
-      addedBallots.add(update.added);
-    }
+    batches.replaceBatch(stored, batch);
   }
 
   /** Keeps a batch for which this block records ballots, so that the block's readers find it. */
   private void removeDecidedBatches(BallotInputs ballots) {
-    for (BatchIndex.Timer decision : batches.decisionTimes()) {
+    for (BatchIndex.Timer decision : batches.getDecisionTimes()) {
       if (timestampMs - decision.timeMs() <= LedgerLimits.LATE_SHEET_INTERVAL_MS
           || removedHeights.size() >= LedgerLimits.MAX_CLOSED_BATCHES_PER_BLOCK) {
         return;
@@ -190,7 +183,7 @@ final class BlockExecution {
   }
 
   private void removeBatch(BatchSummary batch) {
-    batches = batches.removeBatch(batch, () -> parent.getTerms(batch));
+    batches.removeBatch(batch);
     previousBatches.add(batch);
     removedHeights.add(batch.height());
     closedBatches.add(batch.hash());
@@ -227,7 +220,7 @@ final class BlockExecution {
         timestampMs,
         bodyHash,
         newBatch.proposals.size(),
-        new MerkleTree(Lists.transform(newBatch.proposals, SignedProposal::id)).computeRoot(),
+        openedTerms.getTree().computeRoot(),
         root.entries().size(),
         root.entries().computeRoot(),
         root.computeHash(),
@@ -237,23 +230,24 @@ final class BlockExecution {
 
   /** Requires that the header of {@code block} is the result of {@link #createHeader}. */
   BlockResult finish(Block block) {
-    overlay.setBlock(block);
+    overlay.setParentHash(parent.blockHash());
     Optional<BatchSummary> opened =
-        openedProposals.map(open -> BatchSummary.createOpened(block, open));
-    if (opened.isPresent()) {
-      batches =
-          batches
-              .putBatch(opened.get(), () -> openedTerms)
-              .addRecentTerms(height, openedTerms, parent.context.finalizedHeight);
-      parent.context.batchCache.putTerms(opened.get(), openedTerms);
-      parent.context.batchCache.putProposals(opened.get(), List.copyOf(newBatch.proposals));
-    }
+        openedProposals.map(
+            open ->
+                BatchSummary.createOpened(
+                    BatchContents.createOpened(
+                        parent.context, block, openedTerms, newBatch.proposals),
+                    open,
+                    parent.context.tallyCache.createTally(
+                        parent.epoch().snapshot(), height, openedTerms.size(), 0)));
+    opened.ifPresent(batches::addBatch);
+    List<BatchSummary> spilled = batches.spillBatches(height, parent.context.limits);
     Epoch nextEpoch =
         nextSnapshot
             .map(snapshot -> new Epoch(parent.context.genesis, snapshot))
             .orElse(parent.epoch());
     ChainState state =
-        new ChainState(parent.context, overlay, block.header(), nextEpoch, root, batches);
+        new ChainState(parent.context, overlay, block.header(), nextEpoch, root, batches.build());
     return new BlockResult(
         block,
         parent.epoch(),
@@ -268,11 +262,12 @@ final class BlockExecution {
         nextSnapshot
             .map(next -> SnapshotChange.computeDifference(parent.epoch().snapshot(), next))
             .orElse(List.of()),
-        listStateChanges(block.header(), state),
+        listStateChanges(block.header(), state, spilled),
         previousBatches);
   }
 
-  private List<StateChange> listStateChanges(BlockHeader header, ChainState state) {
+  private List<StateChange> listStateChanges(
+      BlockHeader header, ChainState state, List<BatchSummary> spilled) {
     StateTable table = parent.context.table;
     List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
     if (root.idFloorMs() > parent.root.idFloorMs()) {
@@ -293,7 +288,7 @@ final class BlockExecution {
         changes.add(OpenedList.createIndexRow(table, id));
       }
     }
-    changes.addAll(OpenIndex.listChanges(parent, state, previousBatches));
+    changes.addAll(OpenIndex.listChanges(parent, state, previousBatches, spilled));
     removedHeights.forEach(
         removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
     for (long old = parent.root.log().storedHeight(); old < root.log().storedHeight(); old++) {

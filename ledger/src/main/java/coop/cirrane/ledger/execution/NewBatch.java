@@ -68,9 +68,7 @@ final class NewBatch {
       }
       replacedBatches.add(batch);
       if (batch.hasOpenProposals()) {
-        open.positions().stream()
-            .mapToObj(parent.getProposals(batch, open.positions()))
-            .forEach(proposals::add);
+        open.positions().stream().mapToObj(batch.contents()::getProposal).forEach(proposals::add);
         byteCount += open.byteCount();
       }
     }

@@ -35,7 +35,7 @@ final class OutcomeEvaluator {
   final PendingChanges pendingChanges;
   private final ProposalApplier applier;
   private final ChainState parent;
-  private final Overlay overlay;
+
   private final EntryLog.Appender appender;
   private final long timestampMs;
   private final long expiryTimeMs;
@@ -48,7 +48,7 @@ final class OutcomeEvaluator {
       long timestampMs,
       long expiryTimeMs) {
     this.parent = parent;
-    this.overlay = overlay;
+
     this.appender = appender;
     this.timestampMs = timestampMs;
     this.expiryTimeMs = expiryTimeMs;
@@ -65,33 +65,40 @@ final class OutcomeEvaluator {
     if (!batch.hasOpenProposals()) {
       return batch;
     }
-    BatchTerms terms = parent.getTerms(batch);
-    long[] requiredWeights =
-        terms.getCategories().stream().mapToLong(this::getRequiredWeight).toArray();
-    BitSet remaining = (BitSet) batch.open().positions().clone();
-    Outcome[] outcomes = new Outcome[terms.size()];
-    for (int position = remaining.nextSetBit(0);
+    BatchTerms terms = batch.getTerms();
+    long[] requiredWeights = new long[terms.getTypeLists().size()];
+    for (int index = 0; index < requiredWeights.length; index++) {
+      requiredWeights[index] = getRequiredWeight(terms.getTypeLists().get(index));
+    }
+    BitSet open = batch.open().positions();
+    Outcome[] outcomes = null;
+    for (int position = open.nextSetBit(0);
         position >= 0;
-        position = remaining.nextSetBit(position + 1)) {
+        position = open.nextSetBit(position + 1)) {
       Outcome outcome =
           findOutcome(
               update,
               position,
               terms.getDeadlineMs(position),
-              requiredWeights[terms.getCategoryIndex(position)]);
+              requiredWeights[terms.getTypeListIndex(position)]);
       if (outcome != null) {
+        outcomes = outcomes == null ? new Outcome[terms.size()] : outcomes;
         outcomes[position] = outcome;
+      }
+    }
+    return outcomes == null ? batch : appendDecisions(batch, update, outcomes);
+  }
+
+  private BatchSummary appendDecisions(BatchSummary batch, BatchUpdate update, Outcome[] outcomes) {
+    BitSet remaining = (BitSet) batch.open().positions().clone();
+    for (int position = 0; position < outcomes.length; position++) {
+      if (outcomes[position] != null) {
         remaining.clear(position);
       }
     }
-    if (remaining.cardinality() == batch.open().count()) {
-      return batch;
-    }
-    BatchSummary decided = batch.withOpen(OpenProposals.create(terms, remaining), timestampMs);
-    BitSet decidedPositions = (BitSet) batch.open().positions().clone();
-    decidedPositions.andNot(remaining);
-    IntFunction<SignedProposal> proposals = parent.getProposals(batch, decidedPositions);
-    Batch view = new BatchView(decided, parent.epoch(), overlay, parent.context.batchCache);
+    BatchSummary decided =
+        batch.withOpen(OpenProposals.create(batch.getTerms(), remaining), timestampMs);
+    Batch view = new BatchView(decided, update.getTally());
     IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
     for (int position = 0; position < outcomes.length; position++) {
       if (outcomes[position] != null) {
@@ -99,7 +106,7 @@ final class OutcomeEvaluator {
             update,
             view,
             position,
-            proposals.apply(position),
+            batch.contents().getProposal(position),
             outcomes[position],
             ballotsHasher.apply(position));
       }
@@ -107,10 +114,10 @@ final class OutcomeEvaluator {
     return decided;
   }
 
-  private long getRequiredWeight(BatchTerms.Category category) {
+  private long getRequiredWeight(List<String> types) {
     long weight = 0;
-    for (String type : category.types()) {
-      weight = Math.max(weight, requireNonNull(requiredWeightsByType.get(type)));
+    for (int index = 0; index < types.size(); index++) {
+      weight = Math.max(weight, requireNonNull(requiredWeightsByType.get(types.get(index))));
     }
     return weight;
   }
@@ -129,7 +136,7 @@ final class OutcomeEvaluator {
     if (parent.epoch().snapshot().totalWeight() - dissentWeight < requiredWeight) {
       return Outcome.REJECTED;
     }
-    if (update.withdrawalsByPosition.containsKey(position)) {
+    if (update.findWithdrawal(position) != null) {
       return Outcome.WITHDRAWN;
     }
     // Rules version 1 expires last, and only three leaders after the deadline and the opening.
@@ -164,8 +171,7 @@ final class OutcomeEvaluator {
                 tally.getWeight(position, Choice.ABSTAIN),
                 application.keyVersion(),
                 application.furtherKeyVersions()));
-    Withdrawal withdrawal =
-        outcome == Outcome.WITHDRAWN ? update.withdrawalsByPosition.get(position) : null;
+    Withdrawal withdrawal = outcome == Outcome.WITHDRAWN ? update.findWithdrawal(position) : null;
     decisions.add(
         new DecidedProposal(
             entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex()));

@@ -8,6 +8,8 @@ import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.StateKeys;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -29,30 +31,35 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
     static final Result NONE = new Result("", 0, List.of(), -1);
   }
 
-  private record Slot(byte[] key, Digest keyHash, KeyVersion previous) {}
+  private record Slot(byte[] key, Digest keyHash, KeyVersion previous, ByteBuffer value) {}
 
   Result applyProposal(Proposal proposal, long ledgerIndex) {
-    List<KeyChange> changes = proposal.changes();
-    Slot[] slots = new Slot[changes.size()];
-    for (int index = 0; index < slots.length; index++) {
-      byte[] key = StateKeys.forValue(changes.get(index).type(), changes.get(index).key());
-      Digest keyHash = Digest.hash(key);
-      slots[index] = new Slot(key, keyHash, overlay.getVersion(key, keyHash));
-    }
-    Optional<String> refusal =
-        pendingChanges.applyChanges(changes, index -> slots[index].previous.version());
-    if (refusal.isPresent()) {
-      return new Result(refusal.get(), 0, List.of(), -1);
+    Slot[] slots = new Slot[proposal.changeCount()];
+    slots[0] =
+        findSlot(
+            StateKeys.forValue(proposal.firstType(), proposal.firstKeyBytes()),
+            proposal.firstValueBytes());
+    if (!pendingChanges.isUnconditional(proposal)) {
+      List<KeyChange> changes = proposal.changes();
+      for (int index = 1; index < slots.length; index++) {
+        KeyChange change = changes.get(index);
+        slots[index] =
+            findSlot(
+                StateKeys.forValue(change.type(), change.key()),
+                ByteBuffer.wrap(change.value().getBytes(StandardCharsets.UTF_8)));
+      }
+      Optional<String> refusal =
+          pendingChanges.applyChanges(changes, index -> slots[index].previous.version());
+      if (refusal.isPresent()) {
+        return new Result(refusal.get(), 0, List.of(), -1);
+      }
     }
     OptionalLong effectiveMs = proposal.effectiveMs();
-    for (int index = 0; index < slots.length; index++) {
-      Slot slot = slots[index];
-      long version = slot.previous.version() + 1;
-      overlay.putVersion(slot.keyHash, new KeyVersion(version, ledgerIndex));
-      byte[] row =
-          new KeyValue(changes.get(index).value(), version, ledgerIndex, changedMs, effectiveMs)
-              .encodeRow();
-      if (version == 1) {
+    for (Slot slot : slots) {
+      KeyVersion version = new KeyVersion(slot.previous.version() + 1, ledgerIndex);
+      overlay.putVersion(slot.keyHash, version);
+      byte[] row = KeyValue.encodeRow(slot.value, version, changedMs, effectiveMs);
+      if (version.version() == 1) {
         overlay.insertRow(slot.key, row);
       } else {
         overlay.updateRow(slot.key, row);
@@ -65,5 +72,10 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
             ? List.of()
             : Arrays.stream(slots).skip(1).map(slot -> slot.previous.version() + 1).toList(),
         slots[0].previous.ledgerIndex());
+  }
+
+  private Slot findSlot(byte[] key, ByteBuffer value) {
+    Digest keyHash = Digest.hash(key);
+    return new Slot(key, keyHash, overlay.getVersion(key, keyHash), value);
   }
 }

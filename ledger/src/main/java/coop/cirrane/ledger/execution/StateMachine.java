@@ -27,8 +27,10 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.Finalization;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.BitSet;
@@ -92,6 +94,17 @@ public final class StateMachine implements Ledger {
     }
     return Optional.of(
         epochNumber == current.number() ? current : getContext().epochs.getEpoch(epochNumber));
+  }
+
+  @Override
+  public Optional<PackedBatch> findPackedBatch(long openingHeight) {
+    return Optional.ofNullable(finalizedState.batches.byHeight().get(openingHeight))
+        .map(BatchSummary::contents);
+  }
+
+  @Override
+  public Optional<PackedBatch> findPackedBatch(Digest openingHash) {
+    return finalizedState.batches.findBatch(openingHash).map(BatchSummary::contents);
   }
 
   @Override
@@ -220,16 +233,7 @@ public final class StateMachine implements Ledger {
         "head must finalize %s, and is required for a boundary block",
         result.block());
     getContext().storeBlock.accept(result, head);
-    getContext().finalizedHeight = state.height();
-    state.overlay.release(state.timestampMs());
-    for (BatchSummary previous : result.previousBatches()) {
-      getContext()
-          .batchCache
-          .evictReplaced(previous, state.batches.byHeight().get(previous.height()));
-    }
-    getContext()
-        .batchCache
-        .evictIdleTallies(state.batches, finalizedState.timestampMs(), state.timestampMs());
+    Finalization.releaseMemory(finalizedState, state, result.previousBatches());
     getContext().epochs.cacheEpoch(state.epoch());
     finalizedState = state;
   }

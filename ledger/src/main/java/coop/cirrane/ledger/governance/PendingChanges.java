@@ -73,6 +73,16 @@ public final class PendingChanges {
     }
   }
 
+  /**
+   * Returns whether the proposal has one change, which {@link #applyChanges} accepts without an
+   * edit.
+   */
+  public boolean isUnconditional(Proposal proposal) {
+    return proposal.changeCount() == 1
+        && proposal.expectedVersion() == Proposal.ANY_VERSION
+        && !ProposalType.isGovernance(proposal.type(), current.rulesVersion());
+  }
+
   private void checkCapacity(int editCount) {
     checkArgument(
         changes.size() + editCount <= EpochTransition.MAX_CHANGE_COUNT,

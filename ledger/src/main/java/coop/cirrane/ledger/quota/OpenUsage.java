@@ -18,6 +18,8 @@ public final class OpenUsage {
   /** The type under which proposals that change several types count. It is not an identifier. */
   public static final String MIXED_TYPE = "(mixed)";
 
+  private static final int SPARE_SCOPE_COUNT = 16;
+
   /** The proposals of a member and a type, each of which can be {@link #ANY}. */
   public record Scope(String memberId, String type) {
     public static final Scope ALL = new Scope(ANY, ANY);
@@ -74,25 +76,6 @@ public final class OpenUsage {
         : new Count(proposalCounts[indexes[0]], batchCounts[indexes[0]]);
   }
 
-  /** Returns the usage after the open positions of one batch have changed. */
-  public OpenUsage updateBatch(BatchTerms terms, BitSet previousPositions, BitSet positions) {
-    int[][] indexesByCategory = new int[terms.getCategories().size()][];
-    Arrays.setAll(
-        indexesByCategory, index -> getIndexes(Scope.of(terms.getCategories().get(index))));
-    int[] previous = countByScope(terms, indexesByCategory, previousPositions);
-    int[] next = countByScope(terms, indexesByCategory, positions);
-    OpenUsage updated =
-        new OpenUsage(
-            indexesByScope,
-            Arrays.copyOf(proposalCounts, next.length),
-            Arrays.copyOf(batchCounts, next.length));
-    for (int index = 0; index < next.length; index++) {
-      updated.proposalCounts[index] += next[index] - previous[index];
-      updated.batchCounts[index] += Integer.signum(next[index]) - Integer.signum(previous[index]);
-    }
-    return updated;
-  }
-
   private int[] getIndexes(Scope scope) {
     int[] indexes = indexesByScope.get(scope);
     return indexes != null
@@ -110,15 +93,67 @@ public final class OpenUsage {
     return indexes;
   }
 
-  private int[] countByScope(BatchTerms terms, int[][] indexesByCategory, BitSet positions) {
-    int[] counts = new int[indexesByScope.size()];
-    for (int position = positions.nextSetBit(0);
-        position >= 0;
-        position = positions.nextSetBit(position + 1)) {
-      for (int index : indexesByCategory[terms.getCategoryIndex(position)]) {
-        counts[index]++;
+  /** Collects the changes of one block, with one copy of the counts. */
+  public static final class Editor {
+    private final OpenUsage base;
+    private int[] proposalCounts;
+    private int[] batchCounts;
+
+    /** By scope, the open proposals of one batch before and after its change. */
+    private int[] scratch = {};
+
+    public Editor(OpenUsage base) {
+      this.base = base;
+      proposalCounts = base.proposalCounts;
+      batchCounts = base.batchCounts;
+    }
+
+    /** Counts a change of the open positions of one batch. */
+    public void updateBatch(BatchTerms terms, BitSet previousPositions, BitSet positions) {
+      int[][] indexesByCategory = new int[terms.getCategories().size()][];
+      addCounts(terms, indexesByCategory, previousPositions, 0);
+      addCounts(terms, indexesByCategory, positions, 1);
+      for (int[] indexes : indexesByCategory) {
+        for (int offset = 0; indexes != null && offset < indexes.length; offset++) {
+          int index = indexes[offset];
+          proposalCounts[index] += scratch[2 * index + 1] - scratch[2 * index];
+          batchCounts[index] +=
+              Integer.signum(scratch[2 * index + 1]) - Integer.signum(scratch[2 * index]);
+          scratch[2 * index] = 0;
+          scratch[2 * index + 1] = 0;
+        }
       }
     }
-    return counts;
+
+    private void addCounts(
+        BatchTerms terms, int[][] indexesByCategory, BitSet positions, int column) {
+      for (int position = positions.nextSetBit(0);
+          position >= 0;
+          position = positions.nextSetBit(position + 1)) {
+        int category = terms.getCategoryIndex(position);
+        if (indexesByCategory[category] == null) {
+          indexesByCategory[category] =
+              base.getIndexes(Scope.of(terms.getCategories().get(category)));
+          ensureCapacity(base.indexesByScope.size());
+        }
+        for (int index : indexesByCategory[category]) {
+          scratch[2 * index + column]++;
+        }
+      }
+    }
+
+    /** The first call copies the counts of the base. */
+    private void ensureCapacity(int scopeCount) {
+      if (scratch.length < 2 * scopeCount) {
+        int capacity = scopeCount + SPARE_SCOPE_COUNT;
+        proposalCounts = Arrays.copyOf(proposalCounts, capacity);
+        batchCounts = Arrays.copyOf(batchCounts, capacity);
+        scratch = Arrays.copyOf(scratch, 2 * capacity);
+      }
+    }
+
+    public OpenUsage build() {
+      return new OpenUsage(base.indexesByScope, proposalCounts, batchCounts);
+    }
   }
 }

@@ -3,11 +3,14 @@ package coop.cirrane.ledger.state;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.quota.OpenUsage;
-import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.terms.OpenProposals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
@@ -20,8 +23,8 @@ import org.pcollections.TreePSet;
  *
  * @param deadlines the first deadline of each batch that has open proposals
  * @param decisionTimes the time of the last outcome of each fully decided batch
- * @param recentTerms by height, the terms of the open batches that {@link OpenIndex} searches in
- *     memory; a cache could evict them, and each search would then read their blocks
+ * @param indexedHeight the open batches up to this height have the rows of {@link OpenIndex}
+ * @param unindexedPositionCount the size of the other open batches
  */
 public record BatchIndex(
     PSortedMap<Long, BatchSummary> byHeight,
@@ -29,15 +32,17 @@ public record BatchIndex(
     PSortedSet<Timer> deadlines,
     PSortedSet<Timer> decisionTimes,
     OpenUsage usage,
-    PSortedMap<Long, BatchTerms> recentTerms) {
-  static BatchIndex createEmpty() {
+    long indexedHeight,
+    int unindexedPositionCount) {
+  static BatchIndex createEmpty(long indexedHeight) {
     return new BatchIndex(
         TreePMap.empty(),
         HashTreePMap.empty(),
         TreePSet.empty(),
         TreePSet.empty(),
         OpenUsage.createEmpty(),
-        TreePMap.empty());
+        indexedHeight,
+        0);
   }
 
   /** A time that belongs to the batch at {@code height}. */
@@ -58,71 +63,125 @@ public record BatchIndex(
     return requireNonNull(byHeight.get(height));
   }
 
+  /** Returns the oldest batch above {@code height}. */
+  @Nullable BatchSummary findNextBatch(long height) {
+    Map.Entry<Long, BatchSummary> next = byHeight.higherEntry(height);
+    return next == null ? null : next.getValue();
+  }
+
   boolean hasDeadlineBefore(long timeMs) {
     return !deadlines.isEmpty() && deadlines.first().timeMs < timeMs;
   }
 
-  /** Inserts or replaces a batch. Calls {@code getTerms} only if its open proposals change. */
-  public BatchIndex putBatch(BatchSummary batch, Supplier<BatchTerms> getTerms) {
-    BatchSummary previous = byHeight.get(batch.height());
-    BatchIndex index = this;
-    if (previous == null || previous.open().count() != batch.open().count()) {
-      index = (previous == null ? this : updateTimer(previous, false)).updateTimer(batch, true);
+  /** Collects the changes of one block. */
+  public static final class Editor {
+    private final OpenUsage.Editor usage;
+    private PSortedMap<Long, BatchSummary> byHeight;
+    private PMap<Digest, Long> heightsByHash;
+    private PSortedSet<Timer> deadlines;
+    private PSortedSet<Timer> decisionTimes;
+    private long indexedHeight;
+    private int unindexedPositionCount;
+
+    public Editor(BatchIndex base) {
+      usage = new OpenUsage.Editor(base.usage);
+      byHeight = base.byHeight;
+      heightsByHash = base.heightsByHash;
+      deadlines = base.deadlines;
+      decisionTimes = base.decisionTimes;
+      indexedHeight = base.indexedHeight;
+      unindexedPositionCount = base.unindexedPositionCount;
     }
-    return new BatchIndex(
-        byHeight.plus(batch.height(), batch),
-        previous == null ? heightsByHash.plus(batch.hash(), batch.height()) : heightsByHash,
-        index.deadlines,
-        index.decisionTimes,
-        updateUsage(
-            previous == null ? OpenProposals.NONE : previous.open(), batch.open(), getTerms),
-        batch.hasOpenProposals() ? recentTerms : recentTerms.minus(batch.height()));
-  }
 
-  public BatchIndex removeBatch(BatchSummary batch, Supplier<BatchTerms> getTerms) {
-    BatchIndex index = updateTimer(batch, false);
-    return new BatchIndex(
-        byHeight.minus(batch.height()),
-        heightsByHash.minus(batch.hash()),
-        index.deadlines,
-        index.decisionTimes,
-        updateUsage(batch.open(), OpenProposals.NONE, getTerms),
-        recentTerms.minus(batch.height()));
-  }
+    public BatchSummary getBatch(long height) {
+      return requireNonNull(byHeight.get(height));
+    }
 
-  /** Keeps the terms of an open batch in memory, and drops those that the store's index covers. */
-  public BatchIndex addRecentTerms(long height, BatchTerms terms, long finalizedHeight) {
-    return new BatchIndex(
-        byHeight,
-        heightsByHash,
-        deadlines,
-        decisionTimes,
-        usage,
-        recentTerms
-            .plus(height, terms)
-            .tailMap(finalizedHeight - OpenIndex.INDEX_DELAY_BLOCKS, false));
-  }
+    public PSortedSet<Timer> getDecisionTimes() {
+      return decisionTimes;
+    }
 
-  private OpenUsage updateUsage(
-      OpenProposals previous, OpenProposals next, Supplier<BatchTerms> getTerms) {
-    return previous.count() == next.count()
-        ? usage
-        : usage.updateBatch(getTerms.get(), previous.positions(), next.positions());
-  }
+    public void addBatch(BatchSummary batch) {
+      heightsByHash = heightsByHash.plus(batch.hash(), batch.height());
+      byHeight = byHeight.plus(batch.height(), batch);
+      countChange(batch, null, batch);
+    }
 
-  private BatchIndex updateTimer(BatchSummary batch, boolean isAdded) {
-    boolean isOpen = batch.hasOpenProposals();
-    // Only a batch that rules version 1 copied can be opened after its first deadline.
-    long deadlineMs = Math.max(batch.open().firstDeadlineMs(), batch.header().timestampMs());
-    Timer timer = new Timer(isOpen ? deadlineMs : batch.decidedAtMs(), batch.height());
-    PSortedSet<Timer> timers = isOpen ? deadlines : decisionTimes;
-    timers = isAdded ? timers.plus(timer) : timers.minus(timer);
-    return new BatchIndex(
-        byHeight,
-        heightsByHash,
-        isOpen ? timers : deadlines,
-        isOpen ? decisionTimes : timers,
-        usage,
-        recentTerms);
+    public void replaceBatch(BatchSummary previous, BatchSummary batch) {
+      byHeight = byHeight.plus(batch.height(), batch);
+      if (previous.open().count() != batch.open().count()) {
+        countChange(batch, previous, batch);
+      }
+    }
+
+    public void removeBatch(BatchSummary batch) {
+      heightsByHash = heightsByHash.minus(batch.hash());
+      byHeight = byHeight.minus(batch.height());
+      countChange(batch, batch, null);
+    }
+
+    private void countChange(
+        BatchSummary batch, @Nullable BatchSummary previous, @Nullable BatchSummary next) {
+      OpenProposals previousOpen = previous == null ? OpenProposals.NONE : previous.open();
+      OpenProposals nextOpen = next == null ? OpenProposals.NONE : next.open();
+      if (previousOpen.count() != nextOpen.count()) {
+        usage.updateBatch(
+            batch.contents().getTerms(), previousOpen.positions(), nextOpen.positions());
+      }
+      if (batch.height() > indexedHeight) {
+        unindexedPositionCount +=
+            batch.header().batchSize()
+                * (Integer.signum(nextOpen.count()) - Integer.signum(previousOpen.count()));
+      }
+      if (previousOpen.count() > 0
+          && nextOpen.count() > 0
+          && previousOpen.firstDeadlineMs() == nextOpen.firstDeadlineMs()) {
+        return;
+      }
+      if (previous != null) {
+        updateTimer(previous, false);
+      }
+      if (next != null) {
+        updateTimer(next, true);
+      }
+    }
+
+    private void updateTimer(BatchSummary batch, boolean isAdded) {
+      if (batch.hasOpenProposals()) {
+        // Only a batch that rules version 1 copied can be opened after its first deadline.
+        long deadlineMs = Math.max(batch.open().firstDeadlineMs(), batch.header().timestampMs());
+        Timer timer = new Timer(deadlineMs, batch.height());
+        deadlines = isAdded ? deadlines.plus(timer) : deadlines.minus(timer);
+      } else {
+        Timer timer = new Timer(batch.decidedAtMs(), batch.height());
+        decisionTimes = isAdded ? decisionTimes.plus(timer) : decisionTimes.minus(timer);
+      }
+    }
+
+    /** Returns the oldest open batches that the block at {@code height} must give index rows. */
+    public List<BatchSummary> spillBatches(long height, MemoryLimits limits) {
+      List<BatchSummary> spilled = new ArrayList<>();
+      for (Map.Entry<Long, BatchSummary> next = byHeight.higherEntry(indexedHeight);
+          next != null && OpenIndex.isDue(height - next.getKey(), unindexedPositionCount, limits);
+          next = byHeight.higherEntry(indexedHeight)) {
+        indexedHeight = next.getKey();
+        if (next.getValue().hasOpenProposals()) {
+          spilled.add(next.getValue());
+          unindexedPositionCount -= next.getValue().header().batchSize();
+        }
+      }
+      return spilled;
+    }
+
+    public BatchIndex build() {
+      return new BatchIndex(
+          byHeight,
+          heightsByHash,
+          deadlines,
+          decisionTimes,
+          usage.build(),
+          indexedHeight,
+          unindexedPositionCount);
+    }
   }
 }

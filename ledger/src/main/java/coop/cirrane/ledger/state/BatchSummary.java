@@ -1,19 +1,21 @@
 package coop.cirrane.ledger.state;
 
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.BallotLimits;
+import coop.cirrane.ledger.tally.Tally;
+import coop.cirrane.ledger.tally.TallyCache;
 import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.terms.OpenProposals;
 import coop.cirrane.ledger.v1.Version1OpenProposals;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a batch that stays in memory. Its terms, proposals and tally are loaded on demand.
@@ -21,22 +23,24 @@ import java.util.function.Supplier;
  * @param tallyEpoch the epoch whose ballots the record rows hold
  * @param recordRowCount the number of blocks that recorded ballots; each wrote one row
  * @param decidedAtMs the time of the last outcome, or 0 while a proposal is open
- * @param tallyKey identifies the recorded ballots in the {@link BatchCache}
+ * @param tally null if the batch is carried over and has no ballot of the new epoch
  */
 public record BatchSummary(
-    BlockHeader header,
-    Digest hash,
+    BatchContents contents,
     OpenProposals open,
     long tallyEpoch,
     int recordRowCount,
     long decidedAtMs,
-    Object tallyKey) {
+    @Nullable Tally tally) {
   /** Starts a row of rules version 2. A version 1 row starts with 0 or 1. */
   private static final int ROW_VERSION = 2;
 
-  public static BatchSummary createOpened(Block block, OpenProposals open) {
-    return new BatchSummary(
-        block.header(), block.hash(), open, block.header().epoch(), 0, 0, new Object());
+  /** The size of a row of rules version 2 with a header, without the open positions. */
+  private static final int ROW_BYTES = 334;
+
+  public static BatchSummary createOpened(
+      BatchContents contents, OpenProposals open, Tally emptyTally) {
+    return new BatchSummary(contents, open, contents.openingHeader().epoch(), 0, 0, emptyTally);
   }
 
   /**
@@ -51,8 +55,10 @@ public record BatchSummary(
         .toBytes();
   }
 
-  /** Of the open proposals, the result has only the positions. See {@link #withTerms}. */
-  public static BatchSummary decodeRow(byte[] row, BlockHeader tipHeader) {
+  /**
+   * The result has no tally, and of the open proposals only the positions. See {@link #complete}.
+   */
+  public static BatchSummary decodeRow(StateContext context, byte[] row, BlockHeader tipHeader) {
     return ByteReader.decode(
         row,
         reader -> {
@@ -64,19 +70,19 @@ public record BatchSummary(
             Version1OpenProposals.skip(reader, positions.cardinality());
           }
           return new BatchSummary(
-              header,
-              header.computeHash(),
+              new BatchContents(context, header, header.computeHash()),
               new OpenProposals(positions, positions.cardinality(), Long.MAX_VALUE, 0),
               isVersion1 ? header.epoch() : reader.readLong(),
               reader.readInt(),
               reader.readLong(),
-              new Object());
+              null);
         });
   }
 
   /** Encodes the row that a block of {@code epoch} writes. */
-  public byte[] encodeRow(Epoch epoch, Supplier<BatchTerms> getTerms) {
-    return startRow(epoch, Optional.of(header), open, getTerms, header.timestampMs(), tallyEpoch)
+  public byte[] encodeRow(Epoch epoch) {
+    return startRow(
+            epoch, Optional.of(header()), open, this::getTerms, header().timestampMs(), tallyEpoch)
         .writeInt(recordRowCount)
         .writeLong(decidedAtMs)
         .toBytes();
@@ -89,11 +95,13 @@ public record BatchSummary(
       Supplier<BatchTerms> getTerms,
       long openedMs,
       long tallyEpoch) {
-    ByteWriter writer = new ByteWriter(512);
+    byte[] positions = open.positions().toByteArray();
+    ByteWriter writer =
+        new ByteWriter(ROW_BYTES + ByteWriter.getCountLength(positions.length) + positions.length);
     if (!epoch.isVersion1()) {
       writer.writeByte(ROW_VERSION);
     }
-    writer.writeOptional(header).writeBytes(open.positions().toByteArray());
+    writer.writeOptional(header).writeBytes(positions);
     if (epoch.isVersion1()) {
       Version1OpenProposals.write(writer, open, getTerms.get(), openedMs);
       return writer;
@@ -101,8 +109,21 @@ public record BatchSummary(
     return writer.writeLong(tallyEpoch);
   }
 
+  public BlockHeader header() {
+    return contents.openingHeader();
+  }
+
+  public Digest hash() {
+    return contents.openingHash();
+  }
+
   public long height() {
-    return header.height();
+    return header().height();
+  }
+
+  /** Returns no terms for a batch without open proposals. */
+  public BatchTerms getTerms() {
+    return hasOpenProposals() ? contents.getTerms() : BatchTerms.EMPTY;
   }
 
   public boolean hasOpenProposals() {
@@ -111,42 +132,45 @@ public record BatchSummary(
 
   /** See {@link Batch#getLoad}. */
   public int getLoad() {
-    return Math.max(header.batchSize(), open.byteCount() / BallotLimits.PROPOSAL_BYTES_PER_LOAD);
+    return Math.max(contents.size(), open.byteCount() / BallotLimits.PROPOSAL_BYTES_PER_LOAD);
   }
 
   /** Returns the batch with another tally, which {@code rowCount} rows hold. */
-  public BatchSummary withRecordRowCount(int rowCount) {
-    return new BatchSummary(header, hash, open, tallyEpoch, rowCount, decidedAtMs, new Object());
+  public BatchSummary withTally(Tally next, int rowCount) {
+    return new BatchSummary(contents, open, tallyEpoch, rowCount, decidedAtMs, next);
   }
 
   /** Returns the batch as {@code epoch} sees it: without the ballots of an earlier epoch. */
   BatchSummary carryInto(Epoch epoch) {
-    record EmptyTallyKey(Digest openingHash, Digest snapshotHash) {}
     return tallyEpoch == epoch.number()
         ? this
-        : new BatchSummary(
-            header,
-            hash,
-            open,
-            epoch.number(),
-            0,
-            decidedAtMs,
-            new EmptyTallyKey(hash, epoch.snapshot().hash()));
+        : new BatchSummary(contents, open, epoch.number(), 0, decidedAtMs, null);
   }
 
-  /** Completes a decoded row. */
-  BatchSummary withTerms(BatchTerms terms) {
-    return withOpen(OpenProposals.create(terms, open.positions()), decidedAtMs);
+  /** Requires the epoch of the batch's tally. */
+  public Tally getTally(TallyCache cache, Epoch epoch) {
+    return tally != null
+        ? tally
+        : cache.createTally(epoch.snapshot(), height(), contents.size(), 0);
+  }
+
+  /** Completes a decoded row of the finalized state, whose next block is of {@code epoch}. */
+  BatchSummary complete(BatchTerms terms, TallyCache cache, Epoch epoch) {
+    BatchSummary batch = withOpen(OpenProposals.create(terms, open.positions()), decidedAtMs);
+    return tallyEpoch == epoch.number()
+        ? batch.withTally(
+            cache.createTally(epoch.snapshot(), height(), contents.size(), recordRowCount),
+            recordRowCount)
+        : batch;
   }
 
   public BatchSummary withOpen(OpenProposals remaining, long timestampMs) {
     return new BatchSummary(
-        header,
-        hash,
+        contents,
         remaining,
         tallyEpoch,
         recordRowCount,
         remaining.count() == 0 ? timestampMs : 0,
-        tallyKey);
+        tally);
   }
 }

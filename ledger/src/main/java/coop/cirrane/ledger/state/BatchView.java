@@ -1,35 +1,27 @@
 package coop.cirrane.ledger.state;
 
+import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A batch as one state sees it. */
 public final class BatchView implements Batch {
   private final BatchSummary summary;
-  private final Epoch tallyEpoch;
-  private final Overlay overlay;
-  private final BatchCache cache;
-  private @Nullable List<SignedProposal> proposals;
-  private @Nullable Tally tally;
-  private @Nullable BatchTerms terms;
+  private final Tally tally;
 
-  public BatchView(BatchSummary summary, Epoch tallyEpoch, Overlay overlay, BatchCache cache) {
+  public BatchView(BatchSummary summary, Tally tally) {
     this.summary = summary;
-    this.tallyEpoch = tallyEpoch;
-    this.overlay = overlay;
-    this.cache = cache;
+    this.tally = tally;
   }
 
   @Override
@@ -48,38 +40,33 @@ public final class BatchView implements Batch {
   }
 
   @Override
-  public List<SignedProposal> proposals() {
-    if (proposals == null) {
-      proposals = cache.getProposals(summary, overlay);
-    }
-    return proposals;
+  public PackedBatch packed() {
+    return summary.contents();
   }
 
   @Override
   public ChoiceVector getRecordedChoices(int nodeIndex) {
-    return getTally().getChoices(nodeIndex);
+    return tally.getChoices(nodeIndex);
   }
 
   @Override
   public boolean hasSheet(int nodeIndex) {
-    return getTally().hasSheet(nodeIndex);
+    return tally.hasSheet(nodeIndex);
   }
 
   @Override
   public boolean isTallyLoaded() {
-    return tally != null || cache.hasTally(summary);
+    return tally.isLoaded();
   }
 
-  private Tally getTally() {
-    if (tally == null) {
-      tally = cache.getTally(summary, tallyEpoch, overlay);
-    }
-    return tally;
+  @Override
+  public boolean lacksBallots(int nodeIndex, BallotLeaf leaf) {
+    return leaf.fitsBatchSize(size()) && tally.countNewBallots(nodeIndex, leaf.choices()) > 0;
   }
 
   @Override
   public long getRecordedWeight(int position, Choice choice) {
-    return getTally().getWeight(position, choice);
+    return tally.getWeight(position, choice);
   }
 
   @Override
@@ -107,10 +94,7 @@ public final class BatchView implements Batch {
   }
 
   private BatchTerms getTerms() {
-    if (terms == null) {
-      terms = cache.getTerms(summary, overlay);
-    }
-    return terms;
+    return summary.contents().getTerms();
   }
 
   @Override

@@ -32,13 +32,11 @@ import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -89,7 +87,7 @@ public final class ChainState implements LedgerState {
           null,
           epoch,
           StateRoot.createInitial(genesis.ledgerId()),
-          BatchIndex.createEmpty());
+          BatchIndex.createEmpty(0));
     }
     BlockHeader header = tip.get().header();
     StateRoot root = tip.get().root();
@@ -105,25 +103,30 @@ public final class ChainState implements LedgerState {
     Epoch epoch = new Epoch(genesis, snapshot);
     context.finalizedHeight = header.height();
     Overlay overlay = new Overlay(context, header.height(), epoch, null);
-    BatchIndex batches = BatchIndex.createEmpty();
-    for (BatchSummary batch : readBatches(context.table, header)) {
+    List<BatchSummary> stored = readBatches(context, context.table, header);
+    context.finalizedIndexedHeight = OpenIndex.findIndexedHeight(context, stored, header.height());
+    context.batchCache.advanceTime(header.timestampMs());
+    var batches = new BatchIndex.Editor(BatchIndex.createEmpty(context.finalizedIndexedHeight));
+    for (BatchSummary batch : stored) {
       BatchTerms terms =
-          batch.hasOpenProposals() ? context.batchCache.getTerms(batch, overlay) : BatchTerms.EMPTY;
-      if (batch.hasOpenProposals()) {
-        OpenIndex.indexIfMissing(context, batch, terms, header.height());
-        batches = batches.addRecentTerms(batch.height(), terms, header.height());
+          batch.hasOpenProposals() ? batch.contents().loadPinnedTerms() : BatchTerms.EMPTY;
+      batches.addBatch(batch.complete(terms, context.tallyCache, epoch));
+      if (batch.hasOpenProposals() && batch.height() <= context.finalizedIndexedHeight) {
+        OpenIndex.indexIfMissing(context, batch, terms);
+        batch.contents().allowEviction();
       }
-      batches = batches.putBatch(batch.withTerms(terms), () -> terms);
     }
-    return new ChainState(context, overlay, header, epoch, root, batches);
+    return new ChainState(context, overlay, header, epoch, root, batches.build());
   }
 
-  public static List<BatchSummary> readBatches(StateReader table, BlockHeader tipHeader) {
+  /** Returns the rows of the batches in {@code table}. See {@link BatchSummary#decodeRow}. */
+  public static List<BatchSummary> readBatches(
+      StateContext context, StateReader table, BlockHeader tipHeader) {
     List<BatchSummary> summaries = new ArrayList<>();
     table.scanState(
         StateKeys.forBatch(0),
         StateKeys.forBatch(Long.MAX_VALUE),
-        (_, row) -> summaries.add(BatchSummary.decodeRow(row, tipHeader)));
+        (_, row) -> summaries.add(BatchSummary.decodeRow(context, row, tipHeader)));
     return summaries;
   }
 
@@ -245,7 +248,7 @@ public final class ChainState implements LedgerState {
         item != null && listed.size() < maxCount;
         item = isBackward ? all.lowerEntry(item.getKey()) : all.higherEntry(item.getKey())) {
       if (item.getValue().hasOpenProposals()) {
-        listed.add(new StoredBatch(context, item.getValue()));
+        listed.add(new OpenBatchView(item.getValue().contents(), item.getValue().open()));
       }
     }
     return listed;
@@ -387,20 +390,6 @@ public final class ChainState implements LedgerState {
     return batch.carryInto(epoch);
   }
 
-  /** Returns no terms for a batch without open proposals. */
-  public BatchTerms getTerms(BatchSummary batch) {
-    if (!batch.hasOpenProposals()) {
-      return BatchTerms.EMPTY;
-    }
-    BatchTerms recent = batches.recentTerms().get(batch.height());
-    return recent != null ? recent : context.batchCache.getTerms(batch, overlay);
-  }
-
-  /** Returns a function that gives the proposals at {@code positions}. */
-  public IntFunction<SignedProposal> getProposals(BatchSummary batch, BitSet positions) {
-    return context.batchCache.getProposals(batch, positions, overlay, context);
-  }
-
   public SignerBudgets getSignerBudgets(long timestampMs) {
     return new SignerBudgets(
         epoch.snapshot(), overlay.getState(StateKeys.forSignerBudgets()), timestampMs);
@@ -412,10 +401,11 @@ public final class ChainState implements LedgerState {
   }
 
   public Tally getTally(BatchSummary batch) {
-    return context.batchCache.getTally(batch, epoch, overlay);
+    return batch.getTally(context.tallyCache, epoch);
   }
 
   public Batch createView(BatchSummary batch) {
-    return new BatchView(carryOver(batch), epoch, overlay, context.batchCache);
+    BatchSummary carried = carryOver(batch);
+    return new BatchView(carried, getTally(carried));
   }
 }

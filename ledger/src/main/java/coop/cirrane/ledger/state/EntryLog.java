@@ -49,6 +49,7 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     private final long epoch;
     private final long timestampMs;
     private final List<Digest> peaks;
+    private final ByteWriter leafWriter = new ByteWriter();
     private long size;
     private Digest lastHash;
 
@@ -67,7 +68,7 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     public Entry appendEntry(Entry.Content content) {
       Entry entry = new Entry(size, lastHash, epoch, timestampMs, content);
       entries.add(entry);
-      lastHash = entry.computeHash();
+      lastHash = MerkleHashes.hashLeaf(entry, leafWriter);
       Digest hash = lastHash;
       int level = 0;
       nodes.add(new MerkleNode(level, size, hash));

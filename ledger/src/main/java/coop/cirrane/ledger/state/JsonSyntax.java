@@ -3,6 +3,8 @@ package coop.cirrane.ledger.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.ledger.LedgerLimits;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Checks the grammar of RFC 8259 without building values. Block validity depends on the result, so
@@ -11,15 +13,25 @@ import coop.cirrane.ledger.LedgerLimits;
 final class JsonSyntax {
   private static final int END = -1;
 
-  private final String text;
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
+  /** Valid UTF-8, in which no byte of a longer character is special. */
+  private final ByteBuffer text;
+
   private int offset;
 
-  private JsonSyntax(String text) {
+  private JsonSyntax(ByteBuffer text) {
     this.text = text;
+    offset = text.position();
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code text} is exactly one JSON value. */
   static void checkValue(String text) {
+    checkValue(ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Like {@link #checkValue(String)}, for the remaining bytes of a buffer. */
+  static void checkValue(ByteBuffer text) {
     JsonSyntax syntax = new JsonSyntax(text);
     syntax.skipValue(0);
     syntax.require(syntax.peekChar() == END, "the end of the value");
@@ -81,17 +93,31 @@ final class JsonSyntax {
 
   private void skipUnescapedChars() {
     int index = offset;
-    for (; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character < ' ' || character == '"' || character == '\\') {
-        break;
-      }
+    while (index + Long.BYTES <= text.limit() && !hasSpecialChar(text.getLong(index))) {
+      index += Long.BYTES;
     }
     offset = index;
+    for (int next = peekChar(); next >= ' ' && next != '"' && next != '\\'; next = peekChar()) {
+      offset++;
+    }
+  }
+
+  /** Returns whether one of eight bytes is a control character, a quotation mark or a backslash. */
+  private static boolean hasSpecialChar(long bytes) {
+    // Subtracting n sets the top bit of a byte below n. The mask drops the bytes that had it
+    // before.
+    long borrows =
+        (bytes - ' ' * EACH_BYTE)
+            | ((bytes ^ '"' * EACH_BYTE) - EACH_BYTE)
+            | ((bytes ^ '\\' * EACH_BYTE) - EACH_BYTE);
+    return (borrows & ~bytes & (EACH_BYTE << 7)) != 0;
   }
 
   private void skipLiteral(String literal) {
-    require(text.startsWith(literal, offset), literal);
+    int length = Math.min(literal.length(), text.limit() - offset);
+    require(
+        literal.contentEquals(StandardCharsets.ISO_8859_1.decode(text.slice(offset, length))),
+        literal);
     offset += literal.length();
   }
 
@@ -126,7 +152,7 @@ final class JsonSyntax {
   }
 
   private int peekChar() {
-    return offset < text.length() ? text.charAt(offset) : END;
+    return offset < text.limit() ? Byte.toUnsignedInt(text.get(offset)) : END;
   }
 
   private boolean acceptChar(char expected) {
@@ -142,7 +168,14 @@ final class JsonSyntax {
   }
 
   private void require(boolean condition, String expectation) {
-    checkArgument(
-        condition, "value is not valid JSON: expected %s at offset %s", expectation, offset);
+    if (!condition) {
+      throw createError(expectation);
+    }
+  }
+
+  private IllegalArgumentException createError(String expectation) {
+    int charCount = StandardCharsets.UTF_8.decode(text.duplicate().limit(offset)).length();
+    return new IllegalArgumentException(
+        "value is not valid JSON: expected " + expectation + " at offset " + charCount);
   }
 }

@@ -4,6 +4,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
@@ -11,19 +12,24 @@ import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds an open proposal by its ID. A batch that is still open {@link #INDEX_DELAY_BLOCKS} after
- * its opening gets a row for its terms and one for each open proposal. Younger batches are searched
- * in memory, so a proposal that is decided at once costs no row. The state hash does not cover
- * these rows, since they follow from the blocks. See journal/open-proposals.md.
+ * Finds an open proposal by its ID. An open batch that exceeds the {@link MemoryLimits} on age or
+ * on the size of the newer ones gets a row for its terms and one for each open proposal. Younger
+ * batches are searched in memory, so a proposal that is decided within seconds costs no row. The
+ * state hash does not cover these rows, since they follow from the blocks. See
+ * journal/open-proposals.md.
  */
 public final class OpenIndex {
-  public static final int INDEX_DELAY_BLOCKS = 64;
 
   private OpenIndex() {}
+
+  /** {@code positionCount} is the size of a batch and of the newer open ones. */
+  static boolean isDue(long ageInBlocks, int positionCount, MemoryLimits limits) {
+    return ageInBlocks >= limits.unindexedBlockCount()
+        || positionCount > limits.unindexedPositionCount();
+  }
 
   static Optional<ChainState.Location> findLocation(ChainState state, Digest proposalId) {
     byte[] row = state.context.table.getState(StateKeys.forOpenProposal(proposalId));
@@ -37,13 +43,13 @@ public final class OpenIndex {
                 batch, position, reader.readString(Limits.MAX_IDENTIFIER_LENGTH)));
       }
     }
-    for (Map.Entry<Long, BatchTerms> recent : state.batches.recentTerms().entrySet()) {
-      int position = recent.getValue().indexOf(proposalId);
-      BatchSummary batch = position < 0 ? null : state.batches.getBatch(recent.getKey());
-      if (batch != null && batch.open().positions().get(position)) {
+    for (BatchSummary batch :
+        state.batches.byHeight().tailMap(state.context.finalizedIndexedHeight, false).values()) {
+      int position = batch.getTerms().findPosition(proposalId, batch.open().positions());
+      if (position >= 0) {
         return Optional.of(
             new ChainState.Location(
-                batch, position, recent.getValue().getCategory(position).memberId()));
+                batch, position, batch.getTerms().getCategory(position).memberId()));
       }
     }
     return Optional.empty();
@@ -53,14 +59,18 @@ public final class OpenIndex {
    * Returns the changes of one block to the index.
    *
    * @param previousBatches the parent's versions of the batches that the block changed or removed
+   * @param spilledBatches see {@link BatchIndex.Editor#spillBatches}
    */
   public static List<StateChange> listChanges(
-      ChainState parent, ChainState state, List<BatchSummary> previousBatches) {
+      ChainState parent,
+      ChainState state,
+      List<BatchSummary> previousBatches,
+      List<BatchSummary> spilledBatches) {
     StateTable table = state.context.table;
     List<StateChange> changes = new ArrayList<>();
-    long dueHeight = state.height() - INDEX_DELAY_BLOCKS;
+
     for (BatchSummary previous : previousBatches) {
-      if (previous.height() < dueHeight && previous.hasOpenProposals()) {
+      if (previous.height() <= parent.batches.indexedHeight() && previous.hasOpenProposals()) {
         BatchSummary current = state.batches.byHeight().get(previous.height());
         BitSet closed = (BitSet) previous.open().positions().clone();
         if (current != null && current.hasOpenProposals()) {
@@ -68,26 +78,40 @@ public final class OpenIndex {
         } else {
           changes.add(table.createDelete(StateKeys.forTerms(previous.height())));
         }
-        BatchTerms terms = parent.getTerms(previous);
+        BatchTerms terms = previous.getTerms();
         closed.stream()
             .mapToObj(position -> StateKeys.forOpenProposal(terms.getId(position)))
             .forEach(key -> changes.add(table.createDelete(key)));
       }
     }
-    BatchSummary due = state.batches.byHeight().get(dueHeight);
-    if (due != null && due.hasOpenProposals()) {
-      changes.addAll(createRows(table, due, state.getTerms(due)));
-    }
+    spilledBatches.forEach(batch -> changes.addAll(createRows(table, batch, batch.getTerms())));
     return changes;
   }
 
+  /** Returns {@link BatchIndex#indexedHeight} for the stored batches of a state, oldest first. */
+  static long findIndexedHeight(StateContext context, List<BatchSummary> batches, long height) {
+    int positionCount = 0;
+    for (BatchSummary batch : batches.reversed()) {
+      if (batch.hasOpenProposals()) {
+        positionCount += batch.header().batchSize();
+        if (isDue(height - batch.height(), positionCount, context.limits)
+            || hasRows(context, batch)) {
+          return batch.height();
+        }
+      }
+    }
+    return 0;
+  }
+
   /** Indexes an open batch of a checkpoint, or of a state that an older release wrote. */
-  static void indexIfMissing(
-      StateContext context, BatchSummary batch, BatchTerms terms, long height) {
-    if (batch.height() <= height - INDEX_DELAY_BLOCKS
-        && context.table.getState(StateKeys.forTerms(batch.height())) == null) {
+  static void indexIfMissing(StateContext context, BatchSummary batch, BatchTerms terms) {
+    if (!hasRows(context, batch)) {
       context.store.writeState(createRows(context.table, batch, terms));
     }
+  }
+
+  private static boolean hasRows(StateContext context, BatchSummary batch) {
+    return context.table.getState(StateKeys.forTerms(batch.height())) != null;
   }
 
   private static List<StateChange> createRows(

@@ -3,7 +3,6 @@ package coop.cirrane.ledger.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.table.KeyValue;
@@ -14,13 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -38,7 +35,7 @@ public final class Overlay implements StateReader {
   private final long height;
   private final Epoch epoch;
   private @Nullable Overlay parent;
-  private @Nullable Block block;
+  private Digest parentHash = Digest.ZERO;
   private NavigableMap<byte[], byte[]> rows = createRowMap();
   private Set<OpenedId> openedIds = new LinkedHashSet<>();
   private Map<Digest, KeyVersion> versionsByKeyHash = new HashMap<>();
@@ -104,8 +101,8 @@ public final class Overlay implements StateReader {
     return row == null ? KeyVersion.UNSET : KeyValue.readVersion(row);
   }
 
-  public void setBlock(Block executedBlock) {
-    block = executedBlock;
+  public void setParentHash(Digest hash) {
+    parentHash = hash;
   }
 
   public NavigableMap<byte[], byte[]> getRows() {
@@ -122,7 +119,7 @@ public final class Overlay implements StateReader {
     versionsByKeyHash.forEach(context.versionCache::putVersion);
     versionsByKeyHash = Map.of();
     parent = null;
-    block = null;
+
     rows = createRowMap();
     openedIds = Set.of();
   }
@@ -131,7 +128,7 @@ public final class Overlay implements StateReader {
   public boolean descendsFrom(Digest ownHash, Digest finalizedHash) {
     Digest hash = ownHash;
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
-      hash = requireNonNull(layer.block).header().parentHash();
+      hash = layer.parentHash;
     }
     return hash.equals(finalizedHash);
   }
@@ -145,15 +142,6 @@ public final class Overlay implements StateReader {
       }
     }
     return context.table.getState(key);
-  }
-
-  byte[] getRequiredRow(byte[] key) {
-    byte[] value = getState(key);
-    if (value == null) {
-      throw new IllegalStateException(
-          "state at height " + height + " lacks row " + HexFormat.of().formatHex(key));
-    }
-    return value;
   }
 
   @Override
@@ -177,15 +165,6 @@ public final class Overlay implements StateReader {
       }
     }
     return context.openedIndex.containsId(id);
-  }
-
-  public Optional<Block> findBlock(long blockHeight, Digest blockHash) {
-    for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
-      if (layer.height == blockHeight) {
-        return Optional.ofNullable(layer.block);
-      }
-    }
-    return context.findStoredBlock(blockHeight, blockHash);
   }
 
   /** Requires that this block or an ancestor belongs to the epoch. */

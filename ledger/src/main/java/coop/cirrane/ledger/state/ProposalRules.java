@@ -26,6 +26,14 @@ public final class ProposalRules {
   }
 
   private static Optional<Rejection> checkValue(Proposal proposal, int rulesVersion) {
+    if (!proposal.isExtended() && !ProposalType.isGovernance(proposal.firstType(), rulesVersion)) {
+      try {
+        JsonSyntax.checkValue(proposal.firstValueBytes());
+        return Optional.empty();
+      } catch (IllegalArgumentException e) {
+        return reject(Rejection.Code.INVALID_VALUE, "%s", e.getMessage());
+      }
+    }
     boolean hasEffectiveTime = proposal.effectiveMs().isPresent();
     for (KeyChange change : proposal.changes()) {
       try {

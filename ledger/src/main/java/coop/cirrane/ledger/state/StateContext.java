@@ -8,8 +8,10 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
+import coop.cirrane.ledger.tally.TallyCache;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -28,10 +30,15 @@ public final class StateContext {
   public final OpenedIndex openedIndex;
   final VersionCache versionCache;
   final Offenders offenders = new Offenders();
-  public final BatchCache batchCache = new BatchCache();
+  public final MemoryLimits limits;
+  public final BatchCache batchCache;
+  public final TallyCache tallyCache;
 
   /** The height up to which {@link #table} holds the overlays' rows. */
   public long finalizedHeight;
+
+  /** {@link BatchIndex#indexedHeight} of the finalized state. */
+  long finalizedIndexedHeight;
 
   /** Opens the active state of {@code store}. */
   public StateContext(
@@ -53,7 +60,10 @@ public final class StateContext {
     this.latestRulesVersion = latestRulesVersion;
     this.table = table;
     openedIndex = new OpenedIndex(table);
-    versionCache = new VersionCache(store.getVersionCacheKeyCount());
+    limits = store.getMemoryLimits();
+    versionCache = new VersionCache(limits.versionKeyCount());
+    batchCache = new BatchCache(limits);
+    tallyCache = new TallyCache(table, limits.tallyByteCount());
     epochs = new EpochHistory(genesis, store);
   }
 

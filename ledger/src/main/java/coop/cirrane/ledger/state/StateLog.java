@@ -124,7 +124,12 @@ public record StateLog(
   }
 
   private static void writeItem(ByteWriter segment, byte[] key, byte[] value) {
-    segment.writeBytes(key).write(Overlay.isDeleted(value) ? Digest.ZERO : Digest.hash(value));
+    segment.writeBytes(key);
+    if (Overlay.isDeleted(value)) {
+      segment.writeDigest(Digest.ZERO);
+    } else {
+      segment.writeHashOf(value);
+    }
   }
 
   private static final class Sweep implements BiPredicate<byte[], byte[]> {

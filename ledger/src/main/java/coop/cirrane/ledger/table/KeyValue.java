@@ -5,6 +5,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
@@ -78,14 +79,20 @@ public record KeyValue(
     return new KeySchedule.Version(value, version, ledgerIndex, effectiveMs.orElseThrow());
   }
 
-  /** Returns the row of this value. The times follow the value, if there are any. */
-  public byte[] encodeRow() {
+  /** Returns the row of a value in UTF-8. The times follow the value, if there are any. */
+  public static byte[] encodeRow(
+      ByteBuffer value, KeyVersion version, long changedMs, OptionalLong effectiveMs) {
+    int timeCount = effectiveMs.isPresent() ? 2 : changedMs > 0 ? 1 : 0;
     ByteWriter writer =
-        new ByteWriter(4 * Long.BYTES + 3 + value.length())
-            .writeLong(version)
-            .writeLong(ledgerIndex)
-            .writeString(value);
-    if (changedMs > 0 || effectiveMs.isPresent()) {
+        new ByteWriter(
+                (2 + timeCount) * Long.BYTES
+                    + ByteWriter.getCountLength(value.remaining())
+                    + value.remaining())
+            .writeLong(version.version())
+            .writeLong(version.ledgerIndex())
+            .writeCount(value.remaining())
+            .writeFixed(value);
+    if (timeCount > 0) {
       writer.writeLong(changedMs);
       effectiveMs.ifPresent(writer::writeLong);
     }

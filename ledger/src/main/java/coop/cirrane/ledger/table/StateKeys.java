@@ -113,7 +113,16 @@ public final class StateKeys {
   }
 
   public static byte[] forValue(String type, String key) {
-    return startKey(VALUE, type).writeFixed(key.getBytes(StandardCharsets.UTF_8)).toBytes();
+    return forValue(type, ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** {@code key} holds UTF-8. */
+  public static byte[] forValue(String type, ByteBuffer key) {
+    return new ByteWriter(2 + type.length() + key.remaining())
+        .writeByte(VALUE)
+        .writeString(type)
+        .writeFixed(key)
+        .toBytes();
   }
 
   public static byte[] forOffense(String nodeId, long epoch, OffenseKind kind) {

@@ -7,7 +7,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
-import java.util.BitSet;
 
 /**
  * The state rows from which a tally is rebuilt. A version 1 row lists signed records. A later row
@@ -35,7 +34,7 @@ public final class TallyRows {
   /** Returns one row with all ballots of {@code tally}. */
   public static byte[] encodeTally(Tally tally) {
     ByteWriter row = new ByteWriter();
-    for (int nodeIndex = 0; nodeIndex < tally.getNodeCount(); nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < tally.snapshot.nodeCount(); nodeIndex++) {
       if (tally.hasSheet(nodeIndex)) {
         writeBallots(row, nodeIndex, SparseChoices.of(tally.getChoices(nodeIndex)));
       }
@@ -43,6 +42,7 @@ public final class TallyRows {
     return row.toBytes();
   }
 
+  /** Requires a child tally. */
   public static void applyRow(Tally tally, byte[] row, boolean isVersion1) {
     ByteReader reader = new ByteReader(row);
     if (isVersion1) {
@@ -50,14 +50,15 @@ public final class TallyRows {
           .readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, BallotRecord::read)
           .forEach(tally::addRecord);
     }
-    BitSet positions = new BitSet();
     while (reader.hasRemaining()) {
       int nodeIndex = reader.readCount(Limits.MAX_NODE_COUNT) - 1;
-      if (nodeIndex >= 0) {
-        tally.addBallots(nodeIndex, SparseChoices.read(reader), positions);
+      int[] signers =
+          nodeIndex >= 0 ? new int[] {nodeIndex} : NodeSet.read(reader).stream().toArray();
+      SparseChoices choices = SparseChoices.read(reader);
+      if (nodeIndex >= 0 && tally.countNewBallots(nodeIndex, choices) == choices.countBallots()) {
+        tally.addNewBallots(nodeIndex, choices);
       } else {
-        int[] signers = NodeSet.read(reader).stream().toArray();
-        tally.addSheet(signers, SparseChoices.read(reader).toVector(tally.getBatchSize()));
+        tally.addSheet(signers, choices.toVector(tally.size));
       }
     }
   }

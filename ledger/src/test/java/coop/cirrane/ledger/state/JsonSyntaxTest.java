@@ -2,6 +2,7 @@ package coop.cirrane.ledger.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -67,5 +68,26 @@ class JsonSyntaxTest {
     assertTrue(isAccepted("[".repeat(depth) + "]".repeat(depth)));
     assertFalse(isAccepted("[".repeat(depth + 1) + "]".repeat(depth + 1)));
     assertFalse(isAccepted("{\"a\":".repeat(3_000)));
+  }
+
+  /** Strings are scanned eight bytes at a time. */
+  @Test
+  void refusesExactlyTheSpecialCharactersAtEveryOffsetOfAString() {
+    for (char character = 0; character < 0x900; character++) {
+      for (int offset = 0; offset < 18; offset++) {
+        String text = "\"" + "z".repeat(offset) + character + "z".repeat(20) + "\"";
+        assertEquals(
+            character >= ' ' && character != '"' && character != '\\', isAccepted(text), text);
+      }
+    }
+  }
+
+  @Test
+  void countsTheOffsetOfAnErrorInCharacters() {
+    assertEquals(
+        "value is not valid JSON: expected the end of the value at offset 4",
+        assertThrows(
+                IllegalArgumentException.class, () -> JsonSyntax.checkValue("\"\u00e9\u20ac\"x"))
+            .getMessage());
   }
 }

@@ -13,6 +13,7 @@ import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -151,8 +152,8 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
   }
 
   @Override
-  public int getVersionCacheKeyCount() {
-    return 1 << 21;
+  public MemoryLimits getMemoryLimits() {
+    return MemoryLimits.DEFAULT.withVersionKeyCount(1 << 21);
   }
 
   @Override

@@ -14,9 +14,9 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
-import coop.cirrane.ledger.state.OpenIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ class BacklogTest {
       batches.add(chain.openBatch(proposals));
       samples.add(proposals[index % BATCH_SIZE]);
     }
-    for (int count = 0; count < OpenIndex.INDEX_DELAY_BLOCKS; count++) {
+    for (int count = 0; count < MemoryLimits.DEFAULT.unindexedBlockCount(); count++) {
       chain.commitEmptyBlock();
     }
     storeCalls.clear();

@@ -15,6 +15,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.PackedBatch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,16 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public Optional<Epoch> findEpoch(long epochNumber) {
     return ledger.findEpoch(epochNumber);
+  }
+
+  @Override
+  public Optional<PackedBatch> findPackedBatch(long openingHeight) {
+    return ledger.findPackedBatch(openingHeight);
+  }
+
+  @Override
+  public Optional<PackedBatch> findPackedBatch(Digest openingHash) {
+    return ledger.findPackedBatch(openingHash);
   }
 
   @Override

@@ -1,0 +1,33 @@
+package coop.cirrane.ledger;
+
+/**
+ * What a state machine keeps in memory. These limits affect speed, never results.
+ *
+ * @param versionKeyCount the keys whose version is cached
+ * @param proposalByteCount the encoded proposals of batches, outside the heap
+ * @param termsByteCount the terms of the batches that are decided or have index rows
+ * @param tallyByteCount the tables of final tallies, between two blocks
+ * @param unindexedBlockCount the age at which an open batch gets index rows
+ * @param unindexedPositionCount the size of the open batches beyond which the oldest gets them
+ */
+public record MemoryLimits(
+    int versionKeyCount,
+    int proposalByteCount,
+    int termsByteCount,
+    int tallyByteCount,
+    int unindexedBlockCount,
+    int unindexedPositionCount) {
+  /** Each holds at least 40 s of 3,000 proposals and 25 blocks a second, at 600 nodes. */
+  public static final MemoryLimits DEFAULT =
+      new MemoryLimits(1 << 17, 64 << 20, 8 << 20, 32 << 20, 1_024, 1 << 18);
+
+  public MemoryLimits withVersionKeyCount(int keyCount) {
+    return new MemoryLimits(
+        keyCount,
+        proposalByteCount,
+        termsByteCount,
+        tallyByteCount,
+        unindexedBlockCount,
+        unindexedPositionCount);
+  }
+}
