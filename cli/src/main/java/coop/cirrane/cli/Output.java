@@ -46,6 +46,7 @@ public final class Output {
       printJson(result.toPrettyString());
     } else {
       printText(result, "");
+      getStdout().flush();
     }
   }
 
@@ -74,6 +75,13 @@ public final class Output {
     return InvisibleCharacters.escapeText(escaped.toString());
   }
 
+  /**
+   * Does not flush, so that a short result is one write, which a reader such as head cannot fail.
+   */
+  private void printLine(String line) {
+    getStdout().print(line + "\n");
+  }
+
   private void printText(JsonNode value, String indent) {
     if (isTable(value)) {
       printTable(value, indent);
@@ -81,14 +89,14 @@ public final class Output {
       for (Map.Entry<String, JsonNode> field : value.properties()) {
         String label = indent + escapeControlCharacters(field.getKey()) + ":";
         if (field.getValue().isObject() || isTable(field.getValue())) {
-          getStdout().println(label);
+          printLine(label);
           printText(field.getValue(), indent + "  ");
         } else {
-          getStdout().println(label + " " + formatCell(field.getValue()));
+          printLine(label + " " + formatCell(field.getValue()));
         }
       }
     } else {
-      getStdout().println(indent + formatCell(value));
+      printLine(indent + formatCell(value));
     }
   }
 
@@ -113,7 +121,7 @@ public final class Output {
     StringBuilder line = new StringBuilder(indent);
     columnWidths.forEach(
         (name, width) -> line.append(Strings.padEnd(getCell.apply(name), width + 2, ' ')));
-    getStdout().println(line.toString().stripTrailing());
+    printLine(line.toString().stripTrailing());
   }
 
   private static String formatCell(JsonNode value) {
