@@ -37,8 +37,15 @@ test("exits with 0 for the receipt's head, with 2 for an unlinked head and with 
   assert.deepEqual([status, result.valid], [1, false]);
 });
 
-for (const { exit_code, arguments: commandArguments, description } of readJsonVector("commands.json")) {
-  test(`exits with ${exit_code}: ${description}`, () => assert.equal(runVerify(...commandArguments).status, exit_code));
+for (const { exit_code, arguments: commandArguments, description, late_choices } of readJsonVector("commands.json")) {
+  test(`exits with ${exit_code}: ${description}`, () => {
+    const { status, result } = runVerify(...commandArguments);
+    assert.equal(status, exit_code);
+    assert.deepEqual(
+      result.votes?.map((/** @type {{late_choice: string}} */ vote) => vote.late_choice),
+      late_choices,
+    );
+  });
 }
 
 test("exits with 3 if its output cannot be written", (context) => {

@@ -31,19 +31,22 @@ class VerifyCommandTest {
     return DynamicTest.stream(
         Json.readFile(VECTORS.resolve("commands.json"), JsonNode.class).valueStream(),
         testCase -> testCase.get("description").asText(),
-        testCase ->
-            CommandResult.runCommand(
-                    "verify",
-                    "--genesis",
-                    VECTORS.resolve("genesis.json"),
-                    testCase
-                        .get("arguments")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .map(
-                            word -> word.startsWith("--") ? word : VECTORS.resolve(word).toString())
-                        .toList())
-                .assertExitCode(testCase.get("exit_code").intValue()));
+        VerifyCommandTest::checkCommandVector);
+  }
+
+  private static void checkCommandVector(JsonNode testCase) {
+    List<String> arguments =
+        testCase
+            .get("arguments")
+            .valueStream()
+            .map(JsonNode::asText)
+            .map(word -> word.startsWith("--") ? word : VECTORS.resolve(word).toString())
+            .toList();
+    JsonNode result =
+        CommandResult.runCommand("verify", "--genesis", VECTORS.resolve("genesis.json"), arguments)
+            .assertExitCode(testCase.get("exit_code").intValue());
+    assertEquals(
+        testCase.path("late_choices").valueStream().toList(), result.findValues("late_choice"));
   }
 
   @Test

@@ -88,8 +88,9 @@ class StorageCommandsTest {
         "--output",
         directory.resolve("absent.json"));
 
-    assertEquals(expected, runCommand(0, "verify", receiptFile, "--head", headFile));
-    runCommand(0, "verify", oldReceipt, "--head", headFile, "--consistency", proofFile);
+    assertEquals(
+        runCommand(0, "verify", oldReceipt, "--head", headFile, "--consistency", proofFile),
+        runCommand(0, "verify", receiptFile, "--head", headFile));
     assertEquals(hashesByFile, hashFiles(backup));
   }
 
