@@ -38,6 +38,8 @@ Computed per node and second, for 600 nodes and 3,000 decisions a second:
 
 ## Pace
 
+This section and the next describe `a46afe3`. [ballot-path.md](ballot-path.md) replaced its pace, pool and relays.
+
 A node cannot see whether its sheets will aggregate, but it sees what became of its last sets. It keeps a moving average of
 the share that was recorded whole, and waits that share of its token interval. Unanimous nodes therefore sign at once.
 

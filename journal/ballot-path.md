@@ -1,0 +1,64 @@
+# The path of a ballot set
+
+## Problem
+
+On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous votes and 730 ms under independent ones. `a46afe3` had
+770 and 2,770. Reading the path gave these causes:
+
+| Cause | Effect |
+| --- | --- |
+| Whole sets came every 2 token intervals, and later still with more than 4 not final | 400 ms for the lightest nodes. With 10% of no votes, an 80% proposal needs 89% of the weight on average, and the lightest nodes whenever a heavy one votes no. |
+| The pool kept each set in five collections, and read tallies for each arrival | A 36 KB message of recorded ballots on 330 batches took 2.3 s before any check. |
+| Each set of up to 8 leaves was indexed for evidence on arrival, and logged unless it was final within 500 ms | Work and disk writes for sets that were about to be in the chain |
+| A node's relay was whoever relayed its last block | It changed with each view. One that stalled held its group for 2 s under load. |
+| Every resend was direct, and by a timer per set | A late leader got 600 more messages, and each new leader another 600. |
+| The leader stopped adding sets after 40 ms | A leader that lost its core for a moment recorded 32 sets, and the backlog grew. |
+
+## Design
+
+[docs/ballots.md](../docs/ballots.md) has the rules.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The pool | One list per signer. An arrival is compared with that signer's few sets, and appended. | An index by batch and choices, updated on each arrival, commit and removal |
+| Grouping | Built anew when a block may be due: about 0.1 ms for 600 sets | The same index. It also needed a state for sets whose batch the next leader had not seen. |
+| Pace by tokens | The node mirrors its bucket. It charges the fraction of its recent sets that were recorded whole, and settles on commit. | A least interval, which never uses the burst. At a low rate two batches often follow within one interval. |
+| Slack | 5% below the token rate | The full rate: the debt from one unforeseen surcharge would never be repaid. |
+| Pace by leaves | The root of nodes times leaves | A multiple of the token interval. The tail follows the slowest node, so for a given number of leaves equal intervals are best. |
+| Two paths | Both relays always send, the second after 40 ms | The second sends only if the first does not confirm. That halves the leader's sets, for another message type, and a faulty first relay defeats it. |
+| Relays | Drawn per window from the schedule. A relay adds the next leader by its own view of the handoff. | The window in the message: two more messages and checks per set during each handoff |
+| Shares at relays | Passed on | Summed. Sums from two relays overlap, and a straggler makes each of them useless. Adding 600 shares costs the leader 0.5 ms. |
+| Evidence | A set stays as it is for a second, and leaves when a final block holds it or aggregates of all its leaves | Dropping it when the tally covers it, which reads a tally per leaf |
+| Small aggregates on large batches | Two per block below 48 signers | All from 16 signers on. That limit dated from 52 us per Ed25519 signature; a further aggregate costs 430 us, and a set in a list about 15. |
+
+Only late answers make sets with many leaves. A rule that sends a light node's follow-up leaf only when its proposal nears the threshold
+was worked out for the delayed pattern and not built. Heavy nodes make the tally jump by up to 9%, and the tally is about 0.9 s behind lazy
+nodes, so the margin must be some 35% of the weight. That saves 28% of the leaves, and a longer interval saves 22% for 120 ms.
+
+## What a faulty signer can make a leader do
+
+| Input | Before | Now |
+| --- | --- | --- |
+| 255 unknown leaves beside one ballot | 17,088 B per decision in place of 722, for at most 8 tokens | The set is dropped once its useless bytes exceed the useful ones by 384. |
+| Recorded ballots on batches whose tallies are on disk | All tallies read on arrival | None on arrival. The judgement stops at the first excess, and the sender pays for the reads. |
+| Late records for unknown IDs | 769 blocks in 60 s | 17 |
+
+An honest set can be mostly useless too: its batches were abandoned, or an earlier process's set was recorded meanwhile. Any rule of the
+leader is then safe only if the signer replaces such a set, so an overdue set with any useless ballot is signed again without it.
+
+A leader cannot tell whether a late record's IDs are real: the ledger indexes decisions by ID only for readers, a node that started from
+a checkpoint lacks them, and real IDs can be repeated. A plain rate would delay an honest node's 256 records by hours in an idle cluster.
+Credit by decisions bounds the faulty node and never delays the honest one in the epoch of those decisions.
+
+## Sums of BLS keys
+
+Adding the keys of 420 signers was a fifth of a certificate's check. `BlsKeyTable` remembers the sums of the subsets of six
+consecutive keys. One check took 1,502 to 1,542 us before and 1,256 to 1,292 us after (thread CPU time on a pinned core of a loaded
+machine, three alternating rounds). The rest is the pairing.
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| Small sets can wait a second for their comparison, like large ones | A holder that lost power within that second forgot a yes and a no that it had both received, and an existing test failed. An arrival is now compared with the signer's other small sets. |
+| The node's limits on inlining double the cost of the comb verifier | With and without them it took 13 to 21 us on a loaded machine, with no consistent difference. |
