@@ -474,11 +474,15 @@ final class BallotClaims {
         : List.copyOf(parts.get(signerIndex));
   }
 
-  /** A later epoch has other tallies. */
+  /**
+   * A later epoch has other tallies. A batch whose tally is on disk is treated like a closed one,
+   * whose records a worker reads at a limited rate, so that no message makes this thread read
+   * tallies.
+   */
   private Optional<Batch> findBatch(Digest openingHash) {
     LedgerState state = context.replica.getFinalizedState();
     return state.epoch().number() == context.getEpochNumber()
-        ? state.findBatch(openingHash)
+        ? state.findBatch(openingHash).filter(Batch::isTallyLoaded)
         : Optional.empty();
   }
 

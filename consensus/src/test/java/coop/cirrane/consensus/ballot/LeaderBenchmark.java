@@ -3,12 +3,8 @@ package coop.cirrane.consensus.ballot;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.evidence.ClaimExchange;
-import coop.cirrane.consensus.evidence.ClaimLog;
-import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
@@ -81,14 +77,6 @@ class LeaderBenchmark {
     boolean usesTables = scheme.enableTablesIfFaster();
     leader = new LeaderFixture(chain, scheme);
     unusedShare = network.getBlsSigner(TestNetwork.getNodeId(0)).sign(new byte[1]);
-    RetentionClock clock = new RetentionClock();
-    ClaimExchange claims =
-        new ClaimExchange(
-            leader.context,
-            new CertificateStore(-1),
-            _ -> null,
-            new ClaimExchange.Services(
-                clock, new ClaimLog(leader.context.replica, clock), _ -> {}, List::of));
     long setCount = 0;
     long leafCount = 0;
     for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
@@ -106,7 +94,7 @@ class LeaderBenchmark {
               .toList();
       setCount += sets.size();
       leafCount += sets.stream().mapToInt(shared -> shared.set().leaves().size()).sum();
-      deliverSets(sets, claims);
+      deliverSets(sets);
       BlockBuilder builder = chain.startBlock(chain.getState());
       measure(
           "aggregates",
@@ -130,10 +118,10 @@ class LeaderBenchmark {
           "commit",
           () -> {
             leader.pool.onCommitted(executed);
-            claims.onCommitted(executed);
+            leader.claims.onCommitted(executed);
             if (isMaintenanceDue) {
               leader.pool.removeOldSets();
-              claims.runMaintenance();
+              leader.claims.runMaintenance();
             }
           });
     }
@@ -154,7 +142,7 @@ class LeaderBenchmark {
         "proposals are decided");
   }
 
-  private void deliverSets(List<SharedSet> sets, ClaimExchange claims) {
+  private void deliverSets(List<SharedSet> sets) {
     List<byte[]> encodings =
         Lists.partition(sets, SETS_PER_MESSAGE).stream()
             .map(part -> new Message.Ballots(0, false, part).encode())
@@ -171,7 +159,7 @@ class LeaderBenchmark {
                         messages.add((Message.Ballots) ByteReader.decode(bytes, Message::read))));
         measure(
             "evidence",
-            () -> messages.forEach(message -> claims.onSets(relayIndex, message.sets())));
+            () -> messages.forEach(message -> leader.claims.onSets(relayIndex, message.sets())));
         measure(
             "admit",
             () -> messages.forEach(message -> leader.pool.addSets(relayIndex, message.sets())));

@@ -1,6 +1,9 @@
 package coop.cirrane.consensus.ballot;
 
 import com.google.common.reflect.Reflection;
+import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.ClaimLog;
+import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -9,6 +12,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.crypto.SignatureScheme;
@@ -22,6 +26,7 @@ final class LeaderFixture {
   final TestChain chain;
   final EpochContext context;
   final BallotPool pool;
+  final ClaimExchange claims;
 
   LeaderFixture(TestChain chain, SignatureScheme scheme) {
     this.chain = chain;
@@ -47,6 +52,13 @@ final class LeaderFixture {
             new ReplicaListener() {});
     context = new EpochContext(replica, epoch, new StepDelays(host, 400), _ -> {});
     pool = new BallotPool(context);
+    RetentionClock clock = new RetentionClock();
+    claims =
+        new ClaimExchange(
+            context,
+            new CertificateStore(-1),
+            _ -> null,
+            new ClaimExchange.Services(clock, new ClaimLog(replica, clock), _ -> {}, List::of));
   }
 
   /** Returns whether the pool's ballots need the block. */
