@@ -129,6 +129,11 @@ active [NODE_COUNT] proctype run_node() {
       add_member(nullify_signers[CURRENT], _pid);
       check_certificates()
     }
+  :: d_step { /* Follow a leader that ends its window after the current view. */
+      is_active && CURRENT == 0 && !has_member(get_covered_signers(1), _pid) ->
+      add_member(nullify_signers[1], _pid);
+      check_certificates()
+    }
   :: d_step { /* Answer the query of the forced node. */
       _pid != FORCED && phase == LOST && !has_member(answered_nodes, _pid) ->
       add_member(answered_nodes, _pid);

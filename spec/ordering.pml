@@ -66,8 +66,11 @@ byte index;
   (parent_index[block_index] == CERTIFIED_PARENT || \
    is_notarized(previous, parent_index[block_index]) || has_signed_parent(block_index))
 
-/* A node enters a window only by a certificate that ends the previous window. */
-#define can_enter_view (is_window_start -> certified_parents != 0 : has_notarization(previous))
+/*
+ * A node enters a window only by a certificate that ends the previous window. It may then nullify
+ * any view of that window.
+ */
+#define can_enter_view (!is_window_start || certified_parents != 0)
 
 #include "epoch.pml"
 #include "rejoin.pml"

@@ -48,7 +48,8 @@ byte rejoined_nodes;
 #endif
 
 #define may_finalize(node) \
-  (!has_member(rejoined_nodes | nullify_signers[0] | nullify_signers[1], node))
+  (!has_member(rejoined_nodes | nullify_signers[0], node) && \
+   (available_view == 1 || !has_member(nullify_signers[1], node)))
 
 active [HONEST_COUNT] proctype run_node() {
   do
@@ -61,6 +62,11 @@ active [HONEST_COUNT] proctype run_node() {
       may_nullify(_pid) && !has_member(next_window_nodes, _pid) &&
       current_view[_pid] < VIEW_COUNT && !has_member(nullify_signers[current_view[_pid]], _pid) ->
       add_member(nullify_signers[current_view[_pid]], _pid)
+    }
+  :: d_step { /* Follow a leader that ends its window after the current view. */
+      !is_power_lost && may_nullify(_pid) && !has_member(next_window_nodes, _pid) &&
+      current_view[_pid] == 0 && !has_member(nullify_signers[1], _pid) ->
+      add_member(nullify_signers[1], _pid)
     }
   :: d_step {
       !has_member(next_window_nodes, _pid) && may_enter_next_window(_pid) ->

@@ -43,7 +43,8 @@ inline enter_rejoin_view() {
 inline check_votes_before_journal_loss() {
   is_old_window = is_old_window || is_old_notarize_vote(0) || is_old_notarize_vote(1);
   check_property(lost_votes_precede_rejoin, !(is_signing_resumed && is_old_window));
-  is_old_nullification = is_old_nullification || (is_view_nullified && is_old_view);
+  is_old_nullification = is_old_nullification ||
+    ((is_view_nullified || is_window_nullified) && is_old_view);
   is_old_view = false
 }
 

@@ -13,7 +13,7 @@ import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.InputMonitor;
+import coop.cirrane.consensus.mempool.EscalatedInput;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
@@ -44,6 +44,7 @@ import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
@@ -97,10 +98,11 @@ final class EpochInstance {
   private final ProgressMonitor monitor;
   private final Availability availability;
   private final Heartbeats heartbeats;
-  private final InputMonitor inputMonitor;
+  private final EscalatedInput escalatedInput;
   private final Escalator escalator;
 
   private LeaderTargets targets = new LeaderTargets(-1, -1);
+  private long followedWindow = -1;
   private boolean isAdvanceScheduled;
   private long nullifiedWindowCount;
 
@@ -117,7 +119,7 @@ final class EpochInstance {
     LedgerState finalized = context.replica.getFinalizedState();
     certificates = new CertificateStore(finalized.view());
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
-    pacemaker = new Pacemaker(context, certificates, shared.viewTimeout);
+    pacemaker = new Pacemaker(context, certificates, tree, shared.viewTimeout);
     availability = new Availability(context, certificates, shared.clockProbe);
     voter = new Voter(context, certificates, tree, pacemaker);
     collector =
@@ -144,13 +146,14 @@ final class EpochInstance {
         new Proposer(
             context, certificates, tree, voter, pacemaker, mempool, ballotPool, this::onProposed);
     receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
-    inputMonitor = new InputMonitor(context, certificates, tree, pacemaker, mempool);
-    submissions =
-        new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox, inputMonitor);
+    escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, mempool);
+    submissions = new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox);
     queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions);
-    escalator = new Escalator(context, certificates, tree, pacemaker, voter, outbox, ballotCaster);
-    heartbeats = new Heartbeats(context, certificates, availability, voter, proposer);
+    escalator =
+        new Escalator(
+            context, certificates, pacemaker, voter, outbox, ballotCaster, escalatedInput);
+    heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
             context,
@@ -158,12 +161,9 @@ final class EpochInstance {
             tree,
             pacemaker,
             voter,
-            heartbeats,
             fetcher,
             certificateFetcher,
-            ballotCaster,
-            outbox,
-            inputMonitor);
+            escalatedInput);
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
@@ -187,7 +187,7 @@ final class EpochInstance {
       }
     }
     pacemaker.updateView();
-    context.setTargets(pacemaker.computeTargets(tree));
+    context.setTargets(pacemaker.computeTargets());
   }
 
   void startEpoch() {
@@ -242,12 +242,7 @@ final class EpochInstance {
       }
       case Message.Submission submission ->
           submissions.onSubmission(senderIndex, submission.items());
-      case Message.Escalation escalation -> {
-        claimExchange.onSets(
-            senderIndex,
-            escalation.input().ballotSets().stream().limit(1).map(SharedSet::new).toList());
-        submissions.onEscalation(senderIndex, escalation);
-      }
+      case Message.Escalation escalation -> onEscalation(senderIndex, escalation.input());
       case Message.Decline decline -> {
         pacemaker.onDecline(senderIndex, decline.window());
         monitor.nullifyIfDue();
@@ -277,14 +272,40 @@ final class EpochInstance {
     }
   }
 
+  /** A leader admits an escalated input like any other. */
+  private void onEscalation(int senderIndex, BlockBody input) {
+    if (!EscalatedInput.isEscalatable(input)) {
+      return;
+    }
+    if (input.ballotSets().isEmpty()) {
+      submissions.onSubmission(senderIndex, input);
+    } else {
+      onBallots(
+          senderIndex,
+          new Message.Ballots(
+              context.getEpochNumber(),
+              false,
+              List.of(new SharedSet(input.ballotSets().getFirst()))));
+    }
+    escalatedInput.offerInput(senderIndex, input);
+  }
+
   private void onProposed(PendingBlock pending) {
     BlockHeader header = pending.header();
     // A commit during the signing can have dropped the parent.
     boolean hasParent = tree.isChildOfCommitted(header) || tree.find(header.parentHash()) != null;
     if (hasParent && header.view() >= certificates.getCurrentView()) {
-      disseminator.disseminate(pending.signed, certificates.getJustification(header));
-      context.load.onBlock(pending.block());
-      heartbeats.onBlockSent();
+      List<Certificate> justification = certificates.getJustification(header);
+      long window = Views.getWindow(header.view());
+      if (window == targets.currentWindow()
+          && targets.lastWindow() > window
+          && !context.isLeader(window + 1)) {
+        // The next leader extends the last block as soon as it has it.
+        context.send(
+            context.schedule.getLeader(window + 1),
+            new Message.BlockProposal(context.getEpochNumber(), pending.signed, justification));
+      }
+      disseminator.disseminate(pending.signed, justification);
       context.replica.listener().onBlockReceived(header);
       tree.add(pending);
       onExecuted(pending);
@@ -317,7 +338,7 @@ final class EpochInstance {
     collector.onVote(senderIndex, vote);
     recovery.onVote(senderIndex, statement);
     if (statement.kind() == VoteKind.NULLIFY) {
-      pacemaker.onNullifyVote(senderIndex, statement.window());
+      pacemaker.onNullifyVote(senderIndex, statement.view());
       monitor.nullifyIfDue();
     }
   }
@@ -376,7 +397,7 @@ final class EpochInstance {
                 certificate.kind() == VoteKind.NOTARIZE
                     ? BlockStage.NOTARIZED
                     : BlockStage.FINALIZED);
-      } else {
+      } else if (pacemaker.onNullification(certificate)) {
         context.replica.listener().onWindowNullified(certificate.statement().window());
         nullifiedWindowCount++;
         context.log(
@@ -404,7 +425,6 @@ final class EpochInstance {
   }
 
   void proposeIfDue() {
-    inputMonitor.update();
     monitor.nullifyIfDue();
 
     proposer.propose();
@@ -412,21 +432,21 @@ final class EpochInstance {
 
   /** Tells the components of a change of view, window or leader. */
   void followView() {
-    long previousWindow = targets.currentWindow();
     if (pacemaker.updateView()) {
       collector.prune();
       if (!context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)) {
         mempool.clear();
       }
     }
-    LeaderTargets newTargets = pacemaker.computeTargets(tree);
+    LeaderTargets newTargets = pacemaker.computeTargets();
     if (!newTargets.equals(targets)) {
       targets = newTargets;
       context.setTargets(targets);
       outbox.onTargetsChanged();
       ballotCaster.resendBallots(targets);
     }
-    if (previousWindow != targets.currentWindow()) {
+    if (followedWindow != certificates.getCurrentWindow()) {
+      followedWindow = certificates.getCurrentWindow();
       recovery.onWindowChanged().ifPresent(this::enableSigning);
     }
   }
@@ -468,7 +488,10 @@ final class EpochInstance {
     availability.tick();
     heartbeats.sendIfDue();
     relay.tick();
-    escalator.tick();
+    if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
+      ballotCaster.resendBallots(targets);
+    }
+    escalator.escalateIfDue();
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
@@ -486,8 +509,6 @@ final class EpochInstance {
   }
 
   void restartTimers() {
-    inputMonitor.restartTimer();
-    escalator.restartTimer();
     pacemaker.restartTimers();
   }
 
@@ -507,7 +528,7 @@ final class EpochInstance {
 
   void yieldLeadership() {
     if (context.isOpen() && context.isLeader(certificates.getCurrentWindow())) {
-      voter.nullify();
+      voter.nullify(certificates.getCurrentView(), "this node is shutting down");
     }
   }
 
@@ -548,7 +569,7 @@ final class EpochInstance {
 
   /** Returns false while this node recovers, or waits for the nullification of a window. */
   boolean isFollowingQuorum() {
-    return getPhase() != ReplicaStatus.Phase.RECOVERING && !voter.hasNullifiedCurrentWindow();
+    return getPhase() != ReplicaStatus.Phase.RECOVERING && !voter.hasNullifiedCurrentView();
   }
 
   boolean isLeaderSoon() {

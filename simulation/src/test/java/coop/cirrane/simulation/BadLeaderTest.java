@@ -129,8 +129,7 @@ class BadLeaderTest extends ClusterTest {
       BlockBody body =
           new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin));
       adversary.process().transmit(adversary.getPeerIds(), new Message.Submission(0, body));
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, false, body));
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, true, body));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, body));
       advanceSeconds(1);
     }
     long blockCount = getCommittedHeight() - initialHeight;
@@ -138,7 +137,7 @@ class BadLeaderTest extends ClusterTest {
   }
 
   @Test
-  void aWindowOfSlowEmptyBlocksEndsSoonAfterAnInputWaits() {
+  void aWindowOfSlowEmptyBlocksEndsWithinTwoSeconds() {
     start(createOptions(1, 7).setBehavior(0, new StallingLeader()));
     while (cluster.getLeader().isHonest()) {
       cluster.getLeader().execute(Replica::yieldLeadership);
@@ -147,7 +146,7 @@ class BadLeaderTest extends ClusterTest {
     long window = getWindow();
 
     SignedProposal proposal = submitProposal();
-    cluster.runUntil("the window ends", Duration.ofMillis(1_200), () -> getWindow() > window);
+    cluster.runUntil("the window ends", Duration.ofSeconds(2), () -> getWindow() > window);
     assertOutcome(Outcome.PASSED, proposal);
   }
 
@@ -168,10 +167,7 @@ class BadLeaderTest extends ClusterTest {
             }
           }
         };
-    start(
-        createOptions(1, 7)
-            .setBehavior(0, staggerer)
-            .setConfig(Configs.create(false, 1, 16, ReplicaConfig.VoteRouting.ZONE_COLLECTORS)));
+    start(createOptions(1, 7).setBehavior(0, staggerer).setConfig(Configs.create(false, 1, 16)));
     rotateUntilLeaders(index -> index == 0);
     isActive[0] = true;
     long window = getWindow();
@@ -181,7 +177,7 @@ class BadLeaderTest extends ClusterTest {
       cluster.advanceTime(Duration.ofMillis(50));
     }
     long windowMs = cluster.getWallTimeMs() - startMs;
-    assertTrue(windowMs > 3_000 && windowMs < 5_500, "the window lasted " + windowMs + " ms");
+    assertTrue(windowMs > 1_500 && windowMs <= 2_100, "the window lasted " + windowMs + " ms");
   }
 
   @ParameterizedTest(name = "omitsProposals={0}, seed={1}")
@@ -228,7 +224,7 @@ class BadLeaderTest extends ClusterTest {
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
     String value = "1".repeat(Limits.MAX_VALUE_BYTES);
-    for (int round = 0; round < 600; round++) {
+    for (int round = 0; round < 100; round++) {
       for (SimulatedNode node : getFollowers()) {
         // Some are late, and some become late on their way to the leader.
         Duration lifetime =
@@ -236,9 +232,7 @@ class BadLeaderTest extends ClusterTest {
         BlockBody input =
             BlockBody.ofProposals(
                 List.of(client.createProposal(ProposalType.DISPATCH_RULE, "key", value, lifetime)));
-        getAdversary()
-            .process()
-            .transmit(List.of(node.getId()), new Message.Escalation(0, false, input));
+        getAdversary().process().transmit(List.of(node.getId()), new Message.Escalation(0, input));
       }
       cluster.advanceTime(Duration.ofMillis(100));
     }

@@ -132,7 +132,7 @@ class BallotAdmissionTest extends ClusterTest {
       BlockBody input =
           BlockBody.ofBallotSets(
               List.of(signSheets(createSheet(openingHash, choices)).set()), List.of());
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, false, input));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, input));
       advanceSeconds(2);
     }
     assertOffenseIsProved();

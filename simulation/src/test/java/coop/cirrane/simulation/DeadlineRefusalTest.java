@@ -70,7 +70,6 @@ class DeadlineRefusalTest extends ClusterTest {
     assertProposalPasses();
     advanceSeconds(1);
     long height = getCommittedHeight();
-    SimulatedNode leader = cluster.getLeader();
     SimulatedNode node = findFollower();
     List<SignedProposal> proposals = new ArrayList<>();
     for (int count = 0; count < 400; count++) {
@@ -82,7 +81,7 @@ class DeadlineRefusalTest extends ClusterTest {
     advanceSeconds(6);
 
     assertEquals(5, getCommittedHeight() - height);
-    assertEquals(leader, cluster.getLeader());
+    assertEquals(0, node.getStatus().nullifiedWindowCount());
     assertEquals(0, node.getStatus().pendingProposalCount());
     assertEquals(Optional.of(Rejection.Code.DEADLINE_PASSED), submitTo(node, proposals.getLast()));
   }

@@ -3,16 +3,11 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.ordering.Proposer;
-import coop.cirrane.consensus.safety.BlockTree;
-import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -186,7 +181,7 @@ public class PlantedFaultTest {
   @Test
   void followingTheNullifyVoteOfOneNodeIsCaught() {
     patch(
-        "consensus.pacing.Pacemaker",
+        "consensus.pacing.NullifyVotes",
         "includesHonestNode",
         replaceBody(code -> code.lload(1).lconst_0().lcmp().ireturn()));
     assertCaught("IDLE_WRITES|LOST_WINDOW|PROPOSAL_DELAY", BehaviorKind.ENDS_WINDOWS);
@@ -194,40 +189,18 @@ public class PlantedFaultTest {
 
   @Test
   void lettingALeaderOmitInputsIsCaught() {
-    patch("consensus.mempool.InputMonitor", "isInputOmitted", returnConstant(false));
     patch(
-        "consensus.ordering.Escalator",
-        "nullifyIfInputsAreOmitted",
-        replaceBody(CodeBuilder::return_));
+        "consensus.pacing.Pacemaker",
+        "getWindowLimitMs",
+        replaceBody(code -> code.ldc(60_000L).lreturn()));
     assertCaught("(PROPOSAL|EXPIRY)_DELAY", BehaviorKind.ADAPTIVE_LEADER);
   }
 
   @Test
-  void proposingOnAPredecessorThatIsNotNotarizedIsCaught() {
+  void extendingABlockThatCanStillGetAChildIsCaught() {
     patch(
-        "consensus.ordering.Proposer",
-        "propose",
-        prependCode(code -> callStatic(code.aload(0), "extendLastBlockOfWindow")));
+        "consensus.ordering.Voter", "findLastBlockOfWindow", replaceResult("isGapNullified", true));
     assertCaught("LOST_WINDOW", BehaviorKind.ADAPTIVE_LEADER);
-  }
-
-  /** Starts the next window as soon as its leader holds the last block of the current one. */
-  public static void extendLastBlockOfWindow(Proposer proposer)
-      throws ReflectiveOperationException {
-    BlockTree tree = (BlockTree) readField(proposer, "tree");
-    long window = tree.getCurrentWindow();
-    PendingBlock lastProposal = (PendingBlock) readField(proposer, "lastProposal");
-    if (((EpochContext) readField(proposer, "context")).isLeader(window + 1)
-        && !proposer.isWaiting()
-        && (lastProposal == null || Views.getWindow(lastProposal.view()) <= window)) {
-      for (PendingBlock block : tree.getBlocksFrom(Views.getLastView(window))) {
-        Method method =
-            Proposer.class.getDeclaredMethod("extendChain", long.class, PendingBlock.class);
-        method.setAccessible(true);
-        method.invoke(proposer, window + 1, block);
-        return;
-      }
-    }
   }
 
   private static Object readField(Object owner, String name) throws ReflectiveOperationException {

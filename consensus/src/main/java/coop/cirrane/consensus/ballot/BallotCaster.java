@@ -347,10 +347,7 @@ public final class BallotCaster {
         .toList();
   }
 
-  /** Returns whether a ballot that can still affect an outcome is due for a block. */
-  public boolean hasWork() {
-    return !sender.listOverdueSets(context.getNowMs(), 1).isEmpty();
-  }
+
 
   /** Returns whether this node has a choice on an open proposal that only a new epoch can sign. */
   public boolean hasUnsignableChoice() {

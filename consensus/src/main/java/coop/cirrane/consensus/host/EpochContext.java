@@ -26,7 +26,6 @@ public final class EpochContext {
   public final Epoch epoch;
   public final Schedule schedule;
   public final StepDelays delays;
-  public final LoadSignal load;
 
   /** This node's index, or -1 if it has no vote in this epoch. */
   public final int selfIndex;
@@ -40,7 +39,6 @@ public final class EpochContext {
   public EpochContext(
       ReplicaContext replica, Epoch epoch, StepDelays delays, Consumer<Message> deliverToSelf) {
     this.delays = delays;
-    load = new LoadSignal(replica);
     this.replica = replica;
     this.epoch = epoch;
     this.deliverToSelf = deliverToSelf;

@@ -12,11 +12,10 @@ import java.util.List;
  * @param batchIntervalMs the least time between two blocks that open a batch; 0 derives it likewise
  * @param viewTimeoutMs the least time without progress before a node nullifies a window
  * @param directSendLimit the largest node count at which a leader sends blocks without relays
- * @param pipelineDepth the number of blocks that a leader may propose above its highest
- *     notarization
+ * @param pipelineDepth the unnotarized blocks that a leader proposes at the block interval. Further
+ *     ones follow more slowly, up to one less than twice this number
  * @param minBallotGroupSize the fewest identical sheets that a leader records as one BLS aggregate.
  *     Smaller groups cost less to verify as Ed25519 signatures (journal/ballot-certificates.md)
- * @param voteRouting where votes go first; all nodes should use the same value
  * @param bootstrapPeerIds peers outside the snapshot that this node may ask for finalized blocks
  */
 public record ReplicaConfig(
@@ -26,28 +25,8 @@ public record ReplicaConfig(
     int directSendLimit,
     int pipelineDepth,
     int minBallotGroupSize,
-    VoteRouting voteRouting,
     List<String> bootstrapPeerIds) {
-  public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(0, 0, 400, 32, 4, 16, VoteRouting.ZONE_COLLECTORS, List.of());
-
-  /** The paths from voters to certificates. journal/vote-collection.md compares them. */
-  public enum VoteRouting {
-    /** Two collectors in each zone: one wide-area hop per phase. */
-    ZONE_COLLECTORS,
-    /**
-     * The leader and one backup. It sends a third of the votes, but adds a wide-area hop to each
-     * phase and loads the leader, so it is off. Turn it on only if traffic between regions is
-     * scarce.
-     */
-    LEADER,
-    /**
-     * Zone collectors, and all-to-all among the heaviest nodes. It saves those nodes a local hop
-     * per phase, but costs each of them hundreds of messages per view at 600 nodes, so it is off.
-     * Turn it on only if a dozen nodes or so hold a quorum.
-     */
-    HEAVIEST_NODES
-  }
+  public static final ReplicaConfig DEFAULT = new ReplicaConfig(0, 0, 400, 32, 4, 16, List.of());
 
   public ReplicaConfig {
     checkArgument(blockIntervalMs >= 0, "block_interval_ms must be >= 0, got %s", blockIntervalMs);

@@ -18,25 +18,28 @@ public final class Tuning {
   /** The period of work that scans a component's state: pruning and overdue resends. */
   public static final long MAINTENANCE_INTERVAL_MS = 500;
 
-  // The pacemaker. journal/bad-leaders.md has the measurements.
+  // The pacemaker. journal/window-clock.md has the measurements.
 
   /** The leaders of this many windows after the current one send heartbeats and accept inputs. */
   public static final int UPCOMING_WINDOW_COUNT = 2;
 
-  /** Covers the blocks that a leader proposes while an input travels to it and a block back. */
-  public static final int HANDOFF_VIEW_COUNT = 4;
+  /** A leader stops after this much work. With one timeout, it is what a faulty window costs. */
+  public static final long WINDOW_WORK_MS = 1_500;
+
+  /** For this long before a window's end, inputs go to the next leader too: a hop each way. */
+  public static final long HANDOFF_MS = 250;
+
+  /** The same, for a window that ends by its views. */
+  public static final int HANDOFF_VIEW_COUNT = 5;
+
+  /** A faulty leader can void one window of an honest successor in this many. */
+  public static final int EARLY_START_PAUSE_WINDOW_COUNT = 64;
 
   /** The longest silence of the current leader. Upcoming leaders send one per view timeout. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;
 
   /** The highest timeout, and so the longest message delay under which commits are certain. */
   public static final long MAX_TIMEOUT_MS = 5_000;
-
-  /** This many notarized views without a failure restore the timeout: a quarter of a window. */
-  public static final int GOOD_VIEW_COUNT = 8;
-
-  /** The margin of the timeout over a mean view. It also gives a window's time limit. */
-  public static final int MEAN_VIEWS_PER_TIMEOUT = 3;
 
   /** After this many windows without a block, the next leader leads even if it is slow. */
   public static final int MAX_SKIPPED_WINDOW_COUNT = 4;
@@ -47,44 +50,21 @@ public final class Tuning {
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
-  /** A leader that has proposed less often may propose this many blocks in one interval. */
-  public static final int BURST_BLOCK_COUNT = 4;
+  /** Lets the 32 views of a window end before its time does. */
+  public static final long MAX_BLOCK_INTERVAL_MS = 45;
 
-  /** A smaller block, of a few proposals or aggregates, counts as half of one. */
-  public static final int QUICK_BLOCK_BYTES = 2 << 10;
+  /** After a smaller block, of a few proposals or aggregates, half of the interval suffices. */
+  public static final int HALF_INTERVAL_BLOCK_BYTES = 2 << 10;
 
   /** Each block costs a collector a message from every node. */
   public static final int NODES_PER_INTERVAL_MS = 10;
 
   // Dissemination. journal/block-dissemination.md has the measurements.
 
-  /** A smaller block goes to every gateway, since the copies cost the leader's link little. */
-  public static final int SMALL_BLOCK_BYTES = 16 << 10;
-
   // Escalation.
-
-  /** Replaces the view timeout as the delay of retries while blocks are not small. */
-  public static final long LOADED_RETRY_DELAY_MS = 2_000;
-
-  /** The inputs that a monitor passes on per timeout. Under load it is one per retry delay. */
-  public static final int MONITORED_INPUT_COUNT = 4;
-
-  /** The inputs that a monitor tries in one step. Most that it holds are in the chain by then. */
-  public static final int MAX_INPUT_DRAW_COUNT = 16;
-
-  /** Each batch that a block votes on costs every node a tally, so a backlog goes the usual way. */
-  public static final int MAX_ESCALATED_BALLOT_COUNT = 8;
-
-  /** A monitor holds one input of this size per node, and the following number of larger ones. */
-  public static final int MAX_COMMON_INPUT_BYTES = 20 << 10;
-
-  public static final int MAX_LARGE_INPUT_COUNT = 64;
 
   /** Limits a node's escalations to 16 Mbit/s. */
   public static final int ESCALATED_BYTES_PER_MS = 2_000;
-
-  /** The escalated value bytes of one block: about the size of a block at 10,000 proposals/s. */
-  public static final int LARGE_BLOCK_BYTES = 256 << 10;
 
   /** The rejoin records of one node that count as work in quick succession. */
   public static final int REJOIN_BURST_COUNT = 16;

@@ -5,7 +5,6 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
@@ -32,7 +31,6 @@ public final class Mempool {
   private static final int RESERVED_ITEM_COUNT = 4;
 
   public final ProposalPool proposals;
-  public final EscalatedInputs escalatedInputs;
   final RejoinLimiter rejoinLimiter;
 
   private final EpochContext context;
@@ -51,18 +49,12 @@ public final class Mempool {
     addedCounts = new int[context.getNodeCount()];
     proposals = new ProposalPool(context, onWork);
     rejoinLimiter = new RejoinLimiter(context, tree);
-    escalatedInputs = new EscalatedInputs(context, rejoinLimiter);
   }
 
   public boolean hasOtherItems() {
     return !withdrawals.isEmpty()
         || !evidence.isEmpty()
         || rejoinsByNode.values().stream().anyMatch(rejoinLimiter::isWork);
-  }
-
-  void addEscalatedInput(int senderIndex, BlockBody input) {
-    escalatedInputs.addInput(senderIndex, input);
-    onWork.run();
   }
 
   void addWithdrawals(int senderIndex, List<Withdrawal> items, LedgerState tip) {
@@ -149,7 +141,6 @@ public final class Mempool {
 
   public void clear() {
     proposals.clear();
-    escalatedInputs.clear();
     withdrawals.clear();
     evidence.clear();
     rejoinsByNode.clear();

@@ -59,7 +59,7 @@ public final class Outbox {
     return proposals.size();
   }
 
-  public boolean hasWork() {
+  private boolean hasWork() {
     return proposals.size() > 0
         || !withdrawalsByProposal.isEmpty()
         || !evidence.isEmpty()

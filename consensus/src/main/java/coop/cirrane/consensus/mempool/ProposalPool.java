@@ -195,12 +195,6 @@ public final class ProposalPool {
     return 1 + signed.proposal().byteCount() / Tuning.VALUE_BYTES_PER_SHARE;
   }
 
-  /** Returns whether an escalated proposal is late, and {@code parent} old enough for a child. */
-  static boolean isNewlyLate(SignedProposal signed, LedgerState parent, long timestampMs) {
-    return timestampMs - parent.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS
-        && isLate(signed, parent, timestampMs);
-  }
-
   /** Returns whether a child of {@code parent} is the first block that is too late for it. */
   private static boolean isLate(SignedProposal signed, LedgerState parent, long timestampMs) {
     long deadlineMs = signed.proposal().deadlineMs();

@@ -25,7 +25,6 @@ public final class SubmissionRouter {
   private final Pacemaker pacemaker;
   private final Mempool mempool;
   private final Outbox outbox;
-  private final InputMonitor inputMonitor;
   private boolean hasUncoveredRejoin;
 
   public SubmissionRouter(
@@ -34,9 +33,7 @@ public final class SubmissionRouter {
       BlockTree tree,
       Pacemaker pacemaker,
       Mempool mempool,
-      Outbox outbox,
-      InputMonitor inputMonitor) {
-    this.inputMonitor = inputMonitor;
+      Outbox outbox) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -73,20 +70,6 @@ public final class SubmissionRouter {
     }
   }
 
-  public void onEscalation(int senderIndex, Message.Escalation escalation) {
-    BlockBody input = escalation.input();
-    if (!InputTrial.isSingleInput(input)) {
-      return;
-    }
-    if (!escalation.isForLeader()) {
-      if (context.schedule.isMonitor(context.selfIndex)) {
-        inputMonitor.addCandidate(senderIndex, input);
-      }
-    } else if (isUpcomingLeader() && context.schedule.isMonitor(senderIndex)) {
-      mempool.addEscalatedInput(senderIndex, input);
-    }
-  }
-
   /** A rejoined node signs again only in the next window, so the end of this one counts as work. */
   public void onCommitted(Block block, Optional<Head> head) {
     for (Rejoin rejoin : block.getBody().rejoins()) {
@@ -117,10 +100,9 @@ public final class SubmissionRouter {
     outbox.addRejoin(rejoin);
     if (isRepeated) {
       context.send(
-          context.schedule.streamMonitors(),
+          context.schedule.streamNodesByWeight(),
           new Message.Escalation(
               context.getEpochNumber(),
-              false,
               BlockBody.ofOtherInputs(List.of(), List.of(), List.of(rejoin))));
     }
   }

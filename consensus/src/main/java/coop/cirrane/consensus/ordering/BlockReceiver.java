@@ -86,7 +86,6 @@ public final class BlockReceiver {
       pacemaker.onHeartbeat(header.leaderIndex());
       relay.onNewBlock(senderIndex, proposal, fetcher.isRequested(signed.block().hash()));
       PendingBlock pending = PendingBlock.createReceived(signed);
-      context.load.onBlock(pending.block());
       tree.add(pending);
       context.replica.listener().onBlockReceived(header);
       budget.evictExcessBlocks();

@@ -4,146 +4,83 @@ import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.InputTrial;
+import coop.cirrane.consensus.mempool.EscalatedInput;
 import coop.cirrane.consensus.mempool.Outbox;
-import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.ledger.LedgerState;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.IntStream;
+import coop.cirrane.core.vote.Views;
+import java.util.stream.Stream;
 
 /**
- * Sends this node's overdue inputs to the monitors. Each monitor gets one, and different monitors
- * get different ones, so a leader cannot satisfy them with a small part of a backlog.
+ * Sends one overdue input to all nodes after a timeout without a notarization. The leader of an
+ * idle cluster could otherwise omit it for ever, since no window's clock would run.
  */
 public final class Escalator {
+  private static final int MAX_CANDIDATE_COUNT = 16;
+
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final BlockTree tree;
   private final Pacemaker pacemaker;
   private final Voter voter;
   private final Outbox outbox;
   private final BallotCaster ballotCaster;
-
-  private final LeaderThroughput throughput;
-
-  private boolean isInputDelayed;
-  private long window = -1;
+  private final EscalatedInput escalatedInput;
   private long dueMs = ReplicaContext.NEVER_MS;
+  private long sentMs = ReplicaContext.NEVER_MS;
+  private long sentView = Views.BASE_VIEW;
 
   public Escalator(
       EpochContext context,
       CertificateStore certificates,
-      BlockTree tree,
       Pacemaker pacemaker,
       Voter voter,
       Outbox outbox,
-      BallotCaster ballotCaster) {
+      BallotCaster ballotCaster,
+      EscalatedInput escalatedInput) {
     this.context = context;
     this.certificates = certificates;
-    this.tree = tree;
-    throughput = new LeaderThroughput(context, tree);
     this.pacemaker = pacemaker;
     this.voter = voter;
     this.outbox = outbox;
     this.ballotCaster = ballotCaster;
+    this.escalatedInput = escalatedInput;
   }
 
-  /** Starts the leader's time again, after a time in which this node could not observe it. */
-  public void restartTimer() {
-    window = -1;
-  }
-
-  public void tick() {
-    if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
-      // The leader must have what a relay withheld well before this node blames it.
-      ballotCaster.resendBallots(context.getTargets());
-      escalateOverdueInputs();
-      nullifyIfInputsAreOmitted();
-      if (isInputDelayed) {
-        pacemaker.onOwnInputDelayed();
-      }
-    }
-  }
-
-  /**
-   * Monitors test the leader with a sample, so it could serve them and omit the rest. If it omits
-   * the inputs of a third of the weight, the votes of their holders end its window.
-   */
-  private void nullifyIfInputsAreOmitted() {
-    LedgerState tip = tree.getTipState();
-    if (window != certificates.getCurrentWindow()
-        || tip.hasQueuedWork()
-        || tip.view() < certificates.getNotarizedView()) {
-      window = certificates.getCurrentWindow();
-      throughput.restart();
-    }
-    throughput.countBlocks(tip);
-    if (voter.hasNullifiedCurrentWindow()) {
-      return;
-    }
-    long limitMs = context.load.getRetryDelayMs() + pacemaker.getTimeoutMs();
-    long sentBeforeMs = context.getNowMs() - limitMs;
-    List<BlockBody> inputs = new ArrayList<>();
-    if (throughput.getProposalWaitMs() >= limitMs) {
-      outbox.listOverdueInputs(sentBeforeMs).stream()
-          .filter(input -> !input.proposals().isEmpty())
-          .findFirst()
-          .ifPresent(inputs::add);
-    }
-    if (throughput.getBallotWaitMs() >= limitMs) {
-      inputs.addAll(ballotCaster.listOverdueInputs(sentBeforeMs, 1));
-    }
-    if (inputs.stream().anyMatch(input -> InputTrial.needsBlock(context, tip, input))) {
-      ProgressMonitor.logNullify(
-          context, certificates, voter, "its leader omits this node's inputs");
-      pacemaker.onInputOmitted();
-      voter.nullifyAndBroadcast();
-    }
-  }
-
-  private void escalateOverdueInputs() {
+  public void escalateIfDue() {
     long nowMs = context.getNowMs();
-    if (nowMs < dueMs) {
+    long idleMs = pacemaker.getIdleMs();
+    // A silent leader is being replaced, and an input that this node holds needs no second one.
+    boolean isRedundant =
+        voter.hasNullifiedCurrentView()
+            || sentView == certificates.getCurrentView()
+            || (escalatedInput.isPresent() && idleMs > nowMs - sentMs);
+    if (context.selfIndex < 0
+        || nowMs < dueMs
+        || idleMs < pacemaker.getTimeoutMs()
+        || (isRedundant && Math.min(idleMs, nowMs - sentMs) < pacemaker.getWindowLimitMs())
+        || certificates.getNotarizedView() > certificates.getCommittedView()) {
       return;
     }
-    long sentBeforeMs = nowMs - context.load.getRetryDelayMs();
-    isInputDelayed = false;
-    List<BlockBody> inputs = new ArrayList<>(outbox.listOverdueInputs(sentBeforeMs));
-    inputs.addAll(ballotCaster.listOverdueInputs(sentBeforeMs, Tuning.MAX_ESCALATED_BALLOT_COUNT));
-    if (inputs.isEmpty()) {
-      return;
-    }
-    // One timeout can be a withholding relay's, which must not keep the timeout raised.
-    long delayedBeforeMs = sentBeforeMs - context.replica.config().viewTimeoutMs();
-    isInputDelayed =
-        !outbox.listOverdueInputs(delayedBeforeMs).isEmpty()
-            || !ballotCaster.listOverdueInputs(delayedBeforeMs, 1).isEmpty();
-    Collections.shuffle(inputs, context.replica.host().getRandom());
-    int leaderIndex = context.schedule.getLeader(certificates.getCurrentWindow());
-    int[] monitors =
-        context.schedule.streamMonitors().filter(index -> index != leaderIndex).toArray();
-    long byteCount = 0;
-    for (int index = 0; index < Math.min(inputs.size(), monitors.length); index++) {
-      Message message = new Message.Escalation(context.getEpochNumber(), false, inputs.get(index));
-      int[] receivers =
-          IntStream.iterate(index, rank -> rank < monitors.length, rank -> rank + inputs.size())
-              .map(rank -> monitors[rank])
-              .toArray();
-      context.send(Arrays.stream(receivers), message);
-      byteCount += (long) receivers.length * message.encode().length;
-    }
+    long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
+    Stream.concat(
+            ballotCaster.listOverdueInputs(sentBeforeMs, MAX_CANDIDATE_COUNT).stream(),
+            outbox.listOverdueInputs(sentBeforeMs).stream().limit(MAX_CANDIDATE_COUNT))
+        .filter(escalatedInput::needsBlock)
+        .findFirst()
+        .ifPresent(this::sendToAllNodes);
+  }
+
+  private void sendToAllNodes(BlockBody input) {
+    Message message = new Message.Escalation(context.getEpochNumber(), input);
+    context.send(context.schedule.streamNodesByWeight(), message);
+    sentMs = context.getNowMs();
+    sentView = certificates.getCurrentView();
     dueMs =
-        nowMs
-            + Math.max(
-                Math.max(pacemaker.getTimeoutMs(), context.load.getRetryDelayMs()),
-                byteCount / Tuning.ESCALATED_BYTES_PER_MS);
+        sentMs
+            + (long) context.getNodeCount()
+                * message.encode().length
+                / Tuning.ESCALATED_BYTES_PER_MS;
   }
 }

@@ -5,14 +5,17 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
+import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.vote.Views;
 
 /** Tells all nodes whether this node will lead its current and upcoming windows. */
 public final class Heartbeats {
   private final EpochContext context;
   private final CertificateStore certificates;
 
+  private final Pacemaker pacemaker;
   private final Availability availability;
   private final Voter voter;
   private final Proposer proposer;
@@ -22,6 +25,7 @@ public final class Heartbeats {
   public Heartbeats(
       EpochContext context,
       CertificateStore certificates,
+      Pacemaker pacemaker,
       Availability availability,
       Voter voter,
       Proposer proposer) {
@@ -29,18 +33,9 @@ public final class Heartbeats {
     this.certificates = certificates;
 
     this.availability = availability;
+    this.pacemaker = pacemaker;
     this.voter = voter;
     this.proposer = proposer;
-  }
-
-  /** A block serves as a heartbeat. */
-  public void onBlockSent() {
-    sentMs = context.getNowMs();
-  }
-
-  /** Makes the next heartbeat due, which names the block that nodes may lack. */
-  void onStalled() {
-    sentMs = ReplicaContext.NEVER_MS;
   }
 
   public void sendIfDue() {
@@ -55,7 +50,13 @@ public final class Heartbeats {
         context.isLeader(window)
             ? Tuning.HEARTBEAT_INTERVAL_MS
             : context.replica.config().viewTimeoutMs();
-    if (!CatchUpRules.isLagging(certificates) && context.getNowMs() - sentMs >= intervalMs) {
+    // A notarization of this node's block serves as a heartbeat, since it reaches every node.
+    boolean isRecentlyNotarized =
+        context.isLeader(Views.getWindow(certificates.getNotarizedView()))
+            && pacemaker.getIdleMs() < intervalMs;
+    if (!CatchUpRules.isLagging(certificates)
+        && !isRecentlyNotarized
+        && context.getNowMs() - sentMs >= intervalMs) {
       sentMs = context.getNowMs();
       context.send(
           context.streamPeers(),

@@ -3,7 +3,6 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -13,6 +12,8 @@ import coop.cirrane.consensus.safety.TailBlocks;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
@@ -37,6 +38,7 @@ public final class Proposer {
   private final BlockTree tree;
   private final Voter voter;
   private final Pacemaker pacemaker;
+  private final BlockPacer pacer;
   private final Mempool mempool;
   private final BallotPool ballotPool;
   private final Consumer<PendingBlock> onProposed;
@@ -46,12 +48,6 @@ public final class Proposer {
   private boolean isSigning;
 
   private boolean isWakeUpScheduled;
-  private long lastBlockMs = ReplicaContext.NEVER_MS;
-  private long lastSignedMs = ReplicaContext.NEVER_MS;
-
-  /** When the blocks so far would have ended at one per block interval. */
-  private long paidUntilMs = ReplicaContext.NEVER_MS;
-
   private long lastBatchMs = ReplicaContext.NEVER_MS;
 
   public Proposer(
@@ -68,6 +64,7 @@ public final class Proposer {
     this.tree = tree;
     this.voter = voter;
     this.pacemaker = pacemaker;
+    pacer = new BlockPacer(context, certificates);
     this.mempool = mempool;
     this.ballotPool = ballotPool;
     this.onProposed = onProposed;
@@ -92,23 +89,17 @@ public final class Proposer {
     return isWakeUpScheduled || isSigning;
   }
 
-  /** Proposes the next block if one is due, or ends the window if that is all there is to do. */
+  /** Proposes the next block if one is due, or ends the window if its time is over. */
   public void propose() {
-    if (!voter.isEnabled() || voter.hasNullifiedCurrentWindow() || isSigning) {
+    if (!voter.isEnabled() || voter.hasNullifiedCurrentView() || isSigning) {
       return;
     }
     long window = certificates.getCurrentWindow();
-    if (!context.isLeader(window)) {
-      return;
+    if (context.isLeader(window) && findLastProposal(window + 1) == null) {
+      leadCurrentWindow(window);
     }
-    // A block signed before its parent's notarization would let the previous leader, which can
-    // prevent that notarization, void this window. See journal/bad-leaders.md.
-    PendingBlock previous = findLastProposal(window);
-    if (previous != null
-        || (window > lastAbandonedWindow && Views.isWindowStart(certificates.getCurrentView()))) {
-      extendChain(window, previous);
-    } else {
-      voter.nullify();
+    if (!isSigning && context.isLeader(window + 1) && window + 1 > lastAbandonedWindow) {
+      startNextWindow(window + 1);
     }
   }
 
@@ -119,35 +110,76 @@ public final class Proposer {
         : null;
   }
 
-  /** Extends {@code previous}, or the highest notarized block if it is null. */
-  private void extendChain(long window, @Nullable PendingBlock previous) {
-    long view = previous == null ? certificates.getCurrentView() : previous.view() + 1;
-    if (view > Views.getLastView(window)
-        || view < certificates.getCurrentView()
-        || view - certificates.getCurrentView() >= context.replica.config().pipelineDepth()) {
+  private void leadCurrentWindow(long window) {
+    long currentView = certificates.getCurrentView();
+    PendingBlock previous = findLastProposal(window);
+    long view = previous == null ? currentView : previous.view() + 1;
+    if (previous == null && (window <= lastAbandonedWindow || !Views.isWindowStart(view))) {
+      voter.nullify(currentView, "this node may have led the window before");
+    } else if (previous != null && Views.isWindowStart(currentView) && !hasSafeFirstBlock()) {
+      voter.nullify(currentView, "the parent of this node's first block was not notarized");
+    } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
+      return;
+    } else if (pacemaker.isLeaderTimeOver(0, pacer.getNotarizationWaitMs())) {
+      voter.nullify(view, Pacemaker.HANDOVER_REASON);
+    } else if (previous != null) {
+      extendBlock(previous.view(), previous.hash(), view, view - currentView);
+    } else {
+      long parentView = certificates.getNotarizedView();
+      extendBlock(
+          parentView,
+          certificates.findNotarization(parentView).map(Certificate::blockHash).orElse(Digest.ZERO),
+          view,
+          0);
+    }
+  }
+
+  private boolean hasSafeFirstBlock() {
+    return tree.getCandidates().stream()
+        .anyMatch(
+            block -> Views.isWindowStart(block.view()) && voter.hasSafeParent(block.header()));
+  }
+
+  /**
+   * Extends the last block of the current window without waiting for its notarization, so that a
+   * change of leader leaves no gap. See journal/leader-handoff.md.
+   */
+  private void startNextWindow(long window) {
+    long firstView = Views.getFirstView(window);
+    PendingBlock lastBlock = voter.findLastBlockOfWindow();
+    if (lastBlock == null || !pacemaker.allowsEarlyStart()) {
       return;
     }
-    long parentView = previous == null ? certificates.getNotarizedView() : previous.view();
+    PendingBlock previous = findLastProposal(window);
+    long earlierCount = lastBlock.view() + 1 - certificates.getCurrentView();
+    if (previous == null) {
+      extendBlock(lastBlock.view(), lastBlock.hash(), firstView, earlierCount);
+    } else if (previous.view() < Views.getLastView(window)) {
+      long view = previous.view() + 1;
+      extendBlock(previous.view(), previous.hash(), view, earlierCount + view - firstView);
+    }
+  }
+
+  private void extendBlock(long parentView, Digest parentHash, long view, long unnotarizedCount) {
+    if (pacer.isPipelineFull(unnotarizedCount)) {
+      return;
+    }
     if (parentView == certificates.getCommittedView()) {
-      proposeIfDue(context.replica.getFinalizedState(), parentView, view);
+      proposeIfDue(context.replica.getFinalizedState(), parentView, view, unnotarizedCount);
       return;
     }
-    PendingBlock parent =
-        tree.find(
-            previous != null
-                ? previous.hash()
-                : certificates.findNotarization(parentView).orElseThrow().blockHash());
+    PendingBlock parent = tree.find(parentHash);
     if (parent == null || parent.getExecuted() == null) {
       return;
     }
     if (!parent.header().closesEpoch()) {
-      proposeIfDue(parent.getExecuted().state(), parentView, view);
+      proposeIfDue(parent.getExecuted().state(), parentView, view, unnotarizedCount);
     } else if (isEmptyBlockDue(parentView, view)) {
       sign(TailBlocks.create(parent.header(), view, context.selfIndex), parent.getExecuted());
     }
   }
 
-  private void proposeIfDue(LedgerState parent, long parentView, long view) {
+  private void proposeIfDue(LedgerState parent, long parentView, long view, long unnotarizedCount) {
     long timestampMs = context.replica.getBlockTimeMs(parent);
     boolean isRequired =
         parent.hasQueuedWork()
@@ -160,31 +192,13 @@ public final class Proposer {
     long workDueMs =
         isRequired || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
-            : Math.min(
-                Math.min(batchDueMs, mempool.escalatedInputs.getDueMs()),
-                ballotPool.getDueMs(parent));
+            : Math.min(batchDueMs, ballotPool.getDueMs(parent));
     if (workDueMs == Long.MAX_VALUE) {
-      boolean isSettled = parentView == certificates.getCommittedView();
-      if (isSettled && pacemaker.isWindowEndRequested()) {
-        voter.nullify();
-      }
       return;
     }
     long nowMs = context.getNowMs();
-    long blockIntervalMs = pacemaker.getBlockIntervalMs();
-    // At a low rate the two blocks of a decision follow at once. Under load they are evenly spaced.
-    long allowedMs =
-        Math.max(
-            lastBlockMs + blockIntervalMs / Tuning.BURST_BLOCK_COUNT,
-            paidUntilMs - (Tuning.BURST_BLOCK_COUNT - 1) * blockIntervalMs);
-    if (context.load.isHigh()) {
-      // Late notarizations mean busy cores, which fewer and larger blocks relieve. A leader whose
-      // last block took long must first read the inputs that arrived meanwhile.
-      allowedMs =
-          Math.max(
-              lastBlockMs + Math.max(1, view - certificates.getCurrentView()) * blockIntervalMs,
-              lastSignedMs + blockIntervalMs / 2);
-    }
+    long blockIntervalMs = pacer.getBlockIntervalMs();
+    long allowedMs = pacer.getAllowedMs(unnotarizedCount);
     long dueMs = Math.max(allowedMs, workDueMs);
     if (nowMs < dueMs) {
       // After that time, a ballot or proposal that arrives can make a block due earlier.
@@ -197,10 +211,14 @@ public final class Proposer {
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
     // The next leader lacks the ballots that were sent before the handoff began.
-    boolean isLastBlock = view == Views.getLastView(Views.getWindow(view));
+    boolean isLastView = view == Views.getLastView(Views.getWindow(view));
+    boolean isLastBlock =
+        isLastView
+            || (Views.getWindow(view) == certificates.getCurrentWindow()
+                && pacemaker.isLeaderTimeOver(
+                    pacer.getSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs()));
     boolean hasContent =
         ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
-    hasContent |= mempool.escalatedInputs.takeInputs(builder, parent, timestampMs);
     hasContent |= mempool.takeOtherItems(builder);
     hasContent |= ballotPool.takeSets(builder, parent);
     // Waiting for the next block would delay the batch by more than opening it now advances it.
@@ -214,13 +232,13 @@ public final class Proposer {
     if (!hasContent && !isRequired) {
       scheduleWakeUp(POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
-      lastBlockMs = nowMs;
       ExecutedBlock executed = builder.build();
-      // Without the work of a large block, nodes have the time for twice as many.
-      boolean isSmall = executed.block().getBodyByteCount() < Tuning.QUICK_BLOCK_BYTES;
-      paidUntilMs =
-          Math.max(paidUntilMs, nowMs) + (isSmall ? blockIntervalMs / 2 : blockIntervalMs);
+      pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);
+      if (isLastBlock && !isLastView) {
+        // The nullification then forms while the block travels.
+        voter.nullify(view + 1, Pacemaker.HANDOVER_REASON);
+      }
     }
   }
 
@@ -229,7 +247,7 @@ public final class Proposer {
     boolean isFinalizationLate =
         view == certificates.getCurrentView()
             && parentView > certificates.getFinalizedView()
-            && (view > parentView + 1 || pacemaker.getWaitMs() >= pacemaker.getTimeoutMs() / 2);
+            && pacemaker.getIdleMs() >= pacemaker.getTimeoutMs() / 2;
     return isFinalizationLate
         || Views.getWindow(view) - Views.getWindow(parentView + 1) >= MAX_EMPTY_WINDOW_COUNT;
   }
@@ -257,7 +275,7 @@ public final class Proposer {
               PendingBlock.createOwn(
                   new SignedBlock(block, result.ed25519().orElseThrow()), executed);
           lastProposal = pending;
-          lastSignedMs = context.getNowMs();
+          pacer.onBlockSent();
           onProposed.accept(pending);
         },
         () -> {

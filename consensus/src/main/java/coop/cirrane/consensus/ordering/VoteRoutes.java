@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
@@ -14,20 +13,12 @@ final class VoteRoutes {
   private static final int MAX_BACKUP_COUNT = 16;
   private static final int BROADCAST_ATTEMPT = 3;
 
-  /**
-   * With {@link ReplicaConfig.VoteRouting#HEAVIEST_NODES}, the weight that exchanges votes
-   * directly.
-   */
-  private static final int DIRECT_EXCHANGE_PERCENT = 80;
-
   private final EpochContext context;
   private final Schedule schedule;
-  private final ReplicaConfig.VoteRouting routing;
 
   VoteRoutes(EpochContext context) {
     this.context = context;
     schedule = context.schedule;
-    routing = context.replica.config().voteRouting();
   }
 
   /** Each attempt reaches more nodes, because any collector may withhold. */
@@ -41,11 +32,7 @@ final class VoteRoutes {
     if (isNullify) {
       recipients.add(schedule.getLeader(window + 1)); // It waits for this certificate.
     }
-    streamCollectors(statement).forEach(recipients);
-    if (routing == ReplicaConfig.VoteRouting.HEAVIEST_NODES
-        && streamHeaviestNodes().anyMatch(this::isSelf)) {
-      streamHeaviestNodes().forEach(recipients);
-    }
+    schedule.streamCollectors(statement).forEach(recipients);
     if (isNullify || attempt > 0) {
       recipients.add(schedule.getLeader(window));
     }
@@ -62,16 +49,13 @@ final class VoteRoutes {
    * have come from a collector that sent it to nobody else.
    */
   IntStream streamCertificateRecipients(Statement statement, boolean isNew) {
-    if (streamCollectors(statement).anyMatch(this::isSelf)) {
-      return routing == ReplicaConfig.VoteRouting.LEADER
-          ? context.streamPeers()
-          : IntStream.concat(
-              streamZonePeers(statement.window()),
-              schedule.streamQuorumNodes().filter(nodeIndex -> !isSelf(nodeIndex)));
+    if (schedule.streamCollectors(statement).anyMatch(this::isSelf)) {
+      return IntStream.concat(
+          streamZonePeers(statement.window()),
+          schedule.streamQuorumNodes().filter(nodeIndex -> !isSelf(nodeIndex)));
     }
     boolean isBackup =
         isNew
-            && routing != ReplicaConfig.VoteRouting.HEAVIEST_NODES
             && schedule.streamBackupCollectors(statement, MAX_BACKUP_COUNT).anyMatch(this::isSelf);
     return isBackup ? context.streamPeers() : IntStream.empty();
   }
@@ -83,19 +67,6 @@ final class VoteRoutes {
             IntStream.of(schedule.getLeader(window), schedule.getLeader(window + 1)),
             Arrays.stream(zone.nodesByWeight()))
         .filter(nodeIndex -> !isSelf(nodeIndex));
-  }
-
-  private IntStream streamCollectors(Statement statement) {
-    return routing == ReplicaConfig.VoteRouting.LEADER
-        ? IntStream.concat(
-            IntStream.of(schedule.getLeader(statement.window())),
-            schedule.streamBackupCollectors(statement, 1))
-        : schedule.streamCollectors(statement);
-  }
-
-  private IntStream streamHeaviestNodes() {
-    return schedule.streamHeaviestNodes(
-        context.epoch.snapshot().totalWeight() * DIRECT_EXCHANGE_PERCENT / 100);
   }
 
   private boolean isSelf(int nodeIndex) {

@@ -23,10 +23,13 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Casts this node's notarize, finalize and nullify votes, and resends those that yield no
@@ -62,8 +65,7 @@ public final class Voter {
 
   private final List<SentVote> sentVotes = new ArrayList<>();
 
-  private long lastNullifyView = Views.BASE_VIEW;
-  private long broadcastWindow = -1;
+  private final Set<Long> nullifyViews = new HashSet<>();
   private long timeRefusedMs = ReplicaContext.NEVER_MS;
   private boolean isVerifying;
   private int pendingSignatureCount;
@@ -100,8 +102,28 @@ public final class Voter {
     return votes.isSignable(certificates.getCurrentView());
   }
 
-  public boolean hasNullifiedCurrentWindow() {
-    return votes.hasNullified(certificates.getCurrentWindow());
+  /** Returns whether a nullify vote of this node covers {@code view}. */
+  boolean hasNullified(long view) {
+    return votes.hasNullified(view);
+  }
+
+  public boolean hasNullifiedCurrentView() {
+    return votes.hasNullified(certificates.getCurrentView());
+  }
+
+  boolean hasSafeParent(BlockHeader header) {
+    return VotingRules.hasSafeParent(header, tree, certificates, votes);
+  }
+
+  /** Returns the block of the current window that has this node's vote and can have no child. */
+  @Nullable PendingBlock findLastBlockOfWindow() {
+    long nextFirstView = Views.getFirstView(certificates.getCurrentWindow() + 1);
+    for (PendingBlock pending : tree.getCandidates()) {
+      if (certificates.isGapNullified(pending.view(), nextFirstView)) {
+        return votes.findNotarizedHash(pending.view()).map(tree::find).orElse(null);
+      }
+    }
+    return null;
   }
 
   /** Signs every finalize and notarize vote that the rules allow now. */
@@ -110,20 +132,26 @@ public final class Voter {
       return;
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
-    for (PendingBlock pending : tree.getCandidates()) {
+    long window = certificates.getCurrentWindow();
+    for (PendingBlock pending : tree.getBlocksFrom(certificates.getCurrentView())) {
       arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
-      if (pending.getExecuted() == null
-          || pending.isInvalid()
-          || !VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
-          // A node that has returned from a pause does not check or store the blocks that it
-          // missed.
-          || !hasPlausibleTime(pending.header())) {
-        continue;
+      long windowOffset = Views.getWindow(pending.view()) - window;
+      if (pending.isInvalid() && windowOffset == 0) {
+        nullify(certificates.getCurrentView(), "a block of its leader is invalid");
       }
-      storeAndVerify(pending);
-      if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
-        signVote(
-            new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
+      // The first blocks of the next window are checked while their parent awaits notarization.
+      boolean isOpen =
+          windowOffset == 1 || VotingRules.isOpenForNotarize(pending.view(), certificates, votes);
+      // A node that has returned from a pause does not check or store the blocks that it missed.
+      if (pending.getExecuted() != null
+          && !pending.isInvalid()
+          && isOpen
+          && hasPlausibleTime(pending.header())) {
+        storeAndVerify(pending);
+        if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
+          signVote(
+              new Statement(VoteKind.NOTARIZE, pending.view(), pending.hash()), Optional.empty());
+        }
       }
     }
   }
@@ -133,22 +161,25 @@ public final class Voter {
     return context.getNowMs() - timeRefusedMs < Tuning.CLOCK_PROBE_ROUND_MS;
   }
 
-  /** Gives up the current window. This node has signed finalize only for lower views. */
-  public void nullify() {
-    long view = certificates.getCurrentView();
-    if (view > lastNullifyView && VotingRules.mayNullify(view, certificates, votes)) {
-      lastNullifyView = view;
-
+  /**
+   * Gives up the current window from {@code view} on. This node goes on voting below that view.
+   *
+   * @param reason one of a few constant texts
+   */
+  public void nullify(long view, String reason) {
+    // Votes aggregate only if they name one view, so a covered view gets its own once it is
+    // current.
+    if ((view == certificates.getCurrentView() || !votes.hasNullified(view))
+        && VotingRules.mayNullify(view, certificates, votes)
+        && nullifyViews.add(view)) {
+      if (!votes.hasNullified(view)) {
+        context.replica.listener().onNullifyVote(Views.getWindow(view), reason);
+        if (!reason.equals(Pacemaker.HANDOVER_REASON)) {
+          context.log("this node nullifies view " + view + ", because " + reason);
+        }
+      }
       signVote(Statement.createNullify(view), Optional.empty());
     }
-  }
-
-  /** Like {@link #nullify}, for a cause that most nodes cannot see. A monitor sends it to all. */
-  void nullifyAndBroadcast() {
-    if (context.schedule.isMonitor(context.selfIndex)) {
-      broadcastWindow = certificates.getCurrentWindow();
-    }
-    nullify();
   }
 
   private void finalizeIfAllowed(Certificate notarization) {
@@ -219,9 +250,6 @@ public final class Voter {
             isVerifying = false;
             tree.onSignaturesVerified(pending, isValid);
             context.replica.listener().onBlockStage(pending.view(), BlockStage.VERIFIED);
-            if (!isValid && Views.getWindow(pending.view()) == certificates.getCurrentWindow()) {
-              nullify();
-            }
             context.requestAdvance();
           });
     }
@@ -236,13 +264,7 @@ public final class Voter {
           Message.Vote vote =
               new Message.Vote(context.getEpochNumber(), statement, result.bls().orElseThrow());
           sentVotes.add(new SentVote(vote, context.getNowMs()));
-          boolean isBroadcast =
-              statement.kind() == VoteKind.NULLIFY && statement.window() == broadcastWindow;
-          context.send(
-              isBroadcast
-                  ? context.schedule.streamNodesByWeight()
-                  : routes.streamVoteRecipients(statement, 0),
-              vote);
+          context.send(routes.streamVoteRecipients(statement, 0), vote);
           pendingSignatureCount--;
         },
         () -> pendingSignatureCount--);
@@ -250,17 +272,24 @@ public final class Voter {
 
   /**
    * Resends each vote whose certificate is late, to more collectors each time and finally to all.
+   * While notarizations keep coming, a late one only shows a backlog, and nothing is resent.
    */
-  void resendVotes(long viewTimeoutMs) {
+  void resendVotes() {
     votes.prune(certificates.getCommittedView());
+    nullifyViews.removeIf(view -> view < certificates.getCurrentView());
     arrivalTimesMs.headMap(certificates.getCurrentView()).clear();
     sentVotes.removeIf(sent -> !isUnresolved(sent.vote.statement()));
     for (SentVote sent : sentVotes) {
-      if (context.getNowMs() - sent.sentMs
-          >= Math.min(Tuning.MAX_VOTE_RESEND_MS, viewTimeoutMs * (sent.attempt + 1) / 2)) {
+      Statement statement = sent.vote.statement();
+      long waitMs = context.getNowMs() - sent.sentMs;
+      if (statement.kind() == VoteKind.NOTARIZE) {
+        waitMs = Math.min(waitMs, pacemaker.getWaitMs());
+      }
+      long delayMs = pacemaker.getTimeoutMs() * (sent.attempt + 1) / 2;
+      if (waitMs >= Math.min(Tuning.MAX_VOTE_RESEND_MS, delayMs)) {
         sent.attempt++;
         sent.sentMs = context.getNowMs();
-        context.send(routes.streamVoteRecipients(sent.vote.statement(), sent.attempt), sent.vote);
+        context.send(routes.streamVoteRecipients(statement, sent.attempt), sent.vote);
       }
     }
   }
@@ -269,13 +298,12 @@ public final class Voter {
     long view = statement.view();
     return switch (statement.kind()) {
       case PROPOSE -> false;
-      case NOTARIZE ->
-          view >= certificates.getCurrentView() && !votes.hasNullified(statement.window());
+      case NOTARIZE -> view >= certificates.getCurrentView() && !votes.hasNullified(view);
       case FINALIZE ->
           view > certificates.getFinalizedView()
               && view >= votes.getLastFinalizeView()
               && statement.window() >= certificates.getCurrentWindow() - 1;
-      case NULLIFY -> view >= certificates.getCurrentView();
+      case NULLIFY -> view >= certificates.getCurrentView() && certificates.isNeeded(statement);
     };
   }
 }

@@ -52,9 +52,9 @@ public final class ClockProbe {
     return Math.abs(offsetMs) > Tuning.MAX_CLOCK_SKEW_MS;
   }
 
-  /** After a failed window the whole network may be slow, so the link is not blamed. */
+  /** While views take long the whole network may be slow, so the link is not blamed. */
   public boolean isLinkSlow() {
-    return roundTripMs > timeout.getTimeoutMs() && !timeout.hasFailedWindow();
+    return roundTripMs > timeout.getTimeoutMs() && !timeout.isClusterSlow();
   }
 
   /** Nodes that start together must not ask the monitors at the same moment. */

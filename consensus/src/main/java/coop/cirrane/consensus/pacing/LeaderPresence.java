@@ -50,7 +50,7 @@ final class LeaderPresence {
     return lastDeclinedWindows[context.schedule.getLeader(window)] >= window;
   }
 
-  /** Requires the current window. */
+  /** Requires the current window or an upcoming one. */
   long getSilenceMs(long window) {
     return context.isLeader(window)
         ? 0

@@ -2,129 +2,180 @@ package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Views;
-import java.util.BitSet;
 import java.util.Optional;
 
 /**
- * Decides when this node gives up on a leader: one that is absent, takes too long for a view, or
- * takes too long for its window. See journal/bad-leaders.md.
+ * Decides when a window ends. Its leader is replaced for silence or for time, never for a backlog
+ * or for what its blocks hold. See journal/window-clock.md.
  */
 public final class Pacemaker {
-  /** What this node waits for. */
-  public enum Wait {
-    NOTHING,
-    /** The inclusion of its own input. Monitors judge that, so this times only a silent leader. */
-    OWN_INPUT,
-    /** A certificate that needs no further block. */
-    CERTIFICATE,
-    /** A block, or the notarization of one. */
-    BLOCK
+  public static final String HANDOVER_REASON = "its leader ended the window";
+
+  /** A vote that is due. {@code reason} is one of a few constant texts. */
+  public record DueNullify(long view, String reason) {}
+
+  /** The state of the current window. */
+  private static final class Window {
+    final long number;
+    final long startMs;
+    final NullifyVotes votes;
+
+    /** A cluster in which every node is slow would have no leader if all could be skipped. */
+    boolean isMandatory;
+
+    boolean hasNotarization;
+    boolean hasHeardLeader;
+    boolean hasTimedOut;
+    boolean hasLeaderNullified;
+    long longestWaitMs;
+
+    Window(long number, long startMs, NullifyVotes votes) {
+      this.number = number;
+      this.startMs = startMs;
+      this.votes = votes;
+    }
   }
 
   private final EpochContext context;
   private final CertificateStore certificates;
+  private final BlockTree tree;
   private final ViewTimeout timeout;
   private final LeaderPresence presence;
-
-  /** The nodes that have voted to nullify the current window. */
-  private final BitSet nullifyingNodes = new BitSet();
-
-  private long nullifyingWeight;
+  private final WindowClock clock;
+  private Window window;
+  private NullifyVotes nextVotes;
   private long view = Views.BASE_VIEW;
+  private long notarizedView = Views.BASE_VIEW;
+  private long notarizedMs = ReplicaContext.NEVER_MS;
   private long waitStartMs;
-  private long windowStartMs;
-  private long finalityWaitStartMs;
-  private long finalizedView = Views.BASE_VIEW;
-  private long checkedMs;
-  private long windowWaitMs;
-  private boolean hasTimedOut;
-  private boolean hasStalled;
-
-  /**
-   * Whether so many windows before this one had no block that its leader is not skipped. A cluster
-   * in which every node is slow would otherwise have no leader.
-   */
-  private boolean isWindowMandatory;
-
   private long windowToEnd = -1;
+  private long lastCountedWindow = -1;
+  private long firstEarlyStartWindow;
 
-  public Pacemaker(EpochContext context, CertificateStore certificates, ViewTimeout timeout) {
+  public Pacemaker(
+      EpochContext context, CertificateStore certificates, BlockTree tree, ViewTimeout timeout) {
     this.context = context;
     this.certificates = certificates;
+    this.tree = tree;
     this.timeout = timeout;
     presence = new LeaderPresence(context);
+    clock = new WindowClock(context);
+    window = new Window(-1, context.getNowMs(), new NullifyVotes(context, 0));
+    nextVotes = new NullifyVotes(context, 0);
   }
 
   public long getTimeoutMs() {
     return timeout.getTimeoutMs();
   }
 
-  /** Returns the least mean time between two blocks of a leader. */
-  public long getBlockIntervalMs() {
-    int configuredMs = context.replica.config().blockIntervalMs();
-    return configuredMs > 0
-        ? configuredMs
-        : Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS;
-  }
-
-  /** Returns how long this node has been waiting in the current view. */
+  /** Returns how long this node has been waiting for a block or a certificate in this view. */
   public long getWaitMs() {
     return context.getNowMs() - waitStartMs;
   }
 
-  public LeaderTargets computeTargets(BlockTree tree) {
-    long window = certificates.getCurrentWindow();
-    long handoffView = Views.getLastView(window) - Tuning.HANDOFF_VIEW_COUNT + 1;
-    boolean isNearEnd =
-        certificates.getCurrentView() >= handoffView || tree.hasBlockAt(handoffView);
-    return new LeaderTargets(window, isNearEnd ? window + 1 : window);
+  /** Returns the time since this node learned of a new notarization. */
+  public long getIdleMs() {
+    return context.getNowMs() - notarizedMs;
   }
 
-  public boolean hasTimedOut() {
-    return hasTimedOut;
+  /** Returns the work time after which this node nullifies a window of another leader. */
+  public long getWindowLimitMs() {
+    return Tuning.WINDOW_WORK_MS + timeout.getAllowanceMs();
+  }
+
+  /**
+   * Returns whether a leader must stop proposing before {@code delayMs} have passed.
+   *
+   * @param notarizationMs how long its last block will probably wait for a notarization
+   */
+  public boolean isLeaderTimeOver(long delayMs, long notarizationMs) {
+    long workMs = clock.getWorkMs() + delayMs;
+    return workMs >= timeout.getLeaderLimitMs()
+        || workMs + notarizationMs >= getWindowLimitMs() - timeout.getAllowanceMs() / 2
+        || (windowToEnd >= window.number
+            && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
+  }
+
+  /**
+   * Returns whether the next leader may extend a last block that is not notarized yet. A faulty
+   * predecessor can then void its window, so each such loss suspends this for many windows.
+   */
+  public boolean allowsEarlyStart() {
+    return window.number + 1 >= firstEarlyStartWindow && !presence.isDeclined(window.number + 1);
+  }
+
+  /** Requires that {@link #updateView} has followed the current view. */
+  public LeaderTargets computeTargets() {
+    long endView = Math.min(Views.getFirstView(window.number + 1), window.votes.getLeaderView());
+    long handoffView = Views.getFirstView(window.number + 1) - Tuning.HANDOFF_VIEW_COUNT;
+    boolean isComplete = view >= endView || isExecuted(endView - 1);
+    boolean isNearEnd =
+        isComplete
+            || window.votes.getLeaderView() != NullifyVotes.NO_VIEW
+            || view >= handoffView
+            || tree.hasBlockAt(handoffView)
+            || clock.getWorkMs() >= timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS;
+    long lastWindow = window.number + (isNearEnd ? 1 : 0);
+    while (lastWindow < window.number + Tuning.UPCOMING_WINDOW_COUNT
+        && (presence.isDeclined(lastWindow) || isSilent(lastWindow))) {
+      lastWindow++;
+    }
+    return new LeaderTargets(window.number + (isComplete ? 1 : 0), lastWindow);
+  }
+
+  private boolean isExecuted(long blockView) {
+    return tree.hasBlockAt(blockView)
+        && tree.getBlocksFrom(blockView).getFirst().getExecuted() != null;
   }
 
   public void onHeartbeat(int nodeIndex) {
     presence.onHeartbeat(nodeIndex);
+    window.hasHeardLeader |= nodeIndex == context.schedule.getLeader(window.number);
   }
 
   public void onDecline(int nodeIndex, long lastWindow) {
     presence.onDecline(nodeIndex, lastWindow);
   }
 
-  /** Only the leader's vote, or votes that include an honest one, make this node follow. */
-  public void onNullifyVote(int senderIndex, long window) {
-    if (window == Views.getWindow(view) && !nullifyingNodes.get(senderIndex)) {
-      nullifyingNodes.set(senderIndex);
-      nullifyingWeight += context.getWeight(senderIndex);
-    }
-    if (window <= Views.getWindow(view) + 1 && senderIndex == context.schedule.getLeader(window)) {
-      presence.onDecline(senderIndex, window);
+  public void onNullifyVote(int senderIndex, long votedView) {
+    if (Views.getWindow(votedView) == window.number) {
+      window.votes.addVote(senderIndex, votedView);
+    } else if (Views.getWindow(votedView) == window.number + 1) {
+      nextVotes.addVote(senderIndex, votedView);
     }
   }
 
-  /** Views that leave this node's inputs waiting do not restore the timeout. */
-  public void onOwnInputDelayed() {
-    timeout.resetGoodViews();
+  /**
+   * Takes a new nullification, and returns whether it is the first to end a window early. One by
+   * which a leader hands over, after its time or for a rejoin, does not.
+   */
+  public boolean onNullification(Certificate nullification) {
+    long number = nullification.statement().window();
+    boolean isFirst = number > lastCountedWindow;
+    lastCountedWindow = Math.max(lastCountedWindow, number);
+    if (number != window.number) {
+      return isFirst;
+    }
+    // The leader's own vote can take longer to this node than the certificate.
+    window.hasLeaderNullified =
+        window.votes.getLeaderView() <= nullification.view()
+            || nullification.signers().contains(context.schedule.getLeader(window.number));
+    return isFirst
+        && (!window.hasLeaderNullified
+            || window.hasTimedOut
+            || (clock.getWorkMs() < Tuning.WINDOW_WORK_MS / 2 && windowToEnd < number));
   }
 
-  /** Counts the current view as timed out, because its leader omits an input. */
-  public void onInputOmitted() {
-    hasTimedOut = true;
-  }
-
-  /** Makes the end of {@code window} count as work. Requires a reason that the chain shows. */
-  public void requestWindowEnd(long window) {
-    windowToEnd = Math.max(windowToEnd, window);
-  }
-
-  public boolean isWindowEndRequested() {
-    return windowToEnd >= certificates.getCurrentWindow()
-        && context.getNowMs() - windowStartMs >= Tuning.MIN_WINDOW_MS;
+  /** Makes the end of {@code endedWindow} count as work. Requires a reason that the chain shows. */
+  public void requestWindowEnd(long endedWindow) {
+    windowToEnd = Math.max(windowToEnd, endedWindow);
   }
 
   /** Follows the current view, and returns whether it entered a new window. */
@@ -133,118 +184,136 @@ public final class Pacemaker {
     if (newView == view) {
       return false;
     }
-    long window = Views.getWindow(newView);
-    boolean isNewWindow = window != Views.getWindow(view);
-    if (view != Views.BASE_VIEW) {
-      rateView(newView);
+    window.longestWaitMs = Math.max(window.longestWaitMs, getWaitMs());
+    if (view != Views.BASE_VIEW && certificates.getNotarizedView() > notarizedView) {
+      notarizedMs = context.getNowMs();
+      window.hasNotarization |= certificates.getNotarizedView() >= view;
+      onHeartbeat(context.schedule.getLeader(Views.getWindow(certificates.getNotarizedView())));
+      clock.setRunning(true);
+    }
+    notarizedView = certificates.getNotarizedView();
+    boolean isNewWindow = Views.getWindow(newView) != window.number;
+    if (isNewWindow) {
+      rateWindow();
+      startWindow(Views.getWindow(newView));
+    } else if (window.hasNotarization
+        && !window.hasTimedOut
+        && clock.getWorkMs() >= timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS
+        && window.longestWaitMs < context.replica.config().viewTimeoutMs() / 2) {
+      timeout.onWindowNotarized(window.longestWaitMs);
     }
     view = newView;
-    hasTimedOut = false;
     waitStartMs = context.getNowMs();
-    if (isNewWindow) {
-      windowStartMs = waitStartMs;
-      finalityWaitStartMs = waitStartMs;
-      checkedMs = waitStartMs;
-      windowWaitMs = 0;
-      hasStalled = false;
-      nullifyingNodes.clear();
-      nullifyingWeight = 0;
-      presence.onWindowStarted(window);
-      isWindowMandatory =
-          window - Math.ceilDiv(certificates.getNotarizedView() + 1, Views.WINDOW_LENGTH)
-              >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
-      if (isWindowMandatory) {
-        presence.restartTimers();
-      }
-    }
     return isNewWindow;
   }
 
   /**
-   * A window has failed if it is nullified after a long wait. The timers of other nodes may have
-   * run out first, so half of the least timeout is long. A skipped window takes less.
+   * The timers of other nodes may have run out first, so a window also counts as timed out if they
+   * nullified it after half of the least timeout. A skipped window takes less.
    */
-  private void rateView(long newView) {
-    int leaderIndex = context.schedule.getLeader(Views.getWindow(view));
-    hasStalled |= hasTimedOut || getWaitMs() >= context.replica.config().viewTimeoutMs() / 2;
-    if (newView == certificates.getNotarizedView() + 1) {
-      presence.onHeartbeat(leaderIndex);
-      timeout.onViewsNotarized((int) Math.min(newView - view, Views.WINDOW_LENGTH), getWaitMs());
-    } else if (hasStalled) {
+  private void rateWindow() {
+    if (window.number < 0) {
+      return;
+    }
+    int leaderIndex = context.schedule.getLeader(window.number);
+    boolean isEndedByOthers =
+        notarizedView < Views.getLastView(window.number)
+            && !window.hasLeaderNullified
+            && !presence.isDeclined(window.number);
+    if ((window.hasTimedOut || isEndedByOthers)
+        && clock.getWorkMs() >= context.replica.config().viewTimeoutMs() / 2) {
       timeout.onWindowFailed(
-          context.getNodeId(leaderIndex), includesHonestNode(context.getWeight(leaderIndex)));
+          context.getNodeId(leaderIndex),
+          3L * context.getWeight(leaderIndex) >= context.epoch.snapshot().totalWeight());
+    } else if (window.hasNotarization) {
+      timeout.onWindowNotarized(window.longestWaitMs);
+    }
+    if (!window.hasNotarization && hasVoidBlock()) {
+      firstEarlyStartWindow = window.number + Tuning.EARLY_START_PAUSE_WINDOW_COUNT;
     }
   }
 
-  /** Starts all timers again, after a time in which this node could not observe the others. */
+  /** Returns whether the first block of the window extends a block that was not notarized. */
+  private boolean hasVoidBlock() {
+    long firstView = Views.getFirstView(window.number);
+    if (!tree.hasBlockAt(firstView)) {
+      return false;
+    }
+    BlockHeader header = tree.getBlocksFrom(firstView).getFirst().header();
+    return !tree.isChildOfCommitted(header)
+        && !certificates.isNotarized(header.parentView(), header.parentHash());
+  }
+
+  private void startWindow(long number) {
+    window =
+        new Window(
+            number,
+            context.getNowMs(),
+            number == window.number + 1 ? nextVotes : new NullifyVotes(context, number));
+    nextVotes = new NullifyVotes(context, number + 1);
+    clock.reset();
+    presence.onWindowStarted(number);
+    window.isMandatory =
+        number - Math.ceilDiv(notarizedView + 1, Views.WINDOW_LENGTH)
+            >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
+    if (window.isMandatory) {
+      presence.restartTimers();
+    }
+  }
+
+  /** Starts the timers again, after a time in which this node could not observe the others. */
   public void restartTimers() {
     waitStartMs = context.getNowMs();
-    finalityWaitStartMs = waitStartMs;
-    checkedMs = waitStartMs;
     presence.restartTimers();
+    if (!context.isLeader(window.number)) {
+      clock.skipPause();
+    }
   }
 
   /**
-   * Runs the timers up to now.
+   * Runs the timers up to now. The window's clock also runs for a little over a timeout after each
+   * notarization, by when a node whose input waits has escalated it.
    *
-   * @param awaitsInput whether this node monitors an input that the next blocks must hold
+   * @param isWaiting whether a block or a certificate is outstanding
    */
-  public void runTimers(Wait wait, boolean awaitsInput) {
-    long nowMs = context.getNowMs();
-    if (wait == Wait.BLOCK || awaitsInput) {
-      windowWaitMs += nowMs - checkedMs;
+  public void runTimers(boolean isWaiting) {
+    clock.setRunning(
+        isWaiting || windowToEnd >= window.number || getIdleMs() < getTimeoutMs() * 3 / 2);
+    if (!isWaiting) {
+      waitStartMs = context.getNowMs();
     }
-    checkedMs = nowMs;
-    if (wait == Wait.NOTHING && !isWindowEndRequested()) {
-      waitStartMs = nowMs;
-    } else if (wait == Wait.OWN_INPUT && !isWindowEndRequested()) {
-      waitStartMs = Math.max(waitStartMs, nowMs - presence.getSilenceMs(Views.getWindow(view)));
-    }
-    // With faulty votes, a leader can have blocks notarized that too few nodes vote to finalize.
-    if (finalizedView != certificates.getFinalizedView()
-        || finalizedView == certificates.getNotarizedView()) {
-      finalizedView = certificates.getFinalizedView();
-      finalityWaitStartMs = nowMs;
-    }
-    hasTimedOut |=
-        getWaitMs() >= getTimeoutMs() || nowMs - finalityWaitStartMs >= 3 * getTimeoutMs();
+    timeout.onWait(getWaitMs());
   }
 
-  /** Returns why this node should nullify the current view, if it should. */
-  public Optional<String> findNullifyReason() {
-    long window = Views.getWindow(view);
+  /** Returns the lowest view that this node should nullify, if there is one. */
+  public Optional<DueNullify> findDueNullify() {
     if (view != certificates.getCurrentView()) {
       return Optional.empty(); // The timers are those of an earlier view until updateView runs.
     }
-    if (hasTimedOut) {
+    if (!window.isMandatory && presence.isDeclined(window.number)) {
+      return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
+    }
+    boolean isSilent = isSilent(window.number);
+    if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
+      window.hasTimedOut = true;
       return Optional.of(
-          getWaitMs() >= getTimeoutMs() ? "the view timed out" : "no block became final in time");
+          new DueNullify(
+              view, isSilent ? "its leader is silent" : "the window reached its time limit"));
     }
-    if (isWindowMandatory
-        ? nullifyingNodes.get(context.schedule.getLeader(window))
-        : presence.isDeclined(window)) {
-      return Optional.of("its leader declined, nullified or disconnected");
-    }
-    if (includesHonestNode(nullifyingWeight)) {
-      return Optional.of("a third of the weight nullified");
-    }
-    // A loaded node's heartbeats leave late, and a leader that stops under load times out anyway.
-    if (presence.getSilenceMs(window)
-        >= getTimeoutMs() * (context.load.isHigh() ? 2 : 1) + Tuning.HEARTBEAT_INTERVAL_MS) {
-      return Optional.of("its leader is silent");
-    }
-    return windowWaitMs >= getWindowLimitMs()
-        ? Optional.of("the window reached its time limit")
-        : Optional.empty();
+    long leaderView = window.votes.getLeaderView();
+    long followedView = Math.min(leaderView, window.votes.getHonestView());
+    return followedView == NullifyVotes.NO_VIEW
+        ? Optional.empty()
+        : Optional.of(
+            new DueNullify(
+                Math.max(view, followedView),
+                followedView == leaderView ? HANDOVER_REASON : "a third of the weight nullified"));
   }
 
-  private long getWindowLimitMs() {
-    // A loaded leader takes up to three block intervals for a block.
-    long viewMs = getBlockIntervalMs() * (context.load.isHigh() ? 6 : 3) / 2;
-    return Views.WINDOW_LENGTH * Math.max(getTimeoutMs() / Tuning.MEAN_VIEWS_PER_TIMEOUT, viewMs);
-  }
-
-  private boolean includesHonestNode(long weight) {
-    return 3 * weight >= context.epoch.snapshot().totalWeight();
+  /** An idle or upcoming leader gets one more heartbeat, since its silence delays nothing yet. */
+  private boolean isSilent(long number) {
+    boolean isActive = number == window.number && window.hasHeardLeader && clock.isRunning();
+    return presence.getSilenceMs(number)
+        >= getTimeoutMs() + (isActive ? 0 : Tuning.HEARTBEAT_INTERVAL_MS);
   }
 }

@@ -4,67 +4,72 @@ import coop.cirrane.consensus.host.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that a node waits for a leader. Failures of successive leaders raise it, and a good run
- * of views restores it. It outlives epochs. See journal/bad-leaders.md.
+ * The time that a node waits for a leader. Consecutive windows of different leaders that time out
+ * double it, and one prompt window lowers it. It outlives epochs. See journal/window-clock.md.
  */
 public final class ViewTimeout {
+  /** A block, its notarization and its finalization each take up to one timeout. */
+  private static final int TIMEOUTS_PER_COMMIT = 3;
+
   private final long minTimeoutMs;
-  private long timeoutMs;
+  private final long maxTimeoutMs;
+
+  /** The timeout before its cap. */
+  private long scaleMs;
+
   private @Nullable String failedLeaderId;
-  private int goodViewCount;
-  private long goodViewsWaitMs;
-  private long longestWaitMs;
+  private boolean isClusterSlow;
 
   public ViewTimeout(long minTimeoutMs) {
     this.minTimeoutMs = minTimeoutMs;
-    timeoutMs = minTimeoutMs;
+    maxTimeoutMs = Math.max(Tuning.MAX_TIMEOUT_MS, minTimeoutMs);
+    scaleMs = minTimeoutMs;
   }
 
   public long getTimeoutMs() {
-    return timeoutMs;
-  }
-
-  /** Returns whether a window has failed since the last good run of views. */
-  boolean hasFailedWindow() {
-    return failedLeaderId != null;
-  }
-
-  /** Notes that {@code viewCount} views were notarized after a wait of {@code waitMs} in all. */
-  void onViewsNotarized(int viewCount, long waitMs) {
-    goodViewCount += viewCount;
-    goodViewsWaitMs += waitMs;
-    longestWaitMs = Math.max(longestWaitMs, waitMs);
-    if (goodViewCount >= Tuning.GOOD_VIEW_COUNT) {
-      // A slow leader can delay the return to the minimum, but cannot raise the timeout.
-      timeoutMs =
-          Math.clamp(
-              Math.max(
-                  Tuning.MEAN_VIEWS_PER_TIMEOUT * goodViewsWaitMs / goodViewCount,
-                  2 * longestWaitMs),
-              minTimeoutMs,
-              timeoutMs);
-      failedLeaderId = null;
-      resetGoodViews();
-    }
+    return Math.min(scaleMs, maxTimeoutMs);
   }
 
   /**
-   * Notes that a window was nullified after a wait.
+   * Returns the time that a window may take beyond {@link Tuning#WINDOW_WORK_MS}. It follows one
+   * failure behind the timeout, because consecutive faulty leaders each take all of it.
+   */
+  long getAllowanceMs() {
+    return Math.max(minTimeoutMs, scaleMs / 2);
+  }
+
+  /** Returns the time after which a leader stops. It gets half of what the allowance has grown. */
+  long getLeaderLimitMs() {
+    return Tuning.WINDOW_WORK_MS + (getAllowanceMs() - minTimeoutMs) / 2;
+  }
+
+  /** Returns whether a view has taken long since the last prompt window. */
+  boolean isClusterSlow() {
+    return isClusterSlow;
+  }
+
+  void onWait(long waitMs) {
+    isClusterSlow |= waitMs >= minTimeoutMs / 2;
+  }
+
+  /** A slow leader can keep the timeout where it is, but cannot raise it this way. */
+  void onWindowNotarized(long longestWaitMs) {
+    scaleMs = Math.clamp(2 * longestWaitMs, minTimeoutMs, scaleMs);
+    failedLeaderId = null;
+    isClusterSlow = longestWaitMs >= minTimeoutMs / 2;
+  }
+
+  /**
+   * Notes that a window had work and timed out.
    *
    * @param isLeaderHonest whether the leader's weight exceeds the fault bound. Its windows may
    *     follow one another without end, so each failure counts
    */
   void onWindowFailed(String leaderId, boolean isLeaderHonest) {
     if (failedLeaderId != null && (isLeaderHonest || !failedLeaderId.equals(leaderId))) {
-      timeoutMs = Math.min(Math.max(Tuning.MAX_TIMEOUT_MS, minTimeoutMs), 2 * timeoutMs);
+      scaleMs = Math.min(2 * scaleMs, 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs);
     }
     failedLeaderId = leaderId;
-    resetGoodViews();
-  }
-
-  void resetGoodViews() {
-    goodViewCount = 0;
-    goodViewsWaitMs = 0;
-    longestWaitMs = 0;
+    isClusterSlow = true;
   }
 }

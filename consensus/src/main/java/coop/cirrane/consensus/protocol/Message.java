@@ -87,7 +87,7 @@ public sealed interface Message extends Encodable {
       case 18 ->
           new BlockAnnouncement(
               epoch, reader.readLong(), Digest.read(reader), readCertificates(reader));
-      case 19 -> new Escalation(epoch, reader.readBoolean(), BlockBody.read(reader));
+      case 19 -> new Escalation(epoch, BlockBody.read(reader));
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
@@ -199,15 +199,13 @@ public sealed interface Message extends Encodable {
   }
 
   /**
-   * One input that no block has taken in time. A monitor passes it on to the leader, and the leader
-   * puts it into its next block ahead of all queues.
-   *
-   * @param isForLeader whether the sender is a monitor that passes the input on
+   * One input that an idle leader has not taken: from its holder to all nodes, and from each of
+   * them to the leader.
    */
-  record Escalation(long epoch, boolean isForLeader, BlockBody input) implements Message {
+  record Escalation(long epoch, BlockBody input) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(19).writeLong(epoch).writeBoolean(isForLeader).write(input);
+      writer.writeByte(19).writeLong(epoch).write(input);
     }
   }
 

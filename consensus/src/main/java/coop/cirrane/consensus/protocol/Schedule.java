@@ -151,8 +151,7 @@ public final class Schedule {
   }
 
   /**
-   * Returns the nodes that test the leader with overdue inputs, heaviest first. The honest ones
-   * among them hold more than a third of the weight.
+   * Returns the heaviest nodes with 80% of the weight, whose honest part exceeds a third of all.
    */
   public IntStream streamMonitors() {
     return Arrays.stream(nodesByWeight, 0, monitorCount);
@@ -160,10 +159,6 @@ public final class Schedule {
 
   public int getMonitorCount() {
     return monitorCount;
-  }
-
-  public boolean isMonitor(int nodeIndex) {
-    return streamMonitors().anyMatch(index -> index == nodeIndex);
   }
 
   /** Returns the fewest nodes that hold {@code weight} together, or all nodes. */

@@ -146,9 +146,9 @@ public final class CertificateStore {
     return skipNullifiedViews(parentView + 1);
   }
 
-  /** Returns whether a nullification shows that other nodes have passed the current view. */
+  /** Returns whether a nullification shows that other nodes have passed the current window. */
   public boolean isMissingCertificates() {
-    return nullifications.ceilingKey(getCurrentWindow()) != null;
+    return nullifications.higherKey(getCurrentWindow()) != null;
   }
 
   /**

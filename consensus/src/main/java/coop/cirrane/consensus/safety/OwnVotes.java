@@ -17,7 +17,7 @@ import java.util.TreeSet;
  */
 public final class OwnVotes {
   private final NavigableMap<Long, Digest> notarizedHashesByView = new TreeMap<>();
-  private final NavigableSet<Long> nullifiedWindows = new TreeSet<>();
+  private final NavigableSet<Long> nullifyViews = new TreeSet<>();
   private long firstSignableView = Long.MAX_VALUE;
   private long lastFinalizeView = Views.BASE_VIEW;
 
@@ -46,7 +46,7 @@ public final class OwnVotes {
             earlier);
       }
       case FINALIZE -> lastFinalizeView = Math.max(lastFinalizeView, statement.view());
-      case NULLIFY -> nullifiedWindows.add(statement.window());
+      case NULLIFY -> nullifyViews.add(statement.view());
       case PROPOSE -> {}
     }
   }
@@ -56,8 +56,10 @@ public final class OwnVotes {
     return Optional.ofNullable(notarizedHashesByView.get(view));
   }
 
-  public boolean hasNullified(long window) {
-    return nullifiedWindows.contains(window);
+  /** Returns whether a nullify vote of this node covers {@code view}. */
+  public boolean hasNullified(long view) {
+    Long nullifyView = nullifyViews.floor(view);
+    return nullifyView != null && Views.getWindow(nullifyView) == Views.getWindow(view);
   }
 
   public long getLastFinalizeView() {
@@ -67,6 +69,6 @@ public final class OwnVotes {
   /** Forgets the votes below {@code committedView}, on which no rule depends. */
   public void prune(long committedView) {
     notarizedHashesByView.headMap(committedView).clear();
-    nullifiedWindows.headSet(Views.getWindow(committedView)).clear();
+    nullifyViews.headSet(Views.getFirstView(Views.getWindow(committedView))).clear();
   }
 }

@@ -35,7 +35,7 @@ public final class VotingRules {
     return votes.isSignable(certificates.getCurrentView())
         && view >= certificates.getCurrentView()
         && window == certificates.getCurrentWindow()
-        && !votes.hasNullified(window)
+        && !votes.hasNullified(view)
         && votes.findNotarizedHash(view).isEmpty();
   }
 
@@ -75,13 +75,14 @@ public final class VotingRules {
   public static boolean mayFinalize(long view, OwnVotes votes) {
     return votes.isSignable(view)
         && view > votes.getLastFinalizeView()
-        && !votes.hasNullified(Views.getWindow(view));
+        && !votes.hasNullified(view);
   }
 
-  /** The vote covers {@code view} and the rest of its window. */
+  /** The vote covers {@code view} and the rest of its window, and no earlier view. */
   public static boolean mayNullify(long view, CertificateStore certificates, OwnVotes votes) {
     return votes.isSignable(view)
-        && view == certificates.getCurrentView()
+        && view >= certificates.getCurrentView()
+        && Views.getWindow(view) == certificates.getCurrentWindow()
         && view > votes.getLastFinalizeView();
   }
 

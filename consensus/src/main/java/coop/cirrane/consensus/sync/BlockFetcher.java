@@ -123,10 +123,15 @@ public final class BlockFetcher {
 
   private int selectHolder(MissingBlock missing) {
     int leaderIndex = context.schedule.getLeader(Views.getWindow(missing.view));
-    // A loaded leader has little time to serve requests.
-    int leaderPeriod = context.load.isHigh() ? 8 : 4;
-    if (missing.attempt % leaderPeriod == leaderPeriod - 1) {
+    if (missing.attempt % 4 == 3) {
       return leaderIndex;
+    }
+    // The next leader may be the only honest holder of a block that it has extended.
+    long nextWindow = Views.getWindow(missing.view) + 1;
+    if (missing.attempt % 4 == 1
+        && tree.hasBlockAt(Views.getFirstView(nextWindow))
+        && !context.isLeader(nextWindow)) {
+      return context.schedule.getLeader(nextWindow);
     }
     // Most near nodes may be faulty, so only the first attempt ignores weight.
     int samplingAttempt = Math.min(missing.attempt, 1);
@@ -135,8 +140,7 @@ public final class BlockFetcher {
     int peer = context.samplePeer(samplingAttempt);
     for (int draw = 0;
         draw < 8
-            && ((context.load.isHigh() && peer == leaderIndex)
-                || (prefersHolders && !missing.holders.get().contains(peer)));
+            && (peer == leaderIndex || (prefersHolders && !missing.holders.get().contains(peer)));
         draw++) {
       peer = context.samplePeer(samplingAttempt);
     }
@@ -152,7 +156,7 @@ public final class BlockFetcher {
       findMissingAncestor(
           certificate.view(), certificate.blockHash(), Optional.of(certificate.signers()), found);
     }
-    for (PendingBlock candidate : tree.getCandidates()) {
+    for (PendingBlock candidate : tree.getBlocksFrom(certificates.getCurrentView())) {
       findMissingAncestor(candidate.view(), candidate.hash(), Optional.empty(), found);
     }
     announcedProposal =

@@ -153,7 +153,7 @@ class MessageCodecTest {
                 .toList()),
         new Message.LateVote(epoch, values.nextLateBallots()),
         new Submission(epoch, values.nextBody()),
-        new Message.Escalation(epoch, isPresent, values.nextBody()),
+        new Message.Escalation(epoch, values.nextBody()),
         new Message.Decline(epoch, number),
         new Message.ClockQuery(epoch, number),
         new Message.ClockReply(epoch, number, values.nextCounter()),

@@ -230,9 +230,10 @@ class VotingRulesTest {
   }
 
   @Test
-  void nullifiesOnlyTheCurrentViewAndNoneThatItHasFinalized() {
+  void nullifiesOnlyViewsOfTheCurrentWindowAndNoneThatItHasFinalized() {
     assertTrue(VotingRules.mayNullify(0, fixture.certificates, votes));
-    assertFalse(VotingRules.mayNullify(1, fixture.certificates, votes));
+    assertTrue(VotingRules.mayNullify(31, fixture.certificates, votes));
+    assertFalse(VotingRules.mayNullify(32, fixture.certificates, votes));
 
     votes.add(new Statement(VoteKind.FINALIZE, 0, fixture.buildBlock(0).block().hash()));
     assertFalse(VotingRules.mayNullify(0, fixture.certificates, votes));
@@ -249,8 +250,30 @@ class VotingRulesTest {
 
     assertEquals(Optional.empty(), votes.findNotarizedHash(31));
     assertEquals(Optional.of(blockHash), votes.findNotarizedHash(32));
-    assertFalse(votes.hasNullified(0));
-    assertTrue(votes.hasNullified(1));
+    assertFalse(votes.hasNullified(31));
+    assertTrue(votes.hasNullified(32));
+  }
+
+  @Test
+  void aNullifyVoteClosesItsViewAndTheRestOfItsWindowOnly() {
+    votes.add(Statement.createNullify(5));
+
+    assertTrue(VotingRules.isOpenForNotarize(4, fixture.certificates, votes));
+    assertTrue(VotingRules.mayFinalize(4, votes));
+    for (long view : new long[] {5, 31}) {
+      assertFalse(VotingRules.isOpenForNotarize(view, fixture.certificates, votes));
+      assertFalse(VotingRules.mayFinalize(view, votes));
+    }
+    assertTrue(VotingRules.mayFinalize(32, votes));
+  }
+
+  @Test
+  void nullifiesNoViewBelowTheCurrentOne() {
+    fixture.addCertificate(
+        new Statement(VoteKind.NOTARIZE, 3, fixture.buildBlock(0).block().hash()));
+
+    assertFalse(VotingRules.mayNullify(3, fixture.certificates, votes));
+    assertTrue(VotingRules.mayNullify(4, fixture.certificates, votes));
   }
 
   @Test

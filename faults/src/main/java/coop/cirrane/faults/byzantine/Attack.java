@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /** Stacks of the simulator's behaviors that a real process can run. */
 public enum Attack {
-  DELAYING_LEADER(() -> new AdaptiveLeader(AdaptiveLeader.Strategy::planLongestDelay)),
+  DELAYING_LEADER(() -> new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.planLongestDelay())),
   ADAPTIVE_LEADER(AdaptiveLeader::new, WindowEnder::new, StateLiar::new),
   CENSORING_LEADER(() -> new CensoringLeader(true), FalseRejoiner::new),
   EQUIVOCATING_LEADER(EquivocatingLeader::new, DoubleVoter::new),

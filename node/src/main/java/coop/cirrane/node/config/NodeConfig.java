@@ -2,6 +2,7 @@ package coop.cirrane.node.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.consensus.host.ReplicaConfig;
@@ -34,7 +35,8 @@ public record NodeConfig(
     List<Digest> guestTlsKeyHashes,
     ApiConfig api,
     PolicyConfig policy,
-    ReplicaConfig replica,
+    // Releases up to 0.2.0 had this setting.
+    @JsonIgnoreProperties("vote_routing") ReplicaConfig replica,
     @Nullable Integer retentionDays) {
   public static final String FILE_NAME = "node.json";
   public static final String TLS_KEY_FILE_NAME = "tls.key";

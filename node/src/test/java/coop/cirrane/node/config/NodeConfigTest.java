@@ -28,6 +28,12 @@ class NodeConfigTest {
   }
 
   @Test
+  void acceptsTheRemovedVoteRoutingSetting() throws IOException {
+    NodeConfig config = parse(REQUIRED_FIELDS + ", \"replica\": {\"vote_routing\": \"LEADER\"}");
+    assertEquals(ReplicaConfig.DEFAULT, config.replica());
+  }
+
+  @Test
   void appliesSafeDefaultsAndResolvesPaths() throws IOException {
     NodeConfig config =
         parse(

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.ReplicaStatus;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Status;
@@ -58,9 +57,9 @@ public final class AdaptiveLeader implements Behavior {
     NOTHING,
     /** Proposals but no ballots, so that its blocks look useful. */
     PROPOSALS,
-    /** The inputs with which just enough monitors test it. */
-    MONITORED_INPUTS,
-    /** Those, and the inputs of just so much weight that the other nodes cannot end the window. */
+    /** The inputs that heavy nodes escalate. */
+    ESCALATED_INPUTS,
+    /** Those, and all other inputs of the heavy nodes. */
     HEAVY_NODES_INPUTS,
     /** Its own ballots, one position per set. */
     FRAGMENTS
@@ -79,7 +78,7 @@ public final class AdaptiveLeader implements Behavior {
 
     static Strategy draw(Adversary adversary) {
       if (adversary.drawInt(4) == 0) {
-        return planLongestDelay(adversary);
+        return planLongestDelay();
       }
       return new Strategy(
           adversary.drawBoolean()
@@ -94,23 +93,11 @@ public final class AdaptiveLeader implements Behavior {
     }
 
     /**
-     * The worst strategy found; see journal/worst-byzantine-strategy.md. Between two faulty
-     * leaders, one fails before its views restore the timeout, which doubles that of the next.
+     * The worst strategy found; see journal/worst-byzantine-strategy.md. It sends heartbeats and no
+     * block until the window's limit, so a run of such leaders also raises the timeout.
      */
-    public static Strategy planLongestDelay(Adversary adversary) {
-      long window = Views.getWindow(adversary.getStatus().view());
-      String previousId = adversary.getLeaderId(Math.max(0, window - 1));
-      boolean raisesTimeout =
-          adversary.isFaulty(previousId)
-              && !previousId.equals(adversary.process().getNodeId())
-              && adversary.isFaulty(adversary.getLeaderId(window + 1))
-              && adversary.isFaulty(adversary.getLeaderId(window + 2));
-      return new Strategy(
-          Pace.STEADY,
-          Content.HEAVY_NODES_INPUTS,
-          raisesTimeout ? Tuning.GOOD_VIEW_COUNT / 2 : Views.WINDOW_LENGTH,
-          LastBlock.NOBODY,
-          0);
+    public static Strategy planLongestDelay() {
+      return new Strategy(Pace.STEADY, Content.NOTHING, 0, LastBlock.NOBODY, 0);
     }
   }
 
@@ -120,7 +107,6 @@ public final class AdaptiveLeader implements Behavior {
   private static final double MIN_DELAY_MS = 100;
   private static final int MAX_PROPOSAL_COUNT = 64;
 
-  /** These nodes may nullify, since their votes move no other node. */
   private static final int OMITTED_PERCENT = 26;
 
   /** The time from a block to its notarization in the reference network, with a margin. */
@@ -234,7 +220,7 @@ public final class AdaptiveLeader implements Behavior {
           proposals.removeFirst();
         }
       }
-      case MONITORED_INPUTS, HEAVY_NODES_INPUTS -> {
+      case ESCALATED_INPUTS, HEAVY_NODES_INPUTS -> {
         inputs.forEach(builder::addInputs);
         inputs.clear();
       }
@@ -245,9 +231,7 @@ public final class AdaptiveLeader implements Behavior {
   private void collectInputs(Adversary adversary, String peerId, Message message) {
     int peerIndex = adversary.getEpoch().snapshot().indexOf(peerId);
     boolean isPeerServed = peerIndex >= 0 && !omittedNodes.get(peerIndex);
-    if (message instanceof Message.Escalation escalation
-        && escalation.isForLeader()
-        && isPeerServed) {
+    if (message instanceof Message.Escalation escalation && isPeerServed) {
       inputs.add(escalation.input());
     } else if (strategy.content() == Content.HEAVY_NODES_INPUTS) {
       if (message instanceof Submission submission && isPeerServed) {
@@ -312,7 +296,7 @@ public final class AdaptiveLeader implements Behavior {
       collectInputs(adversary, peerId, message);
     }
     if (message instanceof Message.Escalation) {
-      return; // As a monitor, the replica would stop voting for the blocks of a faulty leader.
+      return; // The replica would pass it on, and count the time of a faulty leader.
     }
     process.deliver(peerId, message);
   }

@@ -45,7 +45,6 @@ public final class CovertBallotEquivocator implements Behavior {
                     ? Adversary.replaceSets(ballots, adversary::invalidateSetSignature)
                     : new Message.Escalation(
                         ballots.epoch(),
-                        false,
                         BlockBody.ofBallotSets(
                             List.of(ballots.sets().getFirst().set()), List.of())));
         return;

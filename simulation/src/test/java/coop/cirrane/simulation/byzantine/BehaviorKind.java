@@ -80,7 +80,7 @@ public enum BehaviorKind {
       case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();
-      case DELAYING_LEADER -> new AdaptiveLeader(AdaptiveLeader.Strategy::planLongestDelay);
+      case DELAYING_LEADER -> new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.planLongestDelay());
     };
   }
 }

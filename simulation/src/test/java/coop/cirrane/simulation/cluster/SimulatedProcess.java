@@ -112,7 +112,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
         config.directSendLimit(),
         config.pipelineDepth(),
         1,
-        config.voteRouting(),
         config.bootstrapPeerIds());
   }
 

@@ -91,9 +91,6 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--min-ballot-group-size")
   private int minBallotGroupSize = ReplicaConfig.DEFAULT.minBallotGroupSize();
 
-  @Option(names = "--vote-routing")
-  private ReplicaConfig.VoteRouting voteRouting = ReplicaConfig.DEFAULT.voteRouting();
-
   @Option(names = "--fault", description = "A fault of honest nodes: ${COMPLETION-CANDIDATES}.")
   private Fault fault = Fault.NONE;
 
@@ -231,7 +228,6 @@ final class LatencyCommand implements Callable<Integer> {
                     directSendLimit,
                     pipelineDepth,
                     minBallotGroupSize,
-                    voteRouting,
                     List.of()))
             .setVotePattern(
                 switch (votes) {

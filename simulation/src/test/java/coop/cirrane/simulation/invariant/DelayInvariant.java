@@ -16,15 +16,18 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * While the network delivers in time and no honest node fails, faulty nodes delay a proposal, an
- * expiry or a proof only by a fixed time for each window that they lead. They cost no honest leader
- * its window. All times are measured here, none by the protocol.
+ * expiry or a proof only by a fixed time for each window that they lead. They cost an honest leader
+ * its window only by voiding its early start, and rarely. All times are measured here, none by the
+ * protocol.
  */
 public final class DelayInvariant {
   public static final long DECISION_DELAY_MS = 2_500;
@@ -32,6 +35,7 @@ public final class DelayInvariant {
   private static final long EPOCH_CHANGE_MS = 1_000;
   private static final long EVIDENCE_DELAY_MS = 10_000;
   private static final long BALLOT_DELAY_MS = 5_000;
+  private static final long VOID_WINDOW_INTERVAL = 64;
   private static final long POLL_INTERVAL_MS = 50;
 
   /** The votes for a block have all been cast this long after it was signed. */
@@ -49,6 +53,11 @@ public final class DelayInvariant {
   private final List<Expectation> expectations = new ArrayList<>();
   private final Map<Window, List<Statement>> honestProposals = new HashMap<>();
   private Window window = new Window(-1, -1);
+  private Window voidWindow = new Window(-1, -1);
+
+  /** The windows whose leader proposed before it had entered them. */
+  private final Set<Window> earlyWindows = new HashSet<>();
+
   private boolean isLeaderFaulty;
   private long excusedMs;
   private boolean isStopped;
@@ -136,6 +145,9 @@ public final class DelayInvariant {
   void onProposed(SimulatedNode node, Snapshot snapshot, Statement statement) {
     Window proposedWindow = new Window(snapshot.epoch(), statement.window());
     if (!honestProposals.containsKey(proposedWindow)) {
+      if (node.getStatus().view() < statement.view()) {
+        earlyWindows.add(proposedWindow);
+      }
       cluster
           .getEvents()
           .schedule(VOTE_DELAY_MS, () -> checkWindow(node, snapshot, proposedWindow));
@@ -156,11 +168,24 @@ public final class DelayInvariant {
         isStopped
             || isNotarized
             || window.epoch() > proposedWindow.epoch()
-            || window.number() <= proposedWindow.number(),
+            || window.number() <= proposedWindow.number()
+            || excuseVoidWindow(snapshot, proposedWindow),
         Kind.LOST_WINDOW,
         "no block that honest leader %s proposed in %s was notarized",
         leader,
         proposedWindow);
+  }
+
+  /** A faulty leader can void its successor's early start, once in a fixed number of windows. */
+  private boolean excuseVoidWindow(Snapshot snapshot, Window lost) {
+    boolean isRepeated =
+        lost.epoch() == voidWindow.epoch()
+            && lost.number() < voidWindow.number() + VOID_WINDOW_INTERVAL;
+    voidWindow = lost;
+    int predecessor = new Schedule(invariants.getEpoch(lost.epoch())).getLeader(lost.number() - 1);
+    return !isRepeated
+        && earlyWindows.contains(lost)
+        && invariants.isFaulty(snapshot.getNode(predecessor).nodeId());
   }
 
   private void expect(

@@ -9,10 +9,7 @@ public final class Configs {
   private Configs() {}
 
   public static ReplicaConfig create(
-      boolean usesRelays,
-      int pipelineDepth,
-      int minBallotGroupSize,
-      ReplicaConfig.VoteRouting routing) {
+      boolean usesRelays, int pipelineDepth, int minBallotGroupSize) {
     ReplicaConfig defaults = ReplicaConfig.DEFAULT;
     return new ReplicaConfig(
         defaults.blockIntervalMs(),
@@ -21,16 +18,23 @@ public final class Configs {
         usesRelays ? 0 : Limits.MAX_NODE_COUNT,
         pipelineDepth,
         minBallotGroupSize,
-        routing,
+        List.of());
+  }
+
+  public static ReplicaConfig createWithInterval(int blockIntervalMs) {
+    ReplicaConfig defaults = ReplicaConfig.DEFAULT;
+    return new ReplicaConfig(
+        blockIntervalMs,
+        defaults.batchIntervalMs(),
+        defaults.viewTimeoutMs(),
+        defaults.directSendLimit(),
+        defaults.pipelineDepth(),
+        defaults.minBallotGroupSize(),
         List.of());
   }
 
   public static ReplicaConfig create(boolean usesRelays) {
     ReplicaConfig defaults = ReplicaConfig.DEFAULT;
-    return create(
-        usesRelays,
-        defaults.pipelineDepth(),
-        defaults.minBallotGroupSize(),
-        defaults.voteRouting());
+    return create(usesRelays, defaults.pipelineDepth(), defaults.minBallotGroupSize());
   }
 }

@@ -168,14 +168,12 @@ public final class RandomScenario {
   }
 
   private ReplicaConfig drawConfig() {
-    ReplicaConfig.VoteRouting[] routings = ReplicaConfig.VoteRouting.values();
-    return Configs.create(
-        random.nextBoolean(),
-        random.nextInt(1, 6),
-        random.nextInt(1, 6),
-        random.nextBoolean()
-            ? ReplicaConfig.DEFAULT.voteRouting()
-            : routings[random.nextInt(routings.length)]);
+    ReplicaConfig config =
+        Configs.create(random.nextBoolean(), random.nextInt(1, 6), random.nextInt(1, 6));
+    if (!random.nextBoolean()) {
+      random.nextInt(3); // Seeds that the journal names keep their faults and their load.
+    }
+    return config;
   }
 
   /** Includes a policy that defers ballots, and answers differently each time that it is asked. */

@@ -1,0 +1,135 @@
+package coop.cirrane.consensus.mempool;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerState;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one escalated input that this node holds. It keeps the window's clock running in an idle
+ * cluster until a block takes it, so a leader that omits it loses its window at the time limit.
+ * This node passes it on to each leader, so no node can have a leader timed out that never saw it.
+ */
+public final class EscalatedInput {
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Pacemaker pacemaker;
+  private final RejoinLimiter rejoinLimiter;
+
+  /** By sender, the time from which another of its inputs is worth a check. */
+  private final long[] nextCheckMs;
+
+  private @Nullable BlockBody input;
+  private long adoptedView;
+  private long sentWindow = -1;
+
+  public EscalatedInput(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Pacemaker pacemaker,
+      Mempool mempool) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.pacemaker = pacemaker;
+    rejoinLimiter = mempool.rejoinLimiter;
+    nextCheckMs = new long[context.getNodeCount()];
+    Arrays.fill(nextCheckMs, ReplicaContext.NEVER_MS);
+  }
+
+  /** Returns whether {@code body} is one input of a kind that an honest node escalates. */
+  public static boolean isEscalatable(BlockBody body) {
+    return body.countInputs() == 1 && body.ballots().isEmpty() && body.lateBallots().isEmpty();
+  }
+
+  public boolean isPresent() {
+    return input != null;
+  }
+
+  /** Requires an escalatable input. While blocks are notarized, the clock runs without one. */
+  public void offerInput(int senderIndex, BlockBody offered) {
+    long minIdleMs = pacemaker.getTimeoutMs() / 2;
+    if (input != null
+        || pacemaker.getIdleMs() < minIdleMs
+        || context.getNowMs() < nextCheckMs[senderIndex]) {
+      return;
+    }
+    nextCheckMs[senderIndex] = context.getNowMs() + minIdleMs;
+    if (!needsBlock(offered)) {
+      return;
+    }
+    if (context.replica.ledger().verifyInputs(context.epoch, offered)) {
+      input = offered;
+      adoptedView = certificates.getCurrentView();
+      sentWindow = -1;
+      sendToLeader(offered);
+    } else {
+      context.ignoreNode(senderIndex, "invalid signature on an escalated input");
+    }
+  }
+
+  /**
+   * Sends the input to a new leader, or drops it once no block needs to take it. It stays for its
+   * view, since it may have displaced an input that still waits.
+   */
+  public void updateInput() {
+    if (input != null && needsBlock(input)) {
+      sendToLeader(input);
+    } else if (certificates.getCurrentView() != adoptedView) {
+      input = null;
+    }
+  }
+
+  private void sendToLeader(BlockBody held) {
+    if (sentWindow != certificates.getCurrentWindow()) {
+      sentWindow = certificates.getCurrentWindow();
+      context.send(
+          context.schedule.getLeader(sentWindow),
+          new Message.Escalation(context.getEpochNumber(), held));
+    }
+  }
+
+  /**
+   * Returns whether an honest leader adds a block for {@code body}. It offers the input to a block
+   * that is never built, so the ledger's own rules apply. For a late proposal, the block is the one
+   * that makes its refusal final.
+   */
+  public boolean needsBlock(BlockBody body) {
+    LedgerState tip = tree.getTipState();
+    if (tip.epoch().number() != context.getEpochNumber()
+        || !body.rejoins().stream().allMatch(rejoinLimiter::isExpected)) {
+      return false;
+    }
+    long wallTimeMs = context.replica.host().getWallTimeMs();
+    long timestampMs = wallTimeMs - Tuning.MAX_CLOCK_SKEW_MS;
+    boolean isEmptyBlockDue =
+        timestampMs - tip.timestampMs() >= ProposalPool.EMPTY_BLOCK_INTERVAL_MS;
+    for (SignedProposal signed : body.proposals()) {
+      long deadlineMs = signed.proposal().deadlineMs();
+      if (!isEmptyBlockDue && deadlineMs < wallTimeMs + Tuning.MAX_CLOCK_SKEW_MS) {
+        return false;
+      }
+      timestampMs = Math.min(timestampMs, deadlineMs);
+    }
+    return context
+            .replica
+            .ledger()
+            .startBlock(
+                tip,
+                tip.view() + 1,
+                Math.max(0, context.selfIndex),
+                Math.max(tip.timestampMs(), timestampMs))
+            .addInputs(body)
+        > 0;
+  }
+}

@@ -1,0 +1,76 @@
+package coop.cirrane.consensus.ordering;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.Block;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Spaces a leader's blocks. They follow at the block interval while notarizations keep up. Late
+ * notarizations mean busy cores, so blocks then become fewer and larger. See
+ * journal/block-pacing.md.
+ */
+final class BlockPacer {
+  private final EpochContext context;
+  private final CertificateStore certificates;
+
+  /** By view, when this node built the blocks that are not notarized yet. */
+  private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
+
+  private long lastBuiltMs = ReplicaContext.NEVER_MS;
+  private long lastSentMs = ReplicaContext.NEVER_MS;
+  private boolean isLastBlockSmall;
+
+  BlockPacer(EpochContext context, CertificateStore certificates) {
+    this.context = context;
+    this.certificates = certificates;
+  }
+
+  long getBlockIntervalMs() {
+    int configuredMs = context.replica.config().blockIntervalMs();
+    return configuredMs > 0
+        ? configuredMs
+        : Math.min(
+            Tuning.MAX_BLOCK_INTERVAL_MS,
+            Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS);
+  }
+
+  /** Returns whether a further block must wait for a notarization, however long that takes. */
+  boolean isPipelineFull(long unnotarizedCount) {
+    return unnotarizedCount >= 2L * context.replica.config().pipelineDepth() - 1;
+  }
+
+  /** Returns the earliest time of a block that has {@code unnotarizedCount} such ancestors. */
+  long getAllowedMs(long unnotarizedCount) {
+    // A leader whose last block took long must first read the inputs that arrived meanwhile.
+    return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), lastSentMs + getSpacingMs(0) / 2);
+  }
+
+  /** Each unnotarized block beyond the pipeline depth adds one interval. */
+  long getSpacingMs(long unnotarizedCount) {
+    long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
+    if (excessCount > 0) {
+      return (1 + excessCount) * getBlockIntervalMs();
+    }
+    return isLastBlockSmall ? getBlockIntervalMs() / 2 : getBlockIntervalMs();
+  }
+
+  /** Returns how long the oldest of this node's unnotarized blocks has waited. */
+  long getNotarizationWaitMs() {
+    builtMsByView.headMap(certificates.getCurrentView()).clear();
+    return builtMsByView.isEmpty() ? 0 : context.getNowMs() - builtMsByView.firstEntry().getValue();
+  }
+
+  void onBlockBuilt(Block block, long startMs) {
+    lastBuiltMs = startMs;
+    builtMsByView.put(block.view(), startMs);
+    isLastBlockSmall = block.getBodyByteCount() < Tuning.HALF_INTERVAL_BLOCK_BYTES;
+  }
+
+  void onBlockSent() {
+    lastSentMs = context.getNowMs();
+  }
+}

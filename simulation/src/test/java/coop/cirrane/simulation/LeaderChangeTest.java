@@ -1,0 +1,222 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** When leaders change, what a change costs, and what cannot bring one about. */
+class LeaderChangeTest extends ClusterTest {
+  private static final int MIN_TIMEOUT_MS = ReplicaConfig.DEFAULT.viewTimeoutMs();
+
+  private boolean isFaultActive;
+
+  /** The values make each block too large for half of the block interval. */
+  private void submitFor(Duration duration) {
+    String value = "1".repeat(1_500);
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 10) {
+      client.submit(ProposalType.DISPATCH_RULE, "key", value, LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+  }
+
+  private long getWindow() {
+    return Views.getWindow(cluster.getNewestStatus().view());
+  }
+
+  private long countNullifiedWindows() {
+    return cluster.getNodes().getLast().getStatus().nullifiedWindowCount();
+  }
+
+  /** Returns the time from the previous block to each first block of a window. */
+  private List<Long> listHandoffGapsMs(long fromHeight) {
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    return IntStream.range((int) fromHeight + 1, blocks.size())
+        .filter(index -> Views.isWindowStart(blocks.get(index).view()))
+        .mapToObj(
+            index ->
+                blocks.get(index).header().timestampMs()
+                    - blocks.get(index - 1).header().timestampMs())
+        .toList();
+  }
+
+  /** A window ends by its views at 45 ms, and by its time at 100 ms. */
+  @ParameterizedTest(name = "blockIntervalMs={0}")
+  @CsvSource({"45, 55", "100, 100"})
+  void aChangeOfLeaderLeavesNoGapBetweenBlocks(int blockIntervalMs, long maxGapMs) {
+    start(createOptions(1, 9).setConfig(Configs.createWithInterval(blockIntervalMs)));
+    long height = getCommittedHeight();
+
+    submitFor(Duration.ofSeconds(10));
+
+    List<Long> gapsMs = listHandoffGapsMs(height);
+    assertTrue(gapsMs.size() >= 6 && Collections.max(gapsMs) <= maxGapMs, "gaps in ms: " + gapsMs);
+    assertEquals(0, countNullifiedWindows());
+  }
+
+  @Test
+  void lateNotarizationsMakeBlocksFewerAndReplaceNoLeader() {
+    start(createOptions(1, 7).setConfig(Configs.createWithInterval(45)));
+    cluster.getNodes().forEach(node -> cluster.getNetwork().setSendDelayMs(node, 150));
+    submitFor(Duration.ofSeconds(1));
+    long height = getCommittedHeight();
+
+    submitFor(Duration.ofSeconds(6));
+
+    long blockCount = getCommittedHeight() - height;
+    assertTrue(blockCount > 40 && blockCount < 90, "blocks in 6 s: " + blockCount);
+    assertEquals(0, countNullifiedWindows());
+  }
+
+  @Test
+  void aFaultyLeaderVoidsOnlyOneWindowOfItsSuccessors() {
+    Set<Long> lastBlockWindows = new HashSet<>();
+    Behavior spoiler =
+        new Behavior() {
+          @Override
+          public void send(NodeProcess process, List<String> peerIds, Message message) {
+            if (message instanceof Message.BlockProposal proposal
+                && Views.isWindowStart(proposal.block().block().view() + 1)) {
+              long window = Views.getWindow(proposal.block().block().view());
+              String successorId = new Adversary(process).getLeaderId(window + 1);
+              List<String> otherIds = new ArrayList<>(new Adversary(process).getPeerIds());
+              if (otherIds.remove(successorId) && lastBlockWindows.add(window)) {
+                process.transmit(List.of(successorId), message);
+                process.transmit(otherIds, new Message.Decline(0, window));
+              }
+            } else {
+              process.transmit(peerIds, message);
+            }
+          }
+        };
+    start(new ClusterOptions(2, List.of(30, 14, 14, 14, 14, 14)).setBehavior(0, spoiler));
+
+    while (getWindow() < 24) {
+      submitFor(Duration.ofMillis(100));
+    }
+
+    Set<Long> lostWindows = new HashSet<>();
+    lastBlockWindows.stream()
+        .filter(window -> window < 22)
+        .forEach(window -> lostWindows.add(window + 1));
+    assertTrue(lostWindows.size() >= 3, "attempts: " + lostWindows);
+    cluster
+        .getInvariants()
+        .getBlocks()
+        .forEach(block -> lostWindows.remove(Views.getWindow(block.view())));
+    assertEquals(1, lostWindows.size(), "lost windows: " + lostWindows);
+  }
+
+  @Test
+  void isolatedFailuresBetweenShortWindowsDoNotRaiseTheTimeout() {
+    ClusterOptions options = new ClusterOptions(4, List.of(10, 10, 10, 23, 23, 24));
+    for (int index = 0; index < 3; index++) {
+      options.setBehavior(index, new StallsAfterHonestLeader());
+    }
+    start(options);
+    isFaultActive = true;
+
+    while (getWindow() < 40) {
+      assertProposalPasses();
+      assertEquals(MIN_TIMEOUT_MS, cluster.getNode(5).getStatus().viewTimeoutMs());
+      if (cluster.getLeader().isHonest()) {
+        cluster.getLeader().execute(Replica::yieldLeadership);
+        cluster.advanceTime(Duration.ofMillis(150));
+      }
+    }
+  }
+
+  private final class StallsAfterHonestLeader implements Behavior {
+    @Override
+    public void send(NodeProcess process, List<String> peerIds, Message message) {
+      Adversary adversary = new Adversary(process);
+      long window = Views.getWindow(adversary.getStatus().view());
+      boolean isSilent =
+          isFaultActive
+              && window > 0
+              && adversary.isLeader()
+              && !adversary.isFaulty(adversary.getLeaderId(window - 1));
+      if (!isSilent) {
+        process.transmit(peerIds, message);
+      }
+    }
+  }
+
+  @Test
+  void escalatedLateRecordsReachNoBlock() {
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    List<LateBallots.Item> items = List.of(new LateBallots.Item(adversary.drawDigest(), Choice.NO));
+    LateBallots record =
+        new LateBallots(
+            0,
+            0,
+            items,
+            cluster
+                .getNode(0)
+                .getKeys()
+                .ed25519()
+                .sign(LateBallots.toSignedBytes(getEpoch().id(), 0, items)));
+    long writeCount = cluster.countDiskWrites();
+
+    adversary
+        .process()
+        .transmit(
+            adversary.getPeerIds(),
+            new Message.Escalation(0, BlockBody.ofBallotSets(List.of(), List.of(record))));
+    advanceSeconds(5);
+
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  void aLargeInvalidBlockOfTheNextLeaderChangesNoPace() {
+    start(createOptions(3, 7).setBehavior(0, SCRIPTED).setConfig(Configs.createWithInterval(200)));
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    rotateLeaderUntil(
+        leader -> leader.isHonest() && adversary.isFaulty(adversary.getLeaderId(getWindow() + 1)));
+    long view = Views.getFirstView(getWindow() + 1);
+    Block block =
+        Block.readBody(
+            new ByteReader(new ByteWriter().writeBytes(new byte[64 << 10]).toBytes()),
+            bodyHash -> adversary.createHeader(view, view - 1, adversary.drawDigest(), bodyHash));
+    adversary.process().transmit(adversary.getPeerIds(), adversary.signBlock(block, List.of()));
+    cluster.advanceTime(Duration.ofMillis(100));
+    long height = getCommittedHeight();
+
+    assertProposalPasses();
+
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    long gapMs =
+        blocks.get((int) height + 1).header().timestampMs()
+            - blocks.get((int) height).header().timestampMs();
+    assertTrue(gapMs < 150, "the ballots' block followed after " + gapMs + " ms");
+  }
+}
