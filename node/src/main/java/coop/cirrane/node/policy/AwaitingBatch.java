@@ -7,13 +7,19 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The positions of one final batch on which this node has made no choice, in about 3 bytes each.
- * The proposals stay in their block. Only {@link AwaitingIndex} changes the states.
+ * The proposals stay in the ledger's packed batch. Only {@link AwaitingIndex} changes the states.
  */
 final class AwaitingBatch {
+  private static final Logger LOG = LoggerFactory.getLogger(AwaitingBatch.class);
   private static final ImmutableList<State> STATES = ImmutableList.copyOf(State.values());
 
   /** What a position waits for. */
@@ -27,6 +33,9 @@ final class AwaitingBatch {
     /** The webhook's answer. */
     ANSWER
   }
+
+  /** A view that reads a position on each access, from any thread. */
+  final List<SignedProposal> proposals;
 
   final Digest openingHash;
   final long height;
@@ -48,6 +57,7 @@ final class AwaitingBatch {
   boolean isRemoved;
 
   AwaitingBatch(Batch batch) {
+    proposals = batch.proposals();
     openingHash = batch.openingHash();
     height = batch.openingHeader().height();
     openedMs = batch.openingHeader().timestampMs();
@@ -61,6 +71,16 @@ final class AwaitingBatch {
 
   State getState(int position) {
     return STATES.get(states[position]);
+  }
+
+  /** Returns null while the node lacks the opening block, as it can after a checkpoint. */
+  @Nullable SignedProposal findProposal(int position) {
+    try {
+      return proposals.get(position);
+    } catch (IllegalStateException | HistoryUnavailableException e) {
+      LOG.warn("The policy cannot read block {}, and will retry: {}", height, e.getMessage());
+      return null;
+    }
   }
 
   boolean hasState(State state) {

@@ -10,7 +10,6 @@ import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,17 +38,15 @@ final class BlankPositions {
   }
 
   /** Returns the choices that the rules make at once, and removes their positions. */
-  ChoiceVector applyRules(
-      RuleSet currentRules, Batch opened, LedgerState state, ManualVoteStore votes) {
+  ChoiceVector applyRules(RuleSet currentRules, LedgerState state, ManualVoteStore votes) {
     rules = currentRules;
     verdicts = new Verdict[batch.size()];
-    List<SignedProposal> proposals = opened.proposals();
     var view = new LedgerViews.BlockView(state);
     var choices = new ChoiceVector.Builder(batch.size());
     for (int position = positions.nextSetBit(0);
         position >= 0;
         position = positions.nextSetBit(position + 1)) {
-      SignedProposal proposal = proposals.get(position);
+      SignedProposal proposal = batch.proposals.get(position);
       // A power loss can make a block that the operator has voted on speculative again.
       Choice choice = votes.getChoice(proposal.id());
       if (choice == Choice.BLANK) {

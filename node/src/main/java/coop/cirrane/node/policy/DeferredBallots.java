@@ -4,21 +4,17 @@ import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies the rules to the final batches on which this node has blank positions, and routes each
@@ -26,7 +22,6 @@ import org.slf4j.LoggerFactory;
  * policy changes. The policy thread owns all of it.
  */
 final class DeferredBallots {
-  private static final Logger LOG = LoggerFactory.getLogger(DeferredBallots.class);
 
   /** An older batch is part of a backlog, which is evaluated between the tasks of new ones. */
   private static final long MAX_FRESH_AGE_MS = 10_000;
@@ -175,25 +170,18 @@ final class DeferredBallots {
   }
 
   private void evaluateBatch(AwaitingBatch batch, Predicate<State> isSelected) {
-    int[] positions =
-        IntStream.range(0, batch.size())
-            .filter(position -> isSelected.test(batch.getState(position)))
-            .toArray();
-    if (positions.length == 0 || batch.isRemoved) {
-      return;
-    }
-    List<SignedProposal> proposals;
-    try {
-      proposals = replica.readProposals().apply(batch.height);
-    } catch (HistoryUnavailableException e) {
-      LOG.warn("The policy cannot read block {}, and will retry: {}", batch.height, e.getMessage());
-      Arrays.stream(positions).forEach(position -> index.setState(batch, position, State.RULES));
-      thread.schedule(() -> addToBacklog(batch), UNREADABLE_RETRY_MS);
-      return;
-    }
     List<DeferredChoice> choices = new ArrayList<>();
-    for (int position : positions) {
-      SignedProposal proposal = proposals.get(position);
+    boolean isReadable = true;
+    for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
+      if (!isSelected.test(batch.getState(position))) {
+        continue;
+      }
+      SignedProposal proposal = isReadable ? batch.findProposal(position) : null;
+      if (proposal == null) {
+        isReadable = false;
+        index.setState(batch, position, State.RULES);
+        continue;
+      }
       Choice choice = votes.getChoice(proposal.id());
       if (choice == Choice.BLANK) {
         Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), ledger);
@@ -206,6 +194,9 @@ final class DeferredBallots {
       }
       index.setState(batch, position, State.NONE);
       choices.add(batch.createChoice(position, proposal, choice));
+    }
+    if (!isReadable) {
+      thread.schedule(() -> addToBacklog(batch), UNREADABLE_RETRY_MS);
     }
     if (!choices.isEmpty()) {
       replica.castBallots().accept(choices);

@@ -112,7 +112,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       }
       return castChoices;
     }
-    ChoiceVector choices = blanks.applyRules(rules, batch, state, votes);
+    ChoiceVector choices = blanks.applyRules(rules, state, votes);
     if (!blanks.positions.isEmpty()) {
       speculativeBlanks.put(batch.openingHash(), blanks);
     }

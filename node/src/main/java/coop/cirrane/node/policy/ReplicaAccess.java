@@ -5,7 +5,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
-import coop.cirrane.ledger.OpenBatch;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.BatchProposals;
 import coop.cirrane.ledger.table.KeyValue;
@@ -41,24 +41,17 @@ public record ReplicaAccess(
         ledger::getFinalizedState,
         (type, key) -> KeyValue.find(store, type, key),
         height ->
-            store
-                .findBlock(height)
-                .flatMap(block -> BatchProposals.read(store, block))
-                .or(() -> readOpenBatch(ledger, height))
+            ledger
+                .findPackedBatch(height)
+                .map(PackedBatch::proposals)
+                .or(
+                    () ->
+                        store.findBlock(height).flatMap(block -> BatchProposals.read(store, block)))
                 .orElseThrow(
                     () ->
                         new HistoryUnavailableException(
                             "this node lacks the batch at height " + height)),
         castBallots,
         onFailure);
-  }
-
-  /** After a checkpoint, only the state holds the open batches, until their blocks are fetched. */
-  private static Optional<List<SignedProposal>> readOpenBatch(Ledger ledger, long height) {
-    return ledger.getFinalizedState().listOpenBatches(height, false, 1).stream()
-        .filter(batch -> batch.openingHeader().height() == height)
-        .map(OpenBatch::readProposals)
-        .filter(proposals -> !proposals.isEmpty())
-        .findFirst();
   }
 }

@@ -3,7 +3,6 @@ package coop.cirrane.node.policy;
 import com.google.common.base.Throwables;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.FailedQuestions.Group;
 import coop.cirrane.node.policy.WebhookClient.Votes;
@@ -11,9 +10,7 @@ import coop.cirrane.node.policy.WebhookWindow.Kind;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,7 +216,6 @@ final class WebhookDispatcher {
   /** See {@link WebhookQueue.Sink}. */
   private boolean addPositions(AwaitingBatch batch, boolean isDecided) {
     long nowMs = thread.getElapsedMs();
-    List<SignedProposal> proposals = List.of();
     for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
       if (batch.getState(position) != State.WEBHOOK) {
         continue;
@@ -230,12 +226,11 @@ final class WebhookDispatcher {
         }
         continue;
       }
-      proposals = proposals.isEmpty() ? readProposals(batch) : proposals;
-      if (proposals.isEmpty()) {
+      SignedProposal proposal = batch.findProposal(position);
+      if (proposal == null) {
         queue.addRepeat(batch, nowMs + OMITTED_REPEAT_DELAY_MS);
         return true;
       }
-      SignedProposal proposal = proposals.get(position);
       if (failed.isQuarantined(proposal.proposal().memberId(), nowMs)) {
         index.setState(batch, position, State.ANSWER);
         failed.addQuarantined(new WebhookQuestion(batch, position, proposal), nowMs);
@@ -244,16 +239,6 @@ final class WebhookDispatcher {
       }
     }
     return true;
-  }
-
-  /** Returns an empty list if the node lacks the block for now. */
-  private List<SignedProposal> readProposals(AwaitingBatch batch) {
-    try {
-      return replica.readProposals().apply(batch.height);
-    } catch (HistoryUnavailableException e) {
-      LOG.warn("The policy cannot read block {}, and will retry: {}", batch.height, e.getMessage());
-      return List.of();
-    }
   }
 
   /** Returns false if the request is full. */
@@ -272,18 +257,15 @@ final class WebhookDispatcher {
 
   private void sendRetry(Group group) {
     List<WebhookQuestion> questions = group.questions();
-    Map<AwaitingBatch, List<SignedProposal>> proposalsByBatch = new HashMap<>();
     for (int count = 0; count < questions.size(); count++) {
       WebhookQuestion question = questions.get(count);
       if (question.batch.isRemoved || !question.isAwaitingAnswer()) {
         continue;
       }
-      List<SignedProposal> proposals =
-          proposalsByBatch.computeIfAbsent(question.batch, this::readProposals);
-      if (proposals.isEmpty()) {
+      SignedProposal proposal = question.batch.findProposal(question.position);
+      if (proposal == null) {
         repeatQuestion(question, OMITTED_REPEAT_DELAY_MS);
-      } else if (!addProposal(
-          question.batch, question.position, proposals.get(question.position))) {
+      } else if (!addProposal(question.batch, question.position, proposal)) {
         failed.addGroup(group.withQuestions(questions.subList(count, questions.size())));
         break;
       }

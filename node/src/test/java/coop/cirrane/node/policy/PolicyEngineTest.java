@@ -277,6 +277,7 @@ class PolicyEngineTest {
     List<SignedProposal> backlog = fixture.createProposals(2_000);
     Lists.partition(backlog, 10).forEach(fixture::commitBatch);
     fixture.blockReadCount = 0;
+    fixture.proposalReadCount = 0;
     fixture.advanceTime(60_000);
     assertEquals(0, fixture.blockReadCount);
     fixture.passWithoutThisNode(fixture.commitProposal());
@@ -290,6 +291,7 @@ class PolicyEngineTest {
     Files.writeString(fixture.policyFile, APPROVE_ALL);
     fixture.restart();
     assertEquals(3, fixture.blockReadCount);
+    assertEquals(1, fixture.proposalReadCount, "only the new proposal, by the rules");
     fixture.receiveBlock(fixture.createProposals(1));
     assertEquals(1, fixture.ballots.size());
     fixture.runTasks();

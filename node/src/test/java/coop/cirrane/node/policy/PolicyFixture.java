@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
@@ -56,6 +58,7 @@ final class PolicyFixture implements AutoCloseable {
   final Map<Digest, DecidedProposals.Decision> decisions = new HashMap<>();
   PolicyEngine engine;
   int blockReadCount;
+  int proposalReadCount;
 
   /** How far the node's clock is ahead of the block time, as it is during a catch-up. */
   long clockOffsetMs;
@@ -151,12 +154,27 @@ final class PolicyFixture implements AutoCloseable {
   }
 
   private void decide(Batch batch, LedgerState state) {
-    ChoiceVector choices = engine.decide(batch, ChoiceVector.createBlank(batch.size()), state);
+    ChoiceVector choices =
+        engine.decide(countReads(batch), ChoiceVector.createBlank(batch.size()), state);
     for (int position = 0; position < batch.size(); position++) {
       if (choices.get(position) != Choice.BLANK) {
         ballots.put(batch.proposals().get(position).id(), choices.get(position));
       }
     }
+  }
+
+  private Batch countReads(Batch batch) {
+    List<SignedProposal> counted =
+        Lists.transform(
+            batch.proposals(),
+            proposal -> {
+              proposalReadCount++;
+              return proposal;
+            });
+    return Reflection.newProxy(
+        Batch.class,
+        (_, method, arguments) ->
+            method.getName().equals("proposals") ? counted : method.invoke(batch, arguments));
   }
 
   Digest commitBatch(List<SignedProposal> proposals) {
