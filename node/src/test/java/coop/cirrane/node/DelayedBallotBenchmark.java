@@ -174,6 +174,9 @@ class DelayedBallotBenchmark {
 
   private void serveReceipts(LedgerArchive archive, ReceiptVerifier verifier, ExecutedBlock block)
       throws Exception {
+    measure(
+        "prepare_us",
+        Executors.callable(() -> archive.prepareReceipts(block.block().header().height()), true));
     List<Long> indexes =
         block.entries().stream()
             .map(Entry::index)

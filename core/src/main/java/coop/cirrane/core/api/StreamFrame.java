@@ -60,9 +60,14 @@ public sealed interface StreamFrame extends Encodable {
 
   /** An encoded receipt bundle. It ends the subscriptions of its proposals. */
   record Receipts(byte[] bundleBytes) implements StreamFrame {
+    /** Returns the bytes of the frame that precede a bundle of {@code byteCount} bytes. */
+    public static byte[] encodePrefix(int byteCount) {
+      return new ByteWriter(8).writeByte(4).writeCount(byteCount).toBytes();
+    }
+
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(4).writeBytes(bundleBytes);
+      writer.writeFixed(encodePrefix(bundleBytes.length)).writeFixed(bundleBytes);
     }
   }
 

@@ -47,14 +47,18 @@ public record LeafProof(
 
   @Override
   public void write(ByteWriter writer) {
+    writePrefix(writer, choices, setIndex, setSize);
     writer
-        .writeByte(0)
-        .write(choices)
-        .writeCount(setIndex)
-        .writeCount(setSize)
         .writeList(setPath)
         .writeCount(attestation.signerIndex())
         .writeFixed(attestation.signature().toBytes());
+  }
+
+  /** Writes the fields before the path, which the signer's index and the signature follow. */
+  public static void writePrefix(
+      ByteWriter writer, SparseChoices choices, int setIndex, int setSize) {
+    choices.write(writer.writeByte(0));
+    writer.writeCount(setIndex).writeCount(setSize);
   }
 
   @Override

@@ -77,7 +77,13 @@ public final class SparseChoices implements Encodable {
     return ballotCount << Short.SIZE | endPosition;
   }
 
-  int getSummary() {
+  /** Returns a view of a valid encoding, whose {@link #getSummary} is {@code summary}. */
+  public static SparseChoices wrap(byte[] bytes, int startOffset, int endOffset, int summary) {
+    return new SparseChoices(bytes, startOffset, endOffset, summary);
+  }
+
+  /** Returns the ballot count and the end position in one value. */
+  public int getSummary() {
     return summary;
   }
 

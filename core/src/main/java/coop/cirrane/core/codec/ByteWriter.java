@@ -126,6 +126,11 @@ public final class ByteWriter {
   }
 
   @CanIgnoreReturnValue
+  public ByteWriter writeFixed(ByteWriter source) {
+    return writeFixed(source.buffer, 0, source.size);
+  }
+
+  @CanIgnoreReturnValue
   public ByteWriter writeBytes(byte[] bytes) {
     return writeCount(bytes.length).writeFixed(bytes);
   }
@@ -184,6 +189,11 @@ public final class ByteWriter {
   /** Passes the buffer and the number of its bytes to {@code consumer}, which must not keep it. */
   public void passTo(ObjIntConsumer<byte[]> consumer) {
     consumer.accept(buffer, size);
+  }
+
+  /** Returns a read-only view of the bytes, which is valid until the next write. */
+  public ByteBuffer asByteBuffer() {
+    return ByteBuffer.wrap(buffer, 0, size).asReadOnlyBuffer();
   }
 
   public Digest toDigest() {

@@ -17,7 +17,7 @@ public final class MerkleProofs {
     if (index < 0 || index >= size) {
       return Optional.empty();
     }
-    return foldPath(leafHash, index, size - 1, path).map(Roots::full);
+    return foldPath(leafHash, index, size - 1, path, false).map(Roots::full);
   }
 
   /** Returns the length of the path of leaf {@code index}, which is in [0, {@code size}). */
@@ -49,15 +49,17 @@ public final class MerkleProofs {
             isComplete ? oldRoot : path.getFirst(),
             (oldSize - 1) >>> level,
             (newSize - 1) >>> level,
-            isComplete ? path : path.subList(1, path.size()))
+            isComplete ? path : path.subList(1, path.size()),
+            true)
         .equals(Optional.of(new Roots(oldRoot, newRoot)));
   }
 
   /** The root of the leaves up to the starting node, and the root of all leaves. */
   private record Roots(Digest prefix, Digest full) {}
 
+  /** The prefix of the result is {@code node} unless {@code foldsPrefix}. */
   private static Optional<Roots> foldPath(
-      Digest node, long nodeIndex, long lastNodeIndex, List<Digest> path) {
+      Digest node, long nodeIndex, long lastNodeIndex, List<Digest> path, boolean foldsPrefix) {
     Digest prefix = node;
     Digest full = node;
     Iterator<Digest> siblings = path.iterator();
@@ -71,7 +73,7 @@ public final class MerkleProofs {
       }
       Digest sibling = siblings.next();
       if (isRightChild) {
-        prefix = MerkleHashes.hashChildren(sibling, prefix);
+        prefix = foldsPrefix ? MerkleHashes.hashChildren(sibling, prefix) : prefix;
         full = MerkleHashes.hashChildren(sibling, full);
       } else {
         full = MerkleHashes.hashChildren(full, sibling);

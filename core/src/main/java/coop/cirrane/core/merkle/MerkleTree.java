@@ -1,5 +1,7 @@
 package coop.cirrane.core.merkle;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** An RFC 9162 tree in one array, for a batch, a proposal set or a ballot set. Immutable. */
 public final class MerkleTree implements MerkleNodeSource {
   /** Storing the nodes from this level on takes 16 bytes per leaf, and a path then 4 hashes. */
-  private static final int COMPACT_LEVEL = 2;
+  static final int COMPACT_LEVEL = 2;
 
   private final int size;
   private final int firstStoredLevel;
@@ -80,7 +82,17 @@ public final class MerkleTree implements MerkleNodeSource {
     return Digest.fromBytes(hash);
   }
 
+  /** Writes the nodes of a compact tree, for {@link MerklePathWriter}. */
+  public void writeCompactNodes(ByteWriter writer) {
+    checkState(firstStoredLevel == COMPACT_LEVEL, "the tree is not compact");
+    writer.writeFixed(nodes);
+  }
+
   private int getOffset(int level, int index) {
+    return getOffset(size, firstStoredLevel, level, index);
+  }
+
+  static int getOffset(int size, int firstStoredLevel, int level, int index) {
     int nodeCount = index;
     for (int lower = firstStoredLevel; lower < level && size >> lower > 0; lower++) {
       nodeCount += size >> lower;

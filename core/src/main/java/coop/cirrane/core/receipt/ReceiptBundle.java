@@ -49,7 +49,14 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeList(transitions).write(head).writeList(groups);
+    writePrefix(writer, transitions, head, groups.size());
+    groups.forEach(writer::write);
+  }
+
+  /** Writes what precedes the groups. */
+  public static void writePrefix(
+      ByteWriter writer, List<EpochTransition> transitions, Head head, int groupCount) {
+    writer.writeByte(FORMAT_VERSION).writeList(transitions).write(head).writeCount(groupCount);
   }
 
   /**
@@ -79,7 +86,13 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
 
     @Override
     public void write(ByteWriter writer) {
-      writer.write(openingHeader).writeList(ballots).writeList(items);
+      writeParts(writer, openingHeader, target -> target.writeList(ballots), items);
+    }
+
+    /** Writes a group whose list of ballots is encoded already. */
+    public static void writeParts(
+        ByteWriter writer, BlockHeader openingHeader, Encodable ballotList, List<Item> items) {
+      writer.write(openingHeader).write(ballotList).writeList(items);
     }
   }
 

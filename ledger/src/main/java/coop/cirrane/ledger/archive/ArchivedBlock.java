@@ -187,12 +187,22 @@ public record ArchivedBlock(
    * an encoding.
    */
   public static int findProposalsOffset(byte[] prefix) {
-    ByteReader reader = new ByteReader(prefix);
+    ByteReader reader = skipToBody(prefix);
+    BlockBody.skipToProposals(reader);
+    return reader.getOffset();
+  }
+
+  /** Decodes only the body of a valid encoding. */
+  public static BlockBody readBody(byte[] encoding) {
+    return BlockBody.read(skipToBody(encoding));
+  }
+
+  private static ByteReader skipToBody(byte[] encoding) {
+    ByteReader reader = new ByteReader(encoding);
     reader.skipFixed(2);
     var _ = readHeaderFields(reader);
     var _ = reader.readCount(Limits.MAX_BODY_BYTES);
-    BlockBody.skipToProposals(reader);
-    return reader.getOffset();
+    return reader;
   }
 
   private static Block readBlock(ByteReader reader) {

@@ -1,125 +1,192 @@
 package coop.cirrane.ledger.archive;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.core.merkle.MerklePathWriter;
 import coop.cirrane.ledger.AddedBallots;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 
 /**
  * Takes the ballots of a batch block by block, and keeps the sheets and leaves that hold a node's
  * first ballot at one of the requested positions. So it holds at most one per node and position.
  */
 public final class BallotCollector {
+  /** Up to this many positions are looked up one by one in a list of gaps. */
+  private static final int MAX_LOOKUP_COUNT = 4;
+
   private final Digest openingHash;
   private final int batchSize;
-  private final List<BallotProof> proofs = new ArrayList<>();
 
-  /** The requested positions at which each node has no ballot yet. */
-  private final BitSet[] missingPositions;
+  /** The requested positions in order. The index of a position here is its rank. */
+  private final int[] positions;
 
-  /** The last height that counts for each requested position. */
-  private final NavigableMap<Long, BitSet> positionsByLastHeight = new TreeMap<>();
+  /** By rank, the last height that counts. */
+  private final long[] lastHeights;
 
-  private final BitSet positions = new BitSet();
-  private final List<Long> heights = new ArrayList<>();
-  private long byteCount;
+  private final int wordCount;
 
+  /** The ranks that count in the current block. */
+  private final long[] activeRanks;
+
+  /** For each node, {@link #wordCount} words with the ranks at which it has a ballot. */
+  private final long[] filledRanks;
+
+  /** The ranks at which the offered sheet or leaf has a ballot. */
+  private final long[] votedRanks;
+
+  private final MerklePathWriter pathWriter = new MerklePathWriter(BallotSet.MAX_LEAF_COUNT);
+  private final ByteWriter proofs;
+  private int proofCount;
+
+  /** By height, the number of proofs that the block gave. */
+  private final SequencedMap<Long, Integer> proofCounts = new LinkedHashMap<>();
+
+  /** The encoded proofs go to {@code buffer}, which must be empty. */
   public BallotCollector(
-      BlockHeader opening, int nodeCount, Map<Integer, Long> lastHeightsByPosition) {
+      BlockHeader opening,
+      int nodeCount,
+      Map<Integer, Long> lastHeightsByPosition,
+      ByteWriter buffer) {
+    proofs = buffer;
     openingHash = opening.computeHash();
     batchSize = opening.batchSize();
-    lastHeightsByPosition.forEach(
-        (position, height) -> {
-          positions.set(position);
-          positionsByLastHeight.computeIfAbsent(height, _ -> new BitSet()).set(position);
-        });
-    missingPositions = new BitSet[nodeCount];
-    Arrays.setAll(missingPositions, _ -> (BitSet) positions.clone());
+
+    positions = Ints.toArray(lastHeightsByPosition.keySet());
+    Arrays.sort(positions);
+    lastHeights = new long[positions.length];
+    Arrays.setAll(lastHeights, rank -> requireNonNull(lastHeightsByPosition.get(positions[rank])));
+    wordCount = Math.ceilDiv(positions.length, Long.SIZE);
+    activeRanks = new long[wordCount];
+    votedRanks = new long[wordCount];
+    filledRanks = new long[nodeCount * wordCount];
   }
 
   /** Returns the filter for the blocks that {@link #addBlock} needs. */
   public AddedBallots createFilter() {
-    return AddedBallots.forPositions(openingHash, (BitSet) positions.clone());
+    BitSet filter = new BitSet();
+    for (int position : positions) {
+      filter.set(position);
+    }
+    return AddedBallots.forPositions(openingHash, filter);
   }
 
   /** Requires blocks of one epoch, in order. */
   public void addBlock(long height, BlockBallots block) {
-    Map<Long, BitSet> ended = positionsByLastHeight.headMap(height);
-    for (BitSet endedPositions : ended.values()) {
-      Arrays.stream(missingPositions).forEach(missing -> missing.andNot(endedPositions));
-    }
-    ended.clear();
-    for (BatchBallots batch : block.records) {
-      if (batch.openingHash().equals(openingHash)) {
-        batch.records().forEach(this::addRecord);
+    Arrays.fill(activeRanks, 0);
+    int positionMask = 0;
+    for (int rank = 0; rank < positions.length; rank++) {
+      if (height <= lastHeights[rank]) {
+        activeRanks[rank / Long.SIZE] |= 1L << rank;
+        positionMask |= BlockBallots.toMask(positions[rank]);
       }
     }
-    int tableIndex = block.findTableIndex(openingHash);
-    long positionMask = BlockBallots.foldPositions(positions);
-    for (BlockBallots.PackedSet set : block.sets) {
-      int signerIndex = set.attestation.signerIndex();
-      int leafIndex =
-          tableIndex < 0 || missingPositions[signerIndex].isEmpty()
-              ? -1
-              : set.findLeafIndex(tableIndex, positionMask);
-      SparseChoices choices = leafIndex < 0 ? null : set.getChoices(leafIndex);
-      if (choices != null
-          && choices.getEndPosition() <= batchSize
-          && fillPositions(signerIndex, choices.listPositions())) {
-        LeafProof proof = set.proveLeaf(leafIndex, choices);
-        addProof(proof, choices.getByteCount() + Digest.LENGTH * proof.setPath().size());
-      }
-    }
-    heights.addAll(Collections.nCopies(proofs.size() - heights.size(), height));
+    int previousCount = proofCount;
+    block.offerBallots(openingHash, positionMask, this);
+    proofCounts.put(height, proofCount - previousCount);
   }
 
-  private void addRecord(BallotRecord record) {
-    BitSet votedPositions = SparseChoices.of(record.choices()).listPositions();
+  /** Writes the list of the proofs, in chain order. */
+  public void writeProofs(ByteWriter writer) {
+    writer.writeCount(proofCount).writeFixed(proofs);
+  }
+
+  /** Returns the proofs by the height of their block, in chain order. */
+  public ListMultimap<Long, BallotProof> decodeProofs() {
+    ListMultimap<Long, BallotProof> proofsByHeight = LinkedListMultimap.create();
+    ByteReader reader = new ByteReader(proofs.copyBytes());
+    proofCounts.forEach(
+        (height, count) -> {
+          for (int index = 0; index < count; index++) {
+            proofsByHeight.put(height, BallotProof.read(reader));
+          }
+        });
+    return proofsByHeight;
+  }
+
+  /** Returns the encoded size of the proofs. */
+  public int getByteCount() {
+    return proofs.size();
+  }
+
+  void offerRecord(BallotRecord record) {
+    Arrays.fill(votedRanks, 0);
+    for (int rank = 0; rank < positions.length; rank++) {
+      markIfVoted(rank, record.getChoice(positions[rank]));
+    }
     boolean isNeeded = false;
     for (int signerIndex : record.attestation().streamSigners().toArray()) {
-      isNeeded |= fillPositions(signerIndex, votedPositions);
+      isNeeded |= fillRanks(signerIndex);
     }
     if (isNeeded) {
-      addProof(record, batchSize / 4 + missingPositions.length / Byte.SIZE);
+      startProof().write(record);
     }
   }
 
-  private boolean fillPositions(int signerIndex, BitSet votedPositions) {
-    boolean isNew = missingPositions[signerIndex].intersects(votedPositions);
-    missingPositions[signerIndex].andNot(votedPositions);
-    return isNew;
+  boolean needsSigner(int signerIndex) {
+    for (int word = 0; word < wordCount; word++) {
+      if ((activeRanks[word] & ~filledRanks[signerIndex * wordCount + word]) != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private void addProof(BallotProof proof, int unsignedByteCount) {
-    proofs.add(proof);
-    byteCount += unsignedByteCount + Ed25519Signature.LENGTH;
+  /** Returns whether the caller must add the leaf's proof. */
+  boolean offerLeaf(int signerIndex, SparseChoices choices) {
+    if (choices.getEndPosition() > batchSize) {
+      return false;
+    }
+    Arrays.fill(votedRanks, 0);
+    if (choices.isRange() || positions.length <= MAX_LOOKUP_COUNT) {
+      for (int rank = 0; rank < positions.length; rank++) {
+        markIfVoted(rank, choices.get(positions[rank]));
+      }
+    } else {
+      choices.forEachBallot(
+          (position, choice) -> markIfVoted(Arrays.binarySearch(positions, position), choice));
+    }
+    return fillRanks(signerIndex);
   }
 
-  /** Returns the proofs in chain order. */
-  public List<BallotProof> getProofs() {
+  /** Returns the writer for one more proof. */
+  ByteWriter startProof() {
+    proofCount++;
     return proofs;
   }
 
-  /** Returns the height of each proof's block. */
-  public List<Long> getHeights() {
-    return heights;
+  MerklePathWriter getPathWriter() {
+    return pathWriter;
   }
 
-  /** Returns about the encoded size of the proofs. */
-  public long getByteCount() {
-    return byteCount;
+  private void markIfVoted(int rank, Choice choice) {
+    if (rank >= 0 && choice != Choice.BLANK) {
+      votedRanks[rank / Long.SIZE] |= 1L << rank;
+    }
+  }
+
+  /** Returns whether the node had no ballot yet at some voted rank that counts. */
+  private boolean fillRanks(int signerIndex) {
+    long newRanks = 0;
+    for (int word = 0, index = signerIndex * wordCount; word < wordCount; word++, index++) {
+      newRanks |= votedRanks[word] & activeRanks[word] & ~filledRanks[index];
+      filledRanks[index] |= votedRanks[word];
+    }
+    return newRanks != 0;
   }
 }

@@ -1,174 +1,302 @@
 package coop.cirrane.ledger.archive;
 
-import com.google.common.base.Suppliers;
-import coop.cirrane.core.ballot.BallotLeaf;
+import com.google.common.primitives.Ints;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.merkle.MerkleHashes;
-import coop.cirrane.core.merkle.MerkleNodeSource;
-import java.nio.LongBuffer;
+import coop.cirrane.core.merkle.MerklePathWriter;
+import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.crypto.Ed25519Signature;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ballots of one block, in the form from which receipts are built. A late proposal's receipt
- * draws on every block of several seconds, so a leaf takes about 40 bytes here, against 250 as
- * objects with their tree. Thread-safe.
+ * The ballots of one block in a range of a byte array, indexed by batch. A late proposal's receipt
+ * draws on every block of several seconds, so these must cost the garbage collector nothing, and a
+ * search must touch only the leaves of its batch. Immutable while the array is.
+ *
+ * <pre>
+ * set       = signature leafCount:u32 (batch:u16 choicesEnd:u16 summary:u32)* choices* node*
+ * records   = count BallotRecord*            one list per batch that has sheets
+ * reference = positionMask:u32 signer:12 set:12 leaf:8       by batch, in block order
+ * batch     = openingHash referenceOffset:u32 referenceCount:u32 recordOffset:u32
+ * </pre>
+ *
+ * The sets and the records are followed by the references, the offsets of the sets, the batches in
+ * order of appearance, and their numbers in the order of their hashes.
  */
 public final class BlockBallots {
-  private static final int BYTES_PER_LEAF = 28;
-  private static final int BYTES_PER_RECORD = 320;
+  private static final int REFERENCE_BYTES = 2 * Integer.BYTES;
+  private static final int BATCH_BYTES = Digest.LENGTH + 3 * Integer.BYTES;
+  private static final int LEAVES_OFFSET = Ed25519Signature.LENGTH + Integer.BYTES;
+  private static final int LEAF_BYTES = 2 * Integer.BYTES;
+  private static final int NO_RECORDS = -1;
 
-  /** The Merkle nodes below this level are computed for each proof, from at most four leaves. */
-  private static final int MIN_STORED_LEVEL = 2;
+  /** Where the sections of an encoding start, relative to its own start. */
+  public record Layout(int setOffsetsOffset, int batchesOffset, int batchCount, boolean hasTrees) {}
 
-  final List<BatchBallots> records;
-  final List<PackedSet> sets = new ArrayList<>();
-  private final Map<Digest, Integer> tableIndexes = new HashMap<>();
-  private final List<Digest> table = new ArrayList<>();
+  private final byte[] bytes;
+  private final int baseOffset;
+  private final Layout layout;
 
-  public BlockBallots(BlockBody body) {
-    records = body.ballots();
-    body.ballotSets()
-        .forEach(
-            set -> set.leaves().forEach(leaf -> tableIndexes.putIfAbsent(leaf.openingHash(), 0)));
-    table.addAll(tableIndexes.keySet());
-    table.sort(null);
-    for (int index = 0; index < table.size(); index++) {
-      tableIndexes.put(table.get(index), index);
+  /** {@code bytes} holds, from {@code baseOffset} on, what {@link #write} wrote. */
+  public BlockBallots(byte[] bytes, int baseOffset, Layout layout) {
+    this.bytes = bytes;
+    this.baseOffset = baseOffset;
+    this.layout = layout;
+  }
+
+  /**
+   * Encodes the ballots of {@code body} into an empty {@code writer}.
+   *
+   * @param hasTrees whether to store the sets' Merkle nodes, which a verified set holds already;
+   *     otherwise each proof hashes its whole set
+   */
+  public static Layout write(BlockBody body, boolean hasTrees, ByteWriter writer) {
+    return new Packer(writer, hasTrees).writeBody(body);
+  }
+
+  /** Returns the bit of a position in a reference's mask. */
+  static int toMask(int position) {
+    return 1 << position;
+  }
+
+  /** Offers a batch's sheets, and at least its leaves with a position in {@code positionMask}. */
+  void offerBallots(Digest openingHash, int positionMask, BallotCollector collector) {
+    int batchOffset = findBatchOffset(openingHash);
+    if (batchOffset < 0) {
+      return;
     }
-    body.ballotSets().forEach(set -> sets.add(new PackedSet(set)));
-  }
-
-  /** Returns the number by which the sets of this block name a batch, or -1. */
-  int findTableIndex(Digest openingHash) {
-    return tableIndexes.getOrDefault(openingHash, -1);
-  }
-
-  /** Returns the union of the 64-bit words of {@code positions}. */
-  static long foldPositions(BitSet positions) {
-    long mask = 0;
-    for (long word : positions.toLongArray()) {
-      mask |= word;
+    int recordOffset = getInt(batchOffset + Digest.LENGTH + 2 * Integer.BYTES);
+    if (recordOffset != NO_RECORDS) {
+      ByteReader reader = new ByteReader(bytes);
+      reader.skipFixed(baseOffset + recordOffset);
+      reader.readList(Integer.MAX_VALUE, BallotRecord::read).forEach(collector::offerRecord);
     }
-    return mask;
-  }
-
-  /** Estimates the heap size with all trees built. */
-  public int estimateByteCount() {
-    int byteCount = BYTES_PER_RECORD * (1 + table.size());
-    for (BatchBallots batch : records) {
-      for (BallotRecord record : batch.records()) {
-        byteCount += BYTES_PER_RECORD + record.choices().size() / 4;
+    PackedSet set = new PackedSet();
+    int offset = getInt(batchOffset + Digest.LENGTH);
+    int endOffset = offset + REFERENCE_BYTES * getInt(batchOffset + Digest.LENGTH + Integer.BYTES);
+    for (; offset < endOffset; offset += REFERENCE_BYTES) {
+      if ((getInt(offset) & positionMask) != 0) {
+        offerLeaf(getInt(offset + Integer.BYTES), set, collector);
       }
     }
-    for (PackedSet set : sets) {
-      byteCount += BYTES_PER_RECORD + set.choices.length + BYTES_PER_LEAF * set.batchIndexes.length;
-    }
-    return byteCount;
   }
 
-  /** One set in a few arrays. */
-  final class PackedSet implements MerkleNodeSource {
-    final Attestation.Single attestation;
-    private final char[] batchIndexes;
-    private final char[] offsets;
-    private final long[] positionMasks;
-    private final byte[] choices;
-
-    /** The four words of each node from {@link #MIN_STORED_LEVEL} on, level by level. */
-    private final Supplier<long[]> upperNodes = Suppliers.memoize(this::buildUpperNodes);
-
-    private PackedSet(BallotSet set) {
-      attestation = new Attestation.Single(set.signerIndex(), set.signature());
-      int leafCount = set.leaves().size();
-      batchIndexes = new char[leafCount];
-      offsets = new char[leafCount + 1];
-      positionMasks = new long[leafCount];
-      ByteWriter writer = new ByteWriter(set.getByteCount());
-      for (int index = 0; index < leafCount; index++) {
-        BallotLeaf leaf = set.leaves().get(index);
-        batchIndexes[index] = (char) findTableIndex(leaf.openingHash());
-        offsets[index + 1] = (char) writer.write(leaf.choices()).size();
-        positionMasks[index] = leaf.choices().foldPositions();
-      }
-      choices = writer.toBytes();
+  private void offerLeaf(int reference, PackedSet set, BallotCollector collector) {
+    int signerIndex = reference >>> 20;
+    if (!collector.needsSigner(signerIndex)) {
+      return;
     }
+    set.moveTo((reference >> Byte.SIZE) & 0xfff);
+    int leafIndex = reference & 0xff;
+    SparseChoices choices = set.getChoices(leafIndex);
+    if (collector.offerLeaf(signerIndex, choices)) {
+      MerklePathWriter paths = collector.getPathWriter();
+      paths.setTree(
+          set,
+          set.leafCount,
+          bytes,
+          layout.hasTrees
+              ? baseOffset + set.getChoicesOffset(set.leafCount)
+              : MerklePathWriter.NO_NODES);
+      ByteWriter writer = collector.startProof();
+      LeafProof.writePrefix(writer, choices, leafIndex, set.leafCount);
+      paths.writePath(leafIndex, writer);
+      writer
+          .writeCount(signerIndex)
+          .writeFixed(bytes, baseOffset + set.offset, Ed25519Signature.LENGTH);
+    }
+  }
 
-    /**
-     * Returns the index of the batch's leaf if it may have one of the folded positions, else -1.
-     */
-    int findLeafIndex(int tableIndex, long positionMask) {
-      int index = Arrays.binarySearch(batchIndexes, (char) tableIndex);
-      return index >= 0 && (positionMasks[index] & positionMask) != 0 ? index : -1;
+  private int findBatchOffset(Digest openingHash) {
+    int orderOffset = layout.batchesOffset + BATCH_BYTES * layout.batchCount;
+    for (int low = 0, high = layout.batchCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int offset =
+          layout.batchesOffset + BATCH_BYTES * getInt(orderOffset + Integer.BYTES * middle);
+      Digest hash = Digest.fromBytes(bytes, baseOffset + offset);
+      if (hash.equals(openingHash)) {
+        return offset;
+      }
+      if (hash.compareTo(openingHash) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1;
+  }
+
+  private int getInt(int offset) {
+    int index = baseOffset + offset;
+    return Ints.fromBytes(bytes[index], bytes[index + 1], bytes[index + 2], bytes[index + 3]);
+  }
+
+  /** A cursor over the sets. */
+  private final class PackedSet implements MerkleTree.LeafSource {
+    int offset;
+    int leafCount;
+
+    void moveTo(int setIndex) {
+      offset = getInt(layout.setOffsetsOffset + Integer.BYTES * setIndex);
+      leafCount = getInt(offset + Ed25519Signature.LENGTH);
     }
 
     SparseChoices getChoices(int leafIndex) {
-      return SparseChoices.read(
-          new ByteReader(Arrays.copyOfRange(choices, offsets[leafIndex], offsets[leafIndex + 1])));
+      return SparseChoices.wrap(
+          bytes,
+          baseOffset + getChoicesOffset(leafIndex),
+          baseOffset + getChoicesOffset(leafIndex + 1),
+          getInt(offset + LEAVES_OFFSET + LEAF_BYTES * leafIndex + Integer.BYTES));
     }
 
-    LeafProof proveLeaf(int leafIndex, SparseChoices leafChoices) {
-      int leafCount = batchIndexes.length;
-      return new LeafProof(
-          leafChoices, leafIndex, leafCount, proveInclusion(leafIndex, leafCount), attestation);
+    /** An index of {@link #leafCount} gives the end of the choices. */
+    int getChoicesOffset(int leafIndex) {
+      return offset
+          + LEAVES_OFFSET
+          + LEAF_BYTES * leafCount
+          + (leafIndex == 0 ? 0 : getLeafWord(leafIndex - 1) & 0xffff);
+    }
+
+    private int getLeafWord(int leafIndex) {
+      return getInt(offset + LEAVES_OFFSET + LEAF_BYTES * leafIndex);
     }
 
     @Override
-    public Digest getNode(int level, long index) {
-      if (level < MIN_STORED_LEVEL) {
-        return computeNode(level, (int) index);
-      }
-      int offset = (int) index;
-      for (int lower = MIN_STORED_LEVEL; lower < level; lower++) {
-        offset += batchIndexes.length >> lower;
-      }
-      long[] words = upperNodes.get();
-      return new Digest(
-          words[4 * offset], words[4 * offset + 1], words[4 * offset + 2], words[4 * offset + 3]);
+    public void writeLeaf(int index, ByteWriter writer) {
+      int hashOffset = layout.batchesOffset + BATCH_BYTES * (getLeafWord(index) >>> Short.SIZE);
+      int startOffset = getChoicesOffset(index);
+      writer
+          .writeFixed(bytes, baseOffset + hashOffset, Digest.LENGTH)
+          .writeFixed(bytes, baseOffset + startOffset, getChoicesOffset(index + 1) - startOffset);
+    }
+  }
+
+  /** What one block holds for one batch. */
+  private static final class BatchContents {
+    final int number;
+    final Digest openingHash;
+    final List<BallotRecord> records = new ArrayList<>();
+    long[] references = new long[0];
+    int referenceCount;
+    int referenceOffset;
+    int recordOffset = NO_RECORDS;
+
+    BatchContents(int number, Digest openingHash) {
+      this.number = number;
+      this.openingHash = openingHash;
     }
 
-    private Digest computeNode(int level, int index) {
-      if (level > 0) {
-        return MerkleHashes.hashChildren(
-            computeNode(level - 1, 2 * index), computeNode(level - 1, 2 * index + 1));
+    void addReference(long reference) {
+      if (referenceCount == references.length) {
+        references = Arrays.copyOf(references, Math.max(16, 4 * referenceCount));
       }
-      int byteCount = offsets[index + 1] - offsets[index];
-      return MerkleHashes.hashLeaf(
-          writer ->
-              writer
-                  .write(table.get(batchIndexes[index]))
-                  .writeFixed(choices, offsets[index], byteCount),
-          Digest.LENGTH + byteCount);
+      references[referenceCount++] = reference;
+    }
+  }
+
+  private static final class Packer {
+    private final ByteWriter writer;
+    private final boolean hasTrees;
+    private final Map<Digest, BatchContents> batchesByHash = new HashMap<>();
+    private final List<BatchContents> batches = new ArrayList<>();
+
+    /** Answers nearly every lookup, at a fraction of the map's cost. */
+    private final @Nullable BatchContents[] recentBatches = new BatchContents[2_048];
+
+    private final SparseChoices[] choices = new SparseChoices[BallotSet.MAX_LEAF_COUNT];
+
+    Packer(ByteWriter writer, boolean hasTrees) {
+      this.writer = writer;
+      this.hasTrees = hasTrees;
     }
 
-    private long[] buildUpperNodes() {
-      List<Digest> nodes = new ArrayList<>();
-      for (int index = 0; index < batchIndexes.length >> MIN_STORED_LEVEL; index++) {
-        nodes.add(computeNode(MIN_STORED_LEVEL, index));
+    Layout writeBody(BlockBody body) {
+      // The batches of the sets come first, since only their numbers must fit 16 bits.
+      int[] setOffsets = new int[body.ballotSets().size()];
+      for (int setIndex = 0; setIndex < setOffsets.length; setIndex++) {
+        setOffsets[setIndex] = writer.size();
+        writeSet(setIndex, body.ballotSets().get(setIndex));
       }
-      for (int start = 0, count = nodes.size(); count > 1; start += count, count /= 2) {
-        for (int index = start; index + 1 < start + count; index += 2) {
-          nodes.add(MerkleHashes.hashChildren(nodes.get(index), nodes.get(index + 1)));
-        }
+      body.ballots()
+          .forEach(batch -> getBatch(batch.openingHash()).records.addAll(batch.records()));
+      batches.forEach(this::writeContents);
+      int setOffsetsOffset = writer.size();
+      for (int offset : setOffsets) {
+        writer.writeInt(offset);
       }
-      LongBuffer words = LongBuffer.allocate(4 * nodes.size());
-      nodes.forEach(
-          node -> words.put(node.word0()).put(node.word1()).put(node.word2()).put(node.word3()));
-      return words.array();
+      int batchesOffset = writer.size();
+      for (BatchContents batch : batches) {
+        writer
+            .write(batch.openingHash)
+            .writeInt(batch.referenceOffset)
+            .writeInt(batch.referenceCount)
+            .writeInt(batch.recordOffset);
+      }
+      batches.sort(Comparator.comparing(batch -> batch.openingHash));
+      batches.forEach(batch -> writer.writeInt(batch.number));
+      return new Layout(setOffsetsOffset, batchesOffset, batches.size(), hasTrees);
+    }
+
+    private void writeSet(int setIndex, BallotSet set) {
+      int leafCount = set.getLeafCount();
+      writer.writeFixed(set.signature().toBytes()).writeInt(leafCount);
+      int firstReference = set.signerIndex() << 20 | setIndex << Byte.SIZE;
+      for (int index = 0, choicesEnd = 0; index < leafCount; index++) {
+        BatchContents batch = getBatch(set.getOpeningHash(index));
+        choices[index] = set.getChoices(index);
+        choicesEnd += choices[index].getByteCount();
+        writer.writeLong(
+            (long) (batch.number << Short.SIZE | choicesEnd) << Integer.SIZE
+                | choices[index].getSummary());
+        long mask = choices[index].foldPositions();
+        batch.addReference(
+            ((mask | mask << Integer.SIZE) & (-1L << Integer.SIZE)) | (firstReference + index));
+      }
+      for (int index = 0; index < leafCount; index++) {
+        choices[index].write(writer);
+      }
+      if (hasTrees) {
+        set.buildTree().writeCompactNodes(writer);
+      }
+    }
+
+    private void writeContents(BatchContents batch) {
+      if (!batch.records.isEmpty()) {
+        batch.recordOffset = writer.size();
+        writer.writeList(batch.records);
+      }
+      batch.referenceOffset = writer.size();
+      for (int index = 0; index < batch.referenceCount; index++) {
+        writer.writeLong(batch.references[index]);
+      }
+    }
+
+    private BatchContents getBatch(Digest openingHash) {
+      int slot = (int) openingHash.word0() & (recentBatches.length - 1);
+      BatchContents batch = recentBatches[slot];
+      if (batch != null && batch.openingHash.equals(openingHash)) {
+        return batch;
+      }
+      batch = batchesByHash.get(openingHash);
+      if (batch == null) {
+        batch = new BatchContents(batches.size(), openingHash);
+        batchesByHash.put(openingHash, batch);
+        batches.add(batch);
+      }
+      recentBatches[slot] = batch;
+      return batch;
     }
   }
 }

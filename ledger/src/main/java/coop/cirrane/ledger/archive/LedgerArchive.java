@@ -9,6 +9,8 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
@@ -135,15 +137,27 @@ public interface LedgerArchive {
   List<Digest> proveConsistency(long oldSize, long newSize);
 
   /**
-   * Returns the receipts of distinct decisions, grouped by batch. Recent decisions need no disk
-   * read.
+   * Writes the {@link ReceiptBundle} of distinct decisions. Recent decisions need no disk read.
    *
    * @param head the latest head, or any other head of this ledger that covers the decisions
    * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
    *     start there, or at 0 if a decision is older
    * @throws BundleTooLargeException if there are several decisions, and their ballots exceed 4 MiB
    */
-  ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch);
+  void writeBundle(List<Long> ledgerIndexes, Head head, long knownEpoch, ByteWriter writer);
+
+  /** Returns what {@link #writeBundle} writes. */
+  default ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
+    ByteWriter writer = new ByteWriter();
+    writeBundle(ledgerIndexes, head, knownEpoch, writer);
+    return ByteReader.decode(writer.toBytes(), ReceiptBundle::read);
+  }
+
+  /**
+   * Prepares the ballots of a block that has just been stored for the receipts of the next seconds.
+   * It takes under a millisecond, and saves reading the block again.
+   */
+  void prepareReceipts(long height);
 
   default Receipt createReceipt(long ledgerIndex, Head head, long knownEpoch) {
     ReceiptBundle bundle = createBundle(List.of(ledgerIndex), head, knownEpoch);

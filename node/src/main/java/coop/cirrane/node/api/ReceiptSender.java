@@ -6,11 +6,14 @@ import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.disk.ScratchWriter;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
@@ -30,6 +33,8 @@ import java.util.function.BiConsumer;
 final class ReceiptSender {
   private static final int MAX_RECEIPTS_PER_BUNDLE = 1_024;
   private static final int MAX_BATCHES_PER_BUNDLE = 16;
+
+  private static final ScratchWriter BUFFER = new ScratchWriter();
 
   private final StreamSession.Services services;
   private final InetAddress clientAddress;
@@ -136,11 +141,16 @@ final class ReceiptSender {
       throw new ApiException(ErrorCode.UNAVAILABLE, "the client has disconnected");
     }
     LedgerArchive archive = services.archive();
-    return StreamSocket.toMessage(
-        new StreamFrame.Receipts(
-            archive
-                .createBundle(ledgerIndexes, archive.findLatestHead().orElseThrow(), epoch)
-                .encode()));
+    ByteWriter writer = BUFFER.take();
+    archive.writeBundle(ledgerIndexes, archive.findLatestHead().orElseThrow(), epoch, writer);
+    byte[] prefix = StreamFrame.Receipts.encodePrefix(writer.size());
+
+    return new BinaryWebSocketFrame(
+        channel
+            .alloc()
+            .ioBuffer(prefix.length + writer.size())
+            .writeBytes(prefix)
+            .writeBytes(writer.asByteBuffer()));
   }
 
   static Entry.Decision getDecision(Entry entry) {

@@ -75,6 +75,10 @@ final class Subscriptions implements ReplicaListener {
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    long height = block.block().header().height();
+    if (!subscribersById.isEmpty() && !block.addedBallots().isEmpty()) {
+      backgroundThread.execute(() -> archive.prepareReceipts(height));
+    }
     if (uncoveredEntries.size() > MAX_UNCOVERED_ENTRY_COUNT) {
       uncoveredEntries.clear();
     }

@@ -1,18 +1,30 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.BlockBallots;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Reads the signed ballots at given positions of a batch, from the blocks that added one. */
 final class BallotReader {
 
   private final DiskLedgerStore store;
+
+  /** Holds eight seconds of late answers at the peak. */
+  private final BallotCache recentBallots = new BallotCache(24, true);
+
+  /** Apart from the recent blocks, so that readers of history cannot evict those. */
+  private final BallotCache loadedBallots = new BallotCache(12, false);
 
   BallotReader(DiskLedgerStore store) {
     this.store = store;
@@ -28,7 +40,8 @@ final class BallotReader {
       BlockHeader opening,
       Snapshot snapshot,
       Map<Integer, Long> lastHeightsByPosition,
-      long maxByteCount) {
+      long maxByteCount,
+      ByteWriter buffer) {
     Manifest manifest = store.getManifest();
     long fromHeight = Math.max(opening.height() + 1, store.getFirstHeight(snapshot.epoch()));
     long lastHeight =
@@ -41,17 +54,22 @@ final class BallotReader {
           "the blocks after " + manifest.getContiguous().height() + " are not backfilled yet");
     }
     BallotCollector collector =
-        new BallotCollector(opening, snapshot.nodeCount(), lastHeightsByPosition);
-    BallotIndex.scanHeights(
-        store.getIndex(),
-        collector.createFilter(),
-        fromHeight,
-        lastHeight + 1,
+        new BallotCollector(opening, snapshot.nodeCount(), lastHeightsByPosition, buffer);
+    LongPredicate addBlock =
         height -> {
           store.countBallotBlockRead();
-          collector.addBlock(height, getBallots(height));
+          readBallots(height, ballots -> collector.addBlock(height, ballots));
           return collector.getByteCount() <= maxByteCount;
-        });
+        };
+    AddedBallots filter = collector.createFilter();
+    store
+        .getRecentBatches()
+        .find(filter.openingHash())
+        .ifPresentOrElse(
+            batch -> batch.scanHeights(filter.positions(), fromHeight, lastHeight + 1, addBlock),
+            () ->
+                BallotIndex.scanHeights(
+                    store.getIndex(), filter, fromHeight, lastHeight + 1, addBlock));
     if (collector.getByteCount() > maxByteCount) {
       throw new BundleTooLargeException(
           "the ballots of a bundle exceed " + maxByteCount + " bytes");
@@ -59,9 +77,29 @@ final class BallotReader {
     return collector;
   }
 
-  private BlockBallots getBallots(long height) {
-    return store
-        .getBallots()
-        .getBallots(height, () -> new EntryReader(store).getBlock(height).block());
+  /** Packs the ballots of a block that has just been stored, while it is still decoded. */
+  void prepareBallots(long height) {
+    store
+        .getBlocks()
+        .findRecent(height)
+        .ifPresent(archived -> recentBallots.addBlock(height, archived.block().getBody(), _ -> {}));
+  }
+
+  private void readBallots(long height, Consumer<BlockBallots> reader) {
+    if (!recentBallots.tryRead(height, reader) && !loadedBallots.tryRead(height, reader)) {
+      loadedBallots.addBlock(height, readBody(height), reader);
+    }
+  }
+
+  private BlockBody readBody(long height) {
+    return Optional.of(height)
+        .filter(store.getManifest()::holdsBlock)
+        .flatMap(store.getBlocks()::findBody)
+        .orElseThrow(() -> EntryReader.createMissingBlockError(height));
+  }
+
+  void trimCaches() {
+    recentBallots.trim();
+    loadedBallots.trim();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.storage.segment.SegmentLog;
@@ -83,6 +84,17 @@ final class BlockCache {
       }
     }
     return Optional.empty();
+  }
+
+  Optional<ArchivedBlock> findRecent(long height) {
+    return Optional.ofNullable(recentBlocks.get(height));
+  }
+
+  /** Like {@link #find}, but it hashes nothing and keeps nothing. */
+  Optional<BlockBody> findBody(long height) {
+    return findRecent(height)
+        .map(archived -> archived.block().getBody())
+        .or(() -> Optional.ofNullable(readRecord(height)).map(ArchivedBlock::readBody));
   }
 
   /** Returns a block that the manifest lists. Empty means that its record is damaged. */

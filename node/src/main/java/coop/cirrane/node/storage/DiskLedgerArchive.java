@@ -3,8 +3,6 @@ package coop.cirrane.node.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
@@ -14,14 +12,15 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.EntryDetails;
@@ -30,7 +29,7 @@ import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
-import java.time.Duration;
+import coop.cirrane.node.disk.ScratchWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,40 +41,26 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
 final class DiskLedgerArchive implements LedgerArchive {
-  /** Holds the batches whose proposals are being decided, over five seconds at the peak. */
-  private static final int MAX_CACHED_BATCH_BYTES = 16 << 20;
-
-  private static final int OBJECT_BYTES_PER_PROPOSAL = 440;
-  private static final long MAX_CACHED_AGE_MS = 6_500;
   private static final long MAX_BUNDLE_BALLOT_BYTES = 4 << 20;
+
+  private static final ScratchWriter PROOF_BUFFER = new ScratchWriter();
 
   private final DiskLedgerStore store;
   private final Ledger ledger;
   private final BallotReader ballotReader;
 
-  /** Lets the bundles of one batch share its proposals and its tree. */
-  private final Cache<Digest, BatchProofs> recentBatches =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_CACHED_BATCH_BYTES)
-          .expireAfterAccess(Duration.ofSeconds(2))
-          .<Digest, BatchProofs>weigher(
-              (_, batch) ->
-                  batch.proposals().stream()
-                      .mapToInt(signed -> OBJECT_BYTES_PER_PROPOSAL + signed.proposal().byteCount())
-                      .sum())
-          .build();
-
   /** A carried batch has decisions in several epochs, each with its own ballots. */
   private record GroupKey(Digest openingHash, long epoch) {}
 
   private record BatchProofs(
-      BlockHeader opening, List<SignedProposal> proposals, MerkleTree tree) {}
+      BlockHeader opening,
+      IntFunction<SignedProposal> getProposal,
+      IntFunction<List<Digest>> proveInclusion) {}
 
   DiskLedgerArchive(DiskLedgerStore store, Ledger ledger) {
     this.store = store;
@@ -245,10 +230,16 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public List<BallotProof> readBallots(BlockHeader opening, long epochNumber, int position) {
-    return ballotReader
-        .collectBallots(
-            opening, getSnapshot(epochNumber), Map.of(position, Long.MAX_VALUE), Long.MAX_VALUE)
-        .getProofs();
+    return List.copyOf(
+        ballotReader
+            .collectBallots(
+                opening,
+                getSnapshot(epochNumber),
+                Map.of(position, Long.MAX_VALUE),
+                Long.MAX_VALUE,
+                new ByteWriter())
+            .decodeProofs()
+            .values());
   }
 
   @Override
@@ -287,7 +278,7 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
+  public void writeBundle(List<Long> ledgerIndexes, Head head, long knownEpoch, ByteWriter writer) {
     checkArgument(!ledgerIndexes.isEmpty(), "ledgerIndexes must not be empty");
     checkArgument(knownEpoch >= 0, "the known epoch must be >= 0, got %s", knownEpoch);
     EntryReader reader = new EntryReader(store);
@@ -309,7 +300,8 @@ final class DiskLedgerArchive implements LedgerArchive {
           .add(entry);
       firstEpoch = entry.epoch() < knownEpoch ? 0 : firstEpoch;
     }
-    List<ReceiptBundle.Group> groups = new ArrayList<>();
+    ReceiptBundle.writePrefix(
+        writer, readTransitions(firstEpoch, header.epoch()), head, entriesByBatch.size());
     long freeByteCount = ledgerIndexes.size() == 1 ? Long.MAX_VALUE : MAX_BUNDLE_BALLOT_BYTES;
     for (Map.Entry<GroupKey, List<Entry>> group : entriesByBatch.entrySet()) {
       BatchProofs batch = getBatchProofs(reader, group.getKey().openingHash());
@@ -320,8 +312,8 @@ final class DiskLedgerArchive implements LedgerArchive {
         lastHeightsByPosition.put(position, reader.getBlockOfEntry(entry.index()).height());
         items.add(
             new ReceiptBundle.Item(
-                batch.proposals().get(position),
-                batch.tree().proveInclusion(position),
+                batch.getProposal().apply(position),
+                batch.proveInclusion().apply(position),
                 entry,
                 reader.proveInclusion(entry.index(), header.ledgerSize())));
       }
@@ -330,31 +322,31 @@ final class DiskLedgerArchive implements LedgerArchive {
               batch.opening(),
               getSnapshot(group.getKey().epoch()),
               lastHeightsByPosition,
-              freeByteCount);
+              freeByteCount,
+              PROOF_BUFFER.take());
       freeByteCount -= ballots.getByteCount();
-      groups.add(new ReceiptBundle.Group(batch.opening(), ballots.getProofs(), items));
+      ReceiptBundle.Group.writeParts(writer, batch.opening(), ballots::writeProofs, items);
     }
-    return new ReceiptBundle(readTransitions(firstEpoch, header.epoch()), head, groups);
+  }
+
+  @Override
+  public void prepareReceipts(long height) {
+    ballotReader.prepareBallots(height);
+  }
+
+  void trimCaches() {
+    ballotReader.trimCaches();
   }
 
   private BatchProofs getBatchProofs(EntryReader reader, Digest openingHash) {
-    BatchProofs batch = recentBatches.getIfPresent(openingHash);
-    if (batch == null) {
-      ArchivedBlock opening = reader.getOpeningBlock(openingHash);
-      batch =
-          new BatchProofs(
-              opening.header(),
-              IntStream.range(0, opening.header().batchSize())
-                  .mapToObj(opening::getProposal)
-                  .toList(),
-              opening.buildBatchTree());
-      // Each young collection copies the cached blocks, and an old batch is rarely read twice.
-      if (opening.header().timestampMs()
-          >= ledger.getFinalizedState().timestampMs() - MAX_CACHED_AGE_MS) {
-        recentBatches.put(openingHash, batch);
-      }
+    Optional<PackedBatch> packed = ledger.findPackedBatch(openingHash);
+    if (packed.isPresent()) {
+      return new BatchProofs(
+          packed.get().openingHeader(), packed.get()::getProposal, packed.get()::proveInclusion);
     }
-    return batch;
+    ArchivedBlock opening = reader.getOpeningBlock(openingHash);
+    return new BatchProofs(
+        opening.header(), opening::getProposal, opening.buildBatchTree()::proveInclusion);
   }
 
   private static Entry getDecisionEntry(EntryReader reader, long ledgerIndex, long ledgerSize) {

@@ -44,7 +44,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final StateReader state;
   private final StateReader index;
   private final BlockCache blocks;
-  private final BallotCache ballots = new BallotCache();
+  private final RecentBatchIndex recentBatches = new RecentBatchIndex();
   private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
   private final BlockIndexer tipIndexer = new BlockIndexer();
   private final BlockIndexer backfillIndexer = new BlockIndexer();
@@ -107,7 +107,7 @@ public final class DiskLedgerStore implements LedgerStore {
       appendRecord(tipAppender, archived);
     }
     blocks.addRecent(archived);
-    ballots.addAppendedBlock(archived.block());
+    recentBatches.addBlock(executed);
     merkleNodes.putAll(executed.merkleNodes());
     write(
         executed.stateChanges(),
@@ -183,6 +183,7 @@ public final class DiskLedgerStore implements LedgerStore {
     base.transitions().forEach(transition -> rows.add(BlockIndexer.createRow(transition)));
     base.frontier().forEach(node -> rows.add(BlockIndexer.createRow(node)));
     Position contiguous = manifest.getContiguous();
+    recentBatches.clear();
     writeLog(tipAppender::seal);
     write(
         changes,
@@ -380,8 +381,8 @@ public final class DiskLedgerStore implements LedgerStore {
     return blocks;
   }
 
-  BallotCache getBallots() {
-    return ballots;
+  RecentBatchIndex getRecentBatches() {
+    return recentBatches;
   }
 
   MerkleNodeCache getMerkleNodes() {

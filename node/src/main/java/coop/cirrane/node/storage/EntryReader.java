@@ -26,12 +26,12 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   ArchivedBlock getBlock(long height) {
-    return store
-        .findArchivedBlock(height)
-        .orElseThrow(
-            () ->
-                new HistoryUnavailableException(
-                    "block " + height + " is not held by this node, or is damaged"));
+    return store.findArchivedBlock(height).orElseThrow(() -> createMissingBlockError(height));
+  }
+
+  static HistoryUnavailableException createMissingBlockError(long height) {
+    return new HistoryUnavailableException(
+        "block " + height + " is not held by this node, or is damaged");
   }
 
   ArchivedBlock getBlockOfEntry(long ledgerIndex) {
@@ -128,6 +128,10 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   private ArchivedBlock findOpeningBlock(Digest openingHash) {
+    Optional<RecentBatchIndex.BatchBlocks> recent = store.getRecentBatches().find(openingHash);
+    if (recent.isPresent()) {
+      return getBlock(recent.get().opening.height());
+    }
     BitSet positions = new BitSet();
     positions.set(0);
     List<ArchivedBlock> found = new ArrayList<>();

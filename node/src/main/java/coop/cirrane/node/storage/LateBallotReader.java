@@ -4,6 +4,7 @@ import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
@@ -79,10 +80,11 @@ final class LateBallotReader {
               opening.header(),
               getEpoch.apply(epoch).snapshot(),
               Map.of(decision.position(), Long.MAX_VALUE),
-              Long.MAX_VALUE);
-      for (int index = 0; index < collector.getProofs().size(); index++) {
-        BallotProof proof = collector.getProofs().get(index);
-        long height = collector.getHeights().get(index);
+              Long.MAX_VALUE,
+              new ByteWriter());
+      for (Map.Entry<Long, BallotProof> item : collector.decodeProofs().entries()) {
+        BallotProof proof = item.getValue();
+        long height = item.getKey();
         if (height > decidingHeight) {
           addBallot(height, new LateBallot(epoch, proof, null));
         } else {

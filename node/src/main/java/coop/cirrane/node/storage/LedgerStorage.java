@@ -55,7 +55,7 @@ public final class LedgerStorage implements Closeable {
   private final BufferedDatabase database;
   private final DiskLedgerStore store;
   private final StateMachine ledger;
-  private final LedgerArchive archive;
+  private final DiskLedgerArchive archive;
   private final Consumer<StorageException> onFailure;
   private final ScheduledExecutorService flushThread =
       Executors.newSingleThreadScheduledExecutor(
@@ -203,6 +203,7 @@ public final class LedgerStorage implements Closeable {
 
   private void flushPeriodically() {
     try {
+      archive.trimCaches();
       boolean isSynced = unsyncedFlushCount >= FLUSHES_PER_INDEX_SYNC;
       boolean hasWritten = database.flush(isSynced);
       unsyncedFlushCount = isSynced ? 0 : unsyncedFlushCount + (hasWritten ? 1 : 0);

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
@@ -8,12 +9,17 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -30,6 +36,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -49,6 +56,11 @@ class ReplayBenchmark {
   private static final int PENDING_BLOCK_COUNT = 3;
 
   private static final int BLOCKS_PER_FLUSH = 10;
+
+  /** 0 builds no receipts. A node of the busiest member has 22, and a typical one 2,000. */
+  private static final int DECISIONS_PER_RECEIPT =
+      Integer.getInteger("cirrane.decisionsPerReceipt", 0);
+
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private record Pending(ExecutedBlock block, Head head) {}
@@ -57,6 +69,9 @@ class ReplayBenchmark {
   private final Map<String, long[]> totals = new LinkedHashMap<>();
 
   private final TestNetwork network = PeakChain.createNetwork();
+  private final ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final ByteWriter bundleWriter = new ByteWriter();
   private long stageStartNs;
   private long stageStartByteCount;
 
@@ -125,12 +140,35 @@ class ReplayBenchmark {
       if (pending.size() > PENDING_BLOCK_COUNT) {
         Pending oldest = pending.remove();
         ledger.commit(oldest.block, Optional.of(oldest.head));
+        endStage("commit");
+        serveReceipts(storage.getArchive(), oldest);
       }
-      endStage("commit");
       if (count % BLOCKS_PER_FLUSH == 0) {
         storage.getDatabase().flush(false);
         endStage("flush");
       }
+    }
+  }
+
+  private void serveReceipts(LedgerArchive archive, Pending committed) {
+    if (DECISIONS_PER_RECEIPT == 0) {
+      return;
+    }
+    archive.prepareReceipts(committed.head.header().height());
+    endStage("prepare_receipts");
+    List<Long> indexes =
+        committed.block.entries().stream()
+            .map(Entry::index)
+            .filter(_ -> random.nextInt(DECISIONS_PER_RECEIPT) == 0)
+            .toList();
+    if (!indexes.isEmpty()) {
+      startStage();
+      archive.writeBundle(indexes, committed.head, 0, bundleWriter.clear());
+      endStage("bundle");
+      assertEquals(
+          indexes.size(),
+          verifier.verify(ByteReader.decode(bundleWriter.copyBytes(), ReceiptBundle::read)).size());
+      endStage("client");
     }
   }
 
