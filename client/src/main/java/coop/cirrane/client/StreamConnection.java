@@ -3,6 +3,7 @@ package coop.cirrane.client;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.BallotWindow;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -64,6 +65,7 @@ final class StreamConnection {
   private final List<Digest> idsToSubscribe = new ArrayList<>();
   private final Set<Digest> idsToUnsubscribe = new HashSet<>();
   private @Nullable Channel channel;
+  private BallotWindow ballotWindow;
   private boolean isOpen;
   private boolean isSilent;
   private boolean isBehind;
@@ -79,6 +81,11 @@ final class StreamConnection {
     this.eventLoop = eventLoop;
     this.node = node;
     this.listener = listener;
+    ballotWindow = new BallotWindow(context.getVerifier());
+  }
+
+  BallotWindow getBallotWindow() {
+    return ballotWindow;
   }
 
   URI getNode() {
@@ -134,7 +141,7 @@ final class StreamConnection {
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri(node.resolve(ClientContext.prefixTarget(node, ApiLimits.STREAM_PATH)))
-            .subprotocol(ApiLimits.STREAM_SUBPROTOCOL)
+            .subprotocol(ApiLimits.STREAM_SUBPROTOCOLS)
             .maxFramePayloadLength(ApiLimits.MAX_RESPONSE_BYTES)
             .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS)
             .generateOriginHeader(false)
@@ -247,6 +254,7 @@ final class StreamConnection {
       return;
     }
     channel = null;
+    ballotWindow = new BallotWindow(context.getVerifier());
     isOpen = false;
     isSilent = false;
     reconnectTimeNs =

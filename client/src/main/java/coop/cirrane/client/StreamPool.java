@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The streams of one client. It opens them on demand, watches their health, batches their writes
@@ -162,7 +163,17 @@ final class StreamPool implements StreamConnection.Listener {
       case StreamFrame.Pong pong -> connection.applyPong(pong, getExpectedLedgerSize(connection));
       case StreamFrame.Refused refused ->
           refused.proposalIds().forEach(id -> listener.onRefusal(connection, id, refused.error()));
-      case StreamFrame.Receipts receipts -> startVerification(connection, receipts.bundleBytes());
+      case StreamFrame.Receipts receipts ->
+          startVerification(
+              connection,
+              receipts.bundleBytes().length,
+              () ->
+                  context
+                      .getVerifier()
+                      .verify(ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read)));
+      case StreamFrame.SharedReceipts shared ->
+          startVerification(
+              connection, shared.getByteCount(), connection.getBallotWindow().applyFrame(shared));
       default -> connection.close("it sent a client's frame");
     }
   }
@@ -187,18 +198,17 @@ final class StreamPool implements StreamConnection.Listener {
     }
   }
 
-  private void startVerification(StreamConnection connection, byte[] bundleBytes) {
+  private void startVerification(
+      StreamConnection connection, int byteCount, Supplier<List<VerifiedReceipt>> verification) {
     if (unverifiedByteCounts.getOrDefault(connection, 0) > ApiLimits.MAX_RESPONSE_BYTES) {
       connection.close("its receipts arrive faster than they are verified");
       return;
     }
-    unverifiedByteCounts.merge(connection, bundleBytes.length, Integer::sum);
-    CompletableFuture.supplyAsync(
-            () -> context.getVerifier().verify(ByteReader.decode(bundleBytes, ReceiptBundle::read)),
-            context.getVerifierThreads())
+    unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
+    CompletableFuture.supplyAsync(verification, context.getVerifierThreads())
         .whenCompleteAsync(
             (receipts, failure) -> {
-              unverifiedByteCounts.merge(connection, -bundleBytes.length, Integer::sum);
+              unverifiedByteCounts.merge(connection, -byteCount, Integer::sum);
               if (failure == null) {
                 context.recordVerifiedHead(receipts.getFirst().head());
                 receipts.forEach(receipt -> listener.onReceipt(connection, receipt));

@@ -30,5 +30,16 @@ public final class ApiLimits {
   /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */
   public static final String STREAM_SUBPROTOCOL = "cirrane.v1";
 
+  /** Adds {@link StreamFrame.SharedReceipts}. */
+  public static final String SHARING_SUBPROTOCOL = "cirrane.v2";
+
+  public static final String STREAM_SUBPROTOCOLS = SHARING_SUBPROTOCOL + "," + STREAM_SUBPROTOCOL;
+
+  /** The pairs of batch and epoch to which the receipts of one frame belong. */
+  public static final int MAX_GROUPS_PER_FRAME = 16;
+
+  /** The shared blocks that a client holds for one stream, by their cost. */
+  public static final int MAX_SHARED_BALLOT_BYTES = 16 << 20;
+
   private ApiLimits() {}
 }

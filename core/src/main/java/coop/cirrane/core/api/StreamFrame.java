@@ -1,24 +1,30 @@
 package coop.cirrane.core.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
+import java.util.Comparator;
 import java.util.List;
 
 /** One binary WebSocket message of the proposal stream. docs/api.md lists the layouts. */
 public sealed interface StreamFrame extends Encodable {
   static StreamFrame read(ByteReader reader) {
     int maxCount = ApiLimits.MAX_ITEMS_PER_REQUEST;
-    return switch (reader.readTag(7)) {
+    return switch (reader.readTag(8)) {
       case 0 -> new Submit(reader.readLong(), reader.readList(maxCount, SignedProposal::read));
       case 1 -> new Subscribe(reader.readLong(), reader.readList(maxCount, Digest::read));
       case 2 -> new Unsubscribe(reader.readList(maxCount, Digest::read));
       case 3 -> new Ping();
       case 4 -> new Receipts(reader.readBytes(ApiLimits.MAX_RESPONSE_BYTES));
       case 5 -> new Refused(reader.readList(maxCount, Digest::read), ApiError.read(reader));
-      default -> new Pong(reader.readBoolean(), reader.readLong());
+      case 6 -> new Pong(reader.readBoolean(), reader.readLong());
+      default -> SharedReceipts.read(reader);
     };
   }
 
@@ -60,14 +66,93 @@ public sealed interface StreamFrame extends Encodable {
 
   /** An encoded receipt bundle. It ends the subscriptions of its proposals. */
   record Receipts(byte[] bundleBytes) implements StreamFrame {
-    /** Returns the bytes of the frame that precede a bundle of {@code byteCount} bytes. */
-    public static byte[] encodePrefix(int byteCount) {
-      return new ByteWriter(8).writeByte(4).writeCount(byteCount).toBytes();
+    /** Writes what precedes a bundle of {@code byteCount} bytes. */
+    public static void writePrefix(ByteWriter writer, int byteCount) {
+      writer.writeByte(4).writeCount(byteCount);
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeFixed(encodePrefix(bundleBytes.length)).writeFixed(bundleBytes);
+      writePrefix(writer, bundleBytes.length);
+      writer.writeFixed(bundleBytes);
+    }
+  }
+
+  /** The encoded body of a final block, without its proposals. */
+  record SharedBlock(long height, byte[] body) implements Encodable {
+    private static final int MIN_COST = 4_096;
+    static final int MAX_COUNT = ApiLimits.MAX_SHARED_BALLOT_BYTES / MIN_COST;
+
+    /** Returns what a body counts toward {@link ApiLimits#MAX_SHARED_BALLOT_BYTES}. */
+    public static int getCost(int bodyByteCount) {
+      return Math.max(MIN_COST, bodyByteCount);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(height).writeBytes(body);
+    }
+  }
+
+  /**
+   * Like {@link Receipts}, for a client that holds the ballots of whole blocks. It drops and adds
+   * blocks first.
+   *
+   * @param heightsByGroup for each of the bundle's first groups, the held blocks that have its
+   *     ballots, in ascending order; empty if the group holds them itself
+   */
+  record SharedReceipts(
+      List<Long> droppedHeights,
+      List<SharedBlock> addedBlocks,
+      List<List<Long>> heightsByGroup,
+      byte[] bundleBytes)
+      implements StreamFrame {
+    public SharedReceipts {
+      checkArgument(
+          heightsByGroup.stream()
+              .allMatch(heights -> Comparators.isInStrictOrder(heights, Comparator.naturalOrder())),
+          "the heights of a group must be distinct and in ascending order");
+    }
+
+    private static SharedReceipts read(ByteReader reader) {
+      return new SharedReceipts(
+          reader.readList(SharedBlock.MAX_COUNT, ByteReader::readLong),
+          reader.readList(
+              SharedBlock.MAX_COUNT,
+              _ -> new SharedBlock(reader.readLong(), reader.readBytes(Limits.MAX_BODY_BYTES))),
+          reader.readList(
+              ApiLimits.MAX_GROUPS_PER_FRAME,
+              _ -> reader.readList(SharedBlock.MAX_COUNT, ByteReader::readLong)),
+          reader.readBytes(ApiLimits.MAX_RESPONSE_BYTES));
+    }
+
+    /** Writes what precedes a bundle of {@code byteCount} bytes. */
+    public static void writePrefix(
+        ByteWriter writer,
+        List<Long> droppedHeights,
+        List<SharedBlock> addedBlocks,
+        List<List<Long>> heightsByGroup,
+        int byteCount) {
+      writeHeights(writer.writeByte(7), droppedHeights);
+      writer.writeList(addedBlocks).writeCount(heightsByGroup.size());
+      heightsByGroup.forEach(heights -> writeHeights(writer, heights));
+      writer.writeCount(byteCount);
+    }
+
+    private static void writeHeights(ByteWriter writer, List<Long> heights) {
+      writer.writeCount(heights.size());
+      heights.forEach(writer::writeLong);
+    }
+
+    /** Returns about the size of the encoding. */
+    public int getByteCount() {
+      return bundleBytes.length + addedBlocks.stream().mapToInt(block -> block.body().length).sum();
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writePrefix(writer, droppedHeights, addedBlocks, heightsByGroup, bundleBytes.length);
+      writer.writeFixed(bundleBytes);
     }
   }
 

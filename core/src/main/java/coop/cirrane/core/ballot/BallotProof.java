@@ -9,7 +9,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.crypto.SignatureScheme;
 
 /** Signed ballots on one batch, whose opening hash the context gives: a sheet or a leaf. */
-public sealed interface BallotProof extends Encodable permits BallotRecord, LeafProof {
+public sealed interface BallotProof extends Encodable permits BallotRecord, LeafProof, SetLeaf {
   Attestation attestation();
 
   /** Requires a position of a batch for which {@link #fitsBatchSize} holds. */
@@ -19,6 +19,11 @@ public sealed interface BallotProof extends Encodable permits BallotRecord, Leaf
 
   /** Returns the message that the attestation signs. */
   byte[] toSignedBytes(EpochId epochId, Digest openingHash);
+
+  /** Returns this proof in a form that a receipt file holds. */
+  default BallotProof toStandalone() {
+    return this;
+  }
 
   default boolean verify(SignatureScheme scheme, Epoch epoch, Digest openingHash) {
     return attestation().verify(scheme, epoch, toSignedBytes(epoch.id(), openingHash));

@@ -269,6 +269,12 @@ public final class SparseChoices implements Encodable {
     return mask;
   }
 
+  /** Like {@link #foldPositions}, modulo 32. */
+  public int foldPositionsToInt() {
+    long mask = foldPositions();
+    return (int) (mask | mask >>> Integer.SIZE);
+  }
+
   public BitSet listPositions() {
     BitSet positions = new BitSet(getEndPosition());
     if (countBallots() == getEndPosition()) {

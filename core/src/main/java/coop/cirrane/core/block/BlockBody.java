@@ -2,12 +2,14 @@ package coop.cirrane.core.block;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Bytes;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -94,6 +96,23 @@ public record BlockBody(
         + withdrawals.size()
         + evidence.size()
         + rejoins.size();
+  }
+
+  /**
+   * Consumes a valid body of {@code byteCount} bytes, and returns its encoding without proposals.
+   */
+  public static byte[] stripProposals(ByteReader reader, int byteCount) {
+    int endOffset = reader.getOffset() + byteCount;
+    int firstCount = reader.readCount(VERSION_2_MARKER);
+    ByteWriter prefix = new ByteWriter(8).writeCount(firstCount);
+    if (firstCount == VERSION_2_MARKER) {
+      prefix.writeCount(reader.readCount(Limits.MAX_BATCH_SIZE));
+    }
+    for (int count = reader.readCount(Limits.MAX_BATCH_SIZE); count > 0; count--) {
+      var _ = SignedProposal.readWithKnownId(reader, Digest.ZERO);
+    }
+    return Bytes.concat(
+        prefix.writeCount(0).toBytes(), reader.readFixed(endOffset - reader.getOffset()));
   }
 
   /** Consumes an encoded body up to its first proposal. */

@@ -4,6 +4,7 @@ import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.SetLeaf;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -88,6 +89,7 @@ public sealed interface SignedClaim extends Encodable {
         case BallotRecord record ->
             new OfSheet(new Sheet(openingHash, record.choices()), record.attestation());
         case LeafProof leaf -> new OfLeaf(openingHash, leaf);
+        case SetLeaf leaf -> new OfLeaf(openingHash, leaf.toStandalone());
       };
     }
 

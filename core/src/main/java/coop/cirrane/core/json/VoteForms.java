@@ -9,6 +9,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.SetLeaf;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
@@ -119,6 +120,7 @@ final class VoteForms {
     switch (proof) {
       case BallotRecord record -> out.put("choices", record.choices().toString());
       case LeafProof leaf -> writeLeaf(out, leaf);
+      case SetLeaf leaf -> writeLeaf(out, leaf.toStandalone());
     }
     writeAttestation(out, proof.attestation());
   }

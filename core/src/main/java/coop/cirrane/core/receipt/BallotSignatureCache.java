@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
 import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.SetLeaf;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
@@ -70,6 +71,9 @@ final class BallotSignatureCache {
     EpochId epochId = epoch.id();
     List<FutureTask<Boolean>> unfinished = new ArrayList<>();
     for (BallotProof proof : proofs) {
+      if (proof instanceof SetLeaf leaf && leaf.isVerified(epochId, openingHash)) {
+        continue;
+      }
       FutureTask<Boolean> task =
           getTask(epoch, new Check(proof.toSignedBytes(epochId, openingHash), proof.attestation()));
       task.run(); // Returns at once if some thread has started it.
@@ -77,6 +81,8 @@ final class BallotSignatureCache {
         unfinished.add(task);
       } else if (!awaitResult(task)) {
         return false;
+      } else if (proof instanceof SetLeaf leaf) {
+        leaf.markVerified(epochId);
       }
     }
     return unfinished.stream().allMatch(BallotSignatureCache::awaitResult);

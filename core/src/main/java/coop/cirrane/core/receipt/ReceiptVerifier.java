@@ -3,6 +3,7 @@ package coop.cirrane.core.receipt;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.api.LateBallot;
@@ -45,6 +46,8 @@ public final class ReceiptVerifier {
   private final Genesis genesis;
   private final EpochChainVerifier epochChain;
   private final BallotSignatureCache ballotSignatures;
+  private final Map<Digest, SharedBallots> sharedBallots =
+      CacheBuilder.newBuilder().weakValues().<Digest, SharedBallots>build().asMap();
 
   /** Trusts {@code genesis}, including its proofs of possession. */
   public ReceiptVerifier(SignatureScheme scheme, Genesis genesis) {
@@ -151,6 +154,25 @@ public final class ReceiptVerifier {
   /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
   @CanIgnoreReturnValue
   public List<VerifiedReceipt> verify(ReceiptBundle bundle) {
+    return verify(bundle, List.of());
+  }
+
+  /**
+   * Decodes a block body for {@link #verify(ReceiptBundle, List)}. Equal bodies share one result
+   * while it is in use.
+   */
+  public SharedBallots decodeSharedBallots(byte[] bodyBytes) {
+    return sharedBallots.computeIfAbsent(Digest.hash(bodyBytes), _ -> new SharedBallots(bodyBytes));
+  }
+
+  /**
+   * Like {@link #verify(ReceiptBundle)}.
+   *
+   * @param blocksByGroup for each of the first groups, the blocks that hold its ballots, in chain
+   *     order; empty if the group holds them itself
+   */
+  public List<VerifiedReceipt> verify(
+      ReceiptBundle bundle, List<List<SharedBallots>> blocksByGroup) {
     Set<Long> entryEpochNumbers = new HashSet<>();
     bundle.groups().forEach(group -> entryEpochNumbers.add(group.getEpochNumber()));
     Map<Long, Epoch> entryEpochs = new HashMap<>();
@@ -166,12 +188,13 @@ public final class ReceiptVerifier {
     epochChain.checkHead(headEpoch, bundle.head());
 
     List<VerifiedReceipt> receipts = new ArrayList<>();
-    for (ReceiptBundle.Group group : bundle.groups()) {
-      verifyGroup(
-          bundle,
-          group,
-          entryEpochs.computeIfAbsent(group.getEpochNumber(), epochChain::getEpoch),
-          receipts);
+    for (int index = 0; index < bundle.groups().size(); index++) {
+      ReceiptBundle.Group group = bundle.groups().get(index);
+      Epoch epoch = entryEpochs.computeIfAbsent(group.getEpochNumber(), epochChain::getEpoch);
+      if (index < blocksByGroup.size() && !blocksByGroup.get(index).isEmpty()) {
+        group = SharedBallots.addCountedBallots(group, blocksByGroup.get(index), epoch.snapshot());
+      }
+      verifyGroup(bundle, group, epoch, receipts);
     }
     check(
         SignedProposal.verifyAll(

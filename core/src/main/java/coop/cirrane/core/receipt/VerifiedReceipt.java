@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -88,7 +89,9 @@ public final class VerifiedReceipt {
         item.proposal(),
         group.openingHeader(),
         item.batchPath(),
-        BallotColumn.selectRecords(group.ballots(), column.countedRecords()),
+        BallotColumn.selectRecords(group.ballots(), column.countedRecords()).stream()
+            .map(BallotProof::toStandalone)
+            .toList(),
         item.entry(),
         item.inclusionPath(),
         bundle.head(),

@@ -1,5 +1,10 @@
 package coop.cirrane.core.merkle;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import coop.cirrane.core.codec.ByteWriter;
+import org.junit.jupiter.api.Test;
+
 class MerklePathWriterTest {
   private static final int MAX_SIZE = 256;
 

@@ -260,9 +260,8 @@ public final class BlockBallots {
         writer.writeLong(
             (long) (batch.number << Short.SIZE | choicesEnd) << Integer.SIZE
                 | choices[index].getSummary());
-        long mask = choices[index].foldPositions();
         batch.addReference(
-            ((mask | mask << Integer.SIZE) & (-1L << Integer.SIZE)) | (firstReference + index));
+            (long) choices[index].foldPositionsToInt() << Integer.SIZE | (firstReference + index));
       }
       for (int index = 0; index < leafCount; index++) {
         choices[index].write(writer);

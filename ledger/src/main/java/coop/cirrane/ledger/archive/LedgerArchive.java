@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * Reads of the finalized ledger. Implementations are thread-safe. Entries are visible up to the
@@ -142,14 +143,24 @@ public interface LedgerArchive {
    * @param head the latest head, or any other head of this ledger that covers the decisions
    * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
    *     start there, or at 0 if a decision is older
+   * @param sharing is asked once per group, in order, with the heights of the blocks that hold its
+   *     ballots; if it accepts, the group is written without ballots
    * @throws BundleTooLargeException if there are several decisions, and their ballots exceed 4 MiB
    */
-  void writeBundle(List<Long> ledgerIndexes, Head head, long knownEpoch, ByteWriter writer);
+  void writeBundle(
+      List<Long> ledgerIndexes,
+      Head head,
+      long knownEpoch,
+      Optional<Predicate<List<Long>>> sharing,
+      ByteWriter writer);
+
+  /** Returns a block's encoded body with an empty list of proposals. */
+  byte[] readBodyWithoutProposals(long height);
 
   /** Returns what {@link #writeBundle} writes. */
   default ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
     ByteWriter writer = new ByteWriter();
-    writeBundle(ledgerIndexes, head, knownEpoch, writer);
+    writeBundle(ledgerIndexes, head, knownEpoch, Optional.empty(), writer);
     return ByteReader.decode(writer.toBytes(), ReceiptBundle::read);
   }
 

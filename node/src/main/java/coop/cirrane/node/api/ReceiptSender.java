@@ -4,14 +4,11 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
-import coop.cirrane.core.api.StreamFrame;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
-import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.node.disk.ScratchWriter;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -32,9 +29,6 @@ import java.util.function.BiConsumer;
  */
 final class ReceiptSender {
   private static final int MAX_RECEIPTS_PER_BUNDLE = 1_024;
-  private static final int MAX_BATCHES_PER_BUNDLE = 16;
-
-  private static final ScratchWriter BUFFER = new ScratchWriter();
 
   private final StreamSession.Services services;
   private final InetAddress clientAddress;
@@ -45,6 +39,7 @@ final class ReceiptSender {
   /** The halves of bundles whose ballots were too large. */
   private final Deque<Map<Long, Digest>> splitBundles = new ArrayDeque<>();
 
+  private BundleEncoder encoder;
   private long knownEpoch;
   private long oldestDecisionTimeNs;
   private boolean isBundleInFlight;
@@ -58,6 +53,16 @@ final class ReceiptSender {
     this.clientAddress = clientAddress;
     this.channel = channel;
     this.refuse = refuse;
+    encoder = new BundleEncoder(services.archive(), false, System::nanoTime);
+  }
+
+  /** Requires that no receipt has been sent. */
+  void allowSharing() {
+    encoder = new BundleEncoder(services.archive(), true, System::nanoTime);
+  }
+
+  boolean isSharing() {
+    return encoder.isSharing();
   }
 
   void setKnownEpoch(long epoch) {
@@ -122,12 +127,12 @@ final class ReceiptSender {
 
   private Map<Long, Digest> takeDecisions() {
     Map<Long, Digest> proposalIdsByIndex = new LinkedHashMap<>();
-    Set<Digest> openingHashes = new HashSet<>();
+    Set<Map.Entry<Digest, Long>> groups = new HashSet<>();
     int count = 0;
     for (; count < MAX_RECEIPTS_PER_BUNDLE && !unsentDecisions.isEmpty(); count++) {
       Entry.Decision decision = getDecision(unsentDecisions.getFirst());
-      if (openingHashes.add(decision.openingHash())
-          && openingHashes.size() > MAX_BATCHES_PER_BUNDLE) {
+      if (groups.add(Map.entry(decision.openingHash(), unsentDecisions.getFirst().epoch()))
+          && groups.size() > ApiLimits.MAX_GROUPS_PER_FRAME) {
         break;
       }
       proposalIdsByIndex.put(unsentDecisions.removeFirst().index(), decision.proposalId());
@@ -140,17 +145,7 @@ final class ReceiptSender {
     if (!channel.isActive()) {
       throw new ApiException(ErrorCode.UNAVAILABLE, "the client has disconnected");
     }
-    LedgerArchive archive = services.archive();
-    ByteWriter writer = BUFFER.take();
-    archive.writeBundle(ledgerIndexes, archive.findLatestHead().orElseThrow(), epoch, writer);
-    byte[] prefix = StreamFrame.Receipts.encodePrefix(writer.size());
-
-    return new BinaryWebSocketFrame(
-        channel
-            .alloc()
-            .ioBuffer(prefix.length + writer.size())
-            .writeBytes(prefix)
-            .writeBytes(writer.asByteBuffer()));
+    return new BinaryWebSocketFrame(encoder.encodeFrame(ledgerIndexes, epoch, channel.alloc()));
   }
 
   static Entry.Decision getDecision(Entry entry) {

@@ -59,6 +59,15 @@ final class StreamSession implements Subscriptions.Subscriber {
     services.monitor().fetchStatus().whenCompleteAsync((_, _) -> sendPong(), channel.eventLoop());
   }
 
+  void allowSharing() {
+    receipts.allowSharing();
+  }
+
+  @Override
+  public boolean needsProofs() {
+    return !receipts.isSharing();
+  }
+
   void applyFrame(StreamFrame frame) {
     services.monitor().checkNotHalted();
     switch (frame) {

@@ -26,6 +26,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The WebSocket under a {@link StreamSession}: its handshake, control frames and closure. */
 final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
@@ -47,18 +49,25 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Replaces the HTTP handler of {@code context} with this session. */
   void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
     HttpHeaders headers = request.headers();
+    Optional<String> subprotocol =
+        Stream.of(ApiLimits.SHARING_SUBPROTOCOL, ApiLimits.STREAM_SUBPROTOCOL)
+            .filter(
+                name -> headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, name, false))
+            .findFirst();
     checkArgument(
         request.method().equals(HttpMethod.GET)
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
-            && headers.containsValue(
-                HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ApiLimits.STREAM_SUBPROTOCOL, false),
+            && subprotocol.isPresent(),
         "%s needs a WebSocket handshake with the subprotocol %s",
         ApiLimits.STREAM_PATH,
         ApiLimits.STREAM_SUBPROTOCOL);
+    if (subprotocol.get().equals(ApiLimits.SHARING_SUBPROTOCOL)) {
+      session.allowSharing();
+    }
     new WebSocketServerHandshaker13(
-            ApiLimits.STREAM_PATH, ApiLimits.STREAM_SUBPROTOCOL, false, ApiLimits.MAX_REQUEST_BYTES)
+            ApiLimits.STREAM_PATH, subprotocol.get(), false, ApiLimits.MAX_REQUEST_BYTES)
         .handshake(channel, request)
         .addListener(_ -> session.start());
     context.pipeline().addLast(new MessageAggregator(), this).remove(context.handler());

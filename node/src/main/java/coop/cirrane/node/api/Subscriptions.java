@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 /** Tells subscribers when a head covers the decision of a proposal. Thread-safe. */
 final class Subscriptions implements ReplicaListener {
   private static final int MAX_UNCOVERED_ENTRY_COUNT = 65_536;
+  private static final long PREPARATION_NS = 8_000_000_000L;
 
   /** Receives events on any thread, the replica thread included, so it must not block. */
   interface Subscriber {
@@ -30,6 +31,11 @@ final class Subscriptions implements ReplicaListener {
 
     /** This node stopped forwarding the proposal. The subscription continues. */
     default void onDropped(Digest proposalId, Rejection rejection) {}
+
+    /** Returns whether its receipts hold a proof per ballot. */
+    default boolean needsProofs() {
+      return true;
+    }
   }
 
   private final LedgerArchive archive;
@@ -41,6 +47,9 @@ final class Subscriptions implements ReplicaListener {
 
   private long notifiedLedgerSize = -1;
 
+  /** Until then, each block's ballots are prepared for a recent subscriber's proofs. */
+  private volatile long preparationEndNs = System.nanoTime();
+
   Subscriptions(LedgerArchive archive, Executor backgroundThread) {
     this.archive = archive;
     this.backgroundThread = backgroundThread;
@@ -48,6 +57,9 @@ final class Subscriptions implements ReplicaListener {
 
   /** The caller then calls {@link #notifyIfDecided}, which covers an earlier decision. */
   void add(Digest proposalId, Subscriber subscriber) {
+    if (subscriber.needsProofs()) {
+      preparationEndNs = System.nanoTime() + PREPARATION_NS;
+    }
     subscribersById.merge(
         proposalId,
         List.of(subscriber),
@@ -76,7 +88,9 @@ final class Subscriptions implements ReplicaListener {
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
-    if (!subscribersById.isEmpty() && !block.addedBallots().isEmpty()) {
+    if (!subscribersById.isEmpty()
+        && !block.addedBallots().isEmpty()
+        && System.nanoTime() - preparationEndNs < 0) {
       backgroundThread.execute(() -> archive.prepareReceipts(height));
     }
     if (uncoveredEntries.size() > MAX_UNCOVERED_ENTRY_COUNT) {

@@ -3,13 +3,17 @@ package coop.cirrane.node.storage;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.BlockBallots;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,7 +36,7 @@ final class BallotReader {
 
   /**
    * Collects the ballots that the blocks of one epoch hold at each position, up to that position's
-   * height.
+   * height, which is in that epoch or {@link Long#MAX_VALUE}.
    *
    * @throws BundleTooLargeException if they exceed {@code maxByteCount}
    */
@@ -42,39 +46,62 @@ final class BallotReader {
       Map<Integer, Long> lastHeightsByPosition,
       long maxByteCount,
       ByteWriter buffer) {
-    Manifest manifest = store.getManifest();
-    long fromHeight = Math.max(opening.height() + 1, store.getFirstHeight(snapshot.epoch()));
-    long lastHeight =
-        Math.min(
-            Collections.max(lastHeightsByPosition.values()),
-            Math.min(manifest.tip().height(), store.getFirstHeight(snapshot.epoch() + 1) - 1));
-    if (fromHeight <= manifest.getLastMissing().height()
-        && lastHeight > manifest.getContiguous().height()) {
-      throw new HistoryUnavailableException(
-          "the blocks after " + manifest.getContiguous().height() + " are not backfilled yet");
-    }
     BallotCollector collector =
         new BallotCollector(opening, snapshot.nodeCount(), lastHeightsByPosition, buffer);
-    LongPredicate addBlock =
+    scanHeights(
+        opening,
+        snapshot.epoch(),
+        lastHeightsByPosition,
         height -> {
           store.countBallotBlockRead();
           readBallots(height, ballots -> collector.addBlock(height, ballots));
           return collector.getByteCount() <= maxByteCount;
-        };
-    AddedBallots filter = collector.createFilter();
-    store
-        .getRecentBatches()
-        .find(filter.openingHash())
-        .ifPresentOrElse(
-            batch -> batch.scanHeights(filter.positions(), fromHeight, lastHeight + 1, addBlock),
-            () ->
-                BallotIndex.scanHeights(
-                    store.getIndex(), filter, fromHeight, lastHeight + 1, addBlock));
+        });
     if (collector.getByteCount() > maxByteCount) {
       throw new BundleTooLargeException(
           "the ballots of a bundle exceed " + maxByteCount + " bytes");
     }
     return collector;
+  }
+
+  /** Returns the blocks that {@link #collectBallots} would read. */
+  List<Long> listHeights(
+      BlockHeader opening, long epoch, Map<Integer, Long> lastHeightsByPosition) {
+    List<Long> heights = new ArrayList<>();
+    scanHeights(opening, epoch, lastHeightsByPosition, heights::add);
+    return heights;
+  }
+
+  private void scanHeights(
+      BlockHeader opening,
+      long epoch,
+      Map<Integer, Long> lastHeightsByPosition,
+      LongPredicate visitor) {
+    Manifest manifest = store.getManifest();
+    long fromHeight = opening.epoch() >= epoch ? opening.height() + 1 : store.getFirstHeight(epoch);
+    long lastHeight = Collections.max(lastHeightsByPosition.values());
+    if (lastHeight > manifest.tip().height()) {
+      lastHeight = Math.min(manifest.tip().height(), store.getFirstHeight(epoch + 1) - 1);
+    }
+    if (fromHeight <= manifest.getLastMissing().height()
+        && lastHeight > manifest.getContiguous().height()) {
+      throw new HistoryUnavailableException(
+          "the blocks after " + manifest.getContiguous().height() + " are not backfilled yet");
+    }
+    BitSet positions = new BitSet();
+    lastHeightsByPosition.keySet().forEach(positions::set);
+    Digest openingHash = opening.computeHash();
+    Optional<RecentBatchIndex.BatchBlocks> recent = store.getRecentBatches().find(openingHash);
+    if (recent.isPresent()) {
+      recent.get().scanHeights(positions, fromHeight, lastHeight + 1, visitor);
+    } else {
+      BallotIndex.scanHeights(
+          store.getIndex(),
+          AddedBallots.forPositions(openingHash, positions),
+          fromHeight,
+          lastHeight + 1,
+          visitor);
+    }
   }
 
   /** Packs the ballots of a block that has just been stored, while it is still decoded. */

@@ -42,6 +42,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
@@ -278,7 +279,12 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public void writeBundle(List<Long> ledgerIndexes, Head head, long knownEpoch, ByteWriter writer) {
+  public void writeBundle(
+      List<Long> ledgerIndexes,
+      Head head,
+      long knownEpoch,
+      Optional<Predicate<List<Long>>> sharing,
+      ByteWriter writer) {
     checkArgument(!ledgerIndexes.isEmpty(), "ledgerIndexes must not be empty");
     checkArgument(knownEpoch >= 0, "the known epoch must be >= 0, got %s", knownEpoch);
     EntryReader reader = new EntryReader(store);
@@ -317,6 +323,15 @@ final class DiskLedgerArchive implements LedgerArchive {
                 entry,
                 reader.proveInclusion(entry.index(), header.ledgerSize())));
       }
+      if (sharing.isPresent()
+          && sharing
+              .get()
+              .test(
+                  ballotReader.listHeights(
+                      batch.opening(), group.getKey().epoch(), lastHeightsByPosition))) {
+        writer.write(new ReceiptBundle.Group(batch.opening(), List.of(), items));
+        continue;
+      }
       BallotCollector ballots =
           ballotReader.collectBallots(
               batch.opening(),
@@ -332,6 +347,16 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public void prepareReceipts(long height) {
     ballotReader.prepareBallots(height);
+  }
+
+  @Override
+  public byte[] readBodyWithoutProposals(long height) {
+    byte[] record =
+        store.getManifest().holdsBlock(height) ? store.getBlocks().readRecord(height) : null;
+    if (record == null) {
+      throw EntryReader.createMissingBlockError(height);
+    }
+    return ArchivedBlock.readBodyWithoutProposals(record);
   }
 
   void trimCaches() {

@@ -1,5 +1,56 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.reflect.Reflection;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.BallotWindow;
+import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.BallotCollector;
+import coop.cirrane.ledger.archive.BlockBallots;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.api.BundleEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Receipts must not depend on whether their ballots come from memory or from the disk. */
 class PackedBallotsTest {
   private static final int NODE_COUNT = 7;
@@ -7,6 +58,8 @@ class PackedBallotsTest {
   @TempDir private Path directory;
   private final TestNetwork network = TestNetwork.createModelled(20, 18, 16, 14, 12, 10, 10);
   private final Map<Digest, Integer> batchSizes = new LinkedHashMap<>();
+
+  private long timeNs;
 
   private LedgerStorage openStorage() throws IOException {
     return LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {});
@@ -21,8 +74,7 @@ class PackedBallotsTest {
             builder -> {
               for (int node = 0; node < NODE_COUNT && !batchSizes.isEmpty(); node++) {
                 Map<Digest, String> leaves = new HashMap<>();
-                batchSizes.forEach(
-                    (hash, size) -> leaves.put(hash, drawChoices(random, size)));
+                batchSizes.forEach((hash, size) -> leaves.put(hash, drawChoices(random, size)));
                 var _ = builder.addBallotSet(chain.signSet(node, leaves));
               }
               for (int count = 0; count < batchSize; count++) {
@@ -79,6 +131,157 @@ class PackedBallotsTest {
           (indexes, bundle) ->
               assertEquals(bundle, storage.getArchive().createBundle(indexes, bundle.head(), 0)));
     }
+  }
+
+  static List<VerifiedReceipt> verifyFrame(
+      ReceiptVerifier verifier, BallotWindow window, byte[] frame) {
+    return switch (ByteReader.decode(frame, StreamFrame::read)) {
+      case StreamFrame.SharedReceipts shared -> window.applyFrame(shared).get();
+      case StreamFrame.Receipts receipts ->
+          verifier.verify(ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read));
+      default -> throw new IllegalArgumentException("expected a frame with receipts");
+    };
+  }
+
+  private static byte[] encodeFrame(BundleEncoder encoder, List<Long> indexes) {
+    ByteBuf frame = encoder.encodeFrame(indexes, 0, ByteBufAllocator.DEFAULT);
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+    return bytes;
+  }
+
+  private void fillLedger(LedgerStorage storage, SplittableRandom random) {
+    TestChain chain = new TestChain(network, storage.getStore());
+    for (int count = 0; count < 30; count++) {
+      var _ = commitRandomBlock(chain, random);
+    }
+  }
+
+  /** Sends 2 MB of proofs in one second. */
+  private BundleEncoder createBusyEncoder(LedgerArchive archive, boolean allowsSharing) {
+    BundleEncoder encoder = new BundleEncoder(archive, allowsSharing, () -> timeNs);
+    for (int byteCount = 0; byteCount < 2_000_000; ) {
+      byteCount += encodeFrame(encoder, LongStream.range(0, 100).boxed().toList()).length;
+    }
+    timeNs += 1_000_000_000;
+    return encoder;
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void sharedBlocksGiveTheReceiptsThatProofsGive(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
+    BallotWindow window = new BallotWindow(verifier);
+    try (LedgerStorage storage = openStorage()) {
+      fillLedger(storage, random);
+      LedgerArchive archive = storage.getArchive();
+      Head head = archive.findLatestHead().orElseThrow();
+      BundleEncoder encoder = createBusyEncoder(archive, true);
+      List<Long> sentHeights = new ArrayList<>();
+      for (int odds : new int[] {1_000, 1_000, 100, 30, 3}) {
+        List<Long> indexes =
+            LongStream.range(0, head.header().ledgerSize())
+                .filter(index -> index == 400 || random.nextInt(odds) == 0)
+                .boxed()
+                .toList();
+        byte[] frame = encodeFrame(encoder, indexes);
+        ((StreamFrame.SharedReceipts) ByteReader.decode(frame, StreamFrame::read))
+            .addedBlocks()
+            .forEach(block -> sentHeights.add(block.height()));
+        List<VerifiedReceipt> receipts = verifyFrame(verifier, window, frame);
+        assertEquals(indexes.size(), receipts.size());
+        for (VerifiedReceipt receipt : receipts) {
+          assertEquals(
+              archive.createReceipt(receipt.entry().index(), head, 0), receipt.toReceipt());
+        }
+      }
+      assertTrue(sentHeights.size() > 20, "shared blocks: " + sentHeights);
+      assertEquals(sentHeights.size(), Set.copyOf(sentHeights).size());
+
+      timeNs += 60_000_000_000L;
+      var last =
+          (StreamFrame.SharedReceipts)
+              ByteReader.decode(encodeFrame(encoder, List.of(0L)), StreamFrame::read);
+      assertEquals(Set.copyOf(sentHeights), Set.copyOf(last.droppedHeights()));
+      assertEquals(1, window.applyFrame(last).get().size());
+      for (BundleEncoder plain : List.of(encoder, createBusyEncoder(archive, false))) {
+        assertInstanceOf(
+            StreamFrame.Receipts.class,
+            ByteReader.decode(encodeFrame(plain, List.of(0L)), StreamFrame::read));
+      }
+    }
+  }
+
+  @Test
+  void anAlteredFrameIsRefusedOrProvesTheSameEntries() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
+    try (LedgerStorage storage = openStorage()) {
+      fillLedger(storage, random);
+      byte[] frame =
+          encodeFrame(createBusyEncoder(storage.getArchive(), true), List.of(0L, 1L, 2L));
+      assertFalse(
+          ((StreamFrame.SharedReceipts) ByteReader.decode(frame, StreamFrame::read))
+              .addedBlocks()
+              .isEmpty());
+      List<Entry> expected = storage.getArchive().readEntries(0, 3);
+      ReceiptVerifier fileVerifier = new ReceiptVerifier(network.scheme(), network.genesis());
+      int refusedCount = 0;
+      for (int count = 0; count < 1_500; count++) {
+        byte[] altered = frame.clone();
+        altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        List<VerifiedReceipt> receipts;
+        try {
+          receipts = verifyFrame(verifier, new BallotWindow(verifier), altered);
+        } catch (VerificationException | IllegalArgumentException e) {
+          refusedCount++;
+          continue;
+        }
+        assertEquals(
+            Set.copyOf(expected),
+            receipts.stream()
+                .map(receipt -> fileVerifier.verify(receipt.toReceipt()).entry())
+                .collect(Collectors.toSet()));
+      }
+      assertTrue(refusedCount > 500, "refused frames: " + refusedCount);
+    }
+  }
+
+  @Test
+  void nodeAndClientKeepTheSharedBlocksWithinTheLimit() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] largeBody = new byte[ApiLimits.MAX_SHARED_BALLOT_BYTES / 8];
+    BallotWindow window =
+        new BallotWindow(new ReceiptVerifier(network.scheme(), network.genesis()));
+    try (LedgerStorage storage = openStorage()) {
+      fillLedger(storage, random);
+      LedgerArchive archive =
+          Reflection.newProxy(
+              LedgerArchive.class,
+              (_, method, arguments) ->
+                  method.getName().equals("readBodyWithoutProposals")
+                      ? largeBody
+                      : method.invoke(storage.getArchive(), arguments));
+      BundleEncoder encoder = createBusyEncoder(archive, true);
+      int droppedCount = 0;
+      for (long index = 0; index + 3 < archive.getLedgerSize(); index += 100) {
+        var frame =
+            (StreamFrame.SharedReceipts)
+                ByteReader.decode(
+                    encodeFrame(encoder, List.of(index, index + 1, index + 2)), StreamFrame::read);
+        var _ = window.applyFrame(frame);
+        droppedCount += frame.droppedHeights().size();
+      }
+      assertTrue(droppedCount > 0);
+    }
+    var oneMore =
+        new StreamFrame.SharedReceipts(
+            List.of(),
+            List.of(new StreamFrame.SharedBlock(999, new byte[1])),
+            List.of(),
+            new byte[0]);
+    assertThrows(IllegalArgumentException.class, () -> window.applyFrame(oneMore));
   }
 
   @Test

@@ -4,15 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
+import coop.cirrane.core.api.BallotWindow;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -20,6 +19,10 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.api.BundleEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -71,7 +74,9 @@ class ReplayBenchmark {
   private final TestNetwork network = PeakChain.createNetwork();
   private final ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
   private final SplittableRandom random = new SplittableRandom(1);
-  private final ByteWriter bundleWriter = new ByteWriter();
+  private final BallotWindow window = new BallotWindow(verifier);
+  private BundleEncoder encoder;
+  private long sentByteCount;
   private long stageStartNs;
   private long stageStartByteCount;
 
@@ -93,8 +98,14 @@ class ReplayBenchmark {
     try (LedgerStorage storage = openStorage(directory.resolve("follower"));
         var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       Deque<Pending> pending = new ArrayDeque<>();
+      encoder =
+          new BundleEncoder(
+              storage.getArchive(),
+              !Boolean.getBoolean("cirrane.sendsProofs"),
+              () -> 1_000_000 * storage.getLedger().getFinalizedState().timestampMs());
       replayBlocks(storage, input, pending, warmUpCount);
       totals.clear();
+      sentByteCount = 0;
       long collectionStartMs = sumCollectionMs();
       replayBlocks(storage, input, pending, MEASURED_BLOCK_COUNT);
       long collectionMs = sumCollectionMs() - collectionStartMs;
@@ -154,7 +165,9 @@ class ReplayBenchmark {
     if (DECISIONS_PER_RECEIPT == 0) {
       return;
     }
-    archive.prepareReceipts(committed.head.header().height());
+    if (!encoder.isSharing()) {
+      archive.prepareReceipts(committed.head.header().height());
+    }
     endStage("prepare_receipts");
     List<Long> indexes =
         committed.block.entries().stream()
@@ -163,11 +176,12 @@ class ReplayBenchmark {
             .toList();
     if (!indexes.isEmpty()) {
       startStage();
-      archive.writeBundle(indexes, committed.head, 0, bundleWriter.clear());
+      ByteBuf frame = encoder.encodeFrame(indexes, 0, ByteBufAllocator.DEFAULT);
       endStage("bundle");
-      assertEquals(
-          indexes.size(),
-          verifier.verify(ByteReader.decode(bundleWriter.copyBytes(), ReceiptBundle::read)).size());
+      byte[] bytes = ByteBufUtil.getBytes(frame);
+      frame.release();
+      sentByteCount += bytes.length;
+      assertEquals(indexes.size(), PackedBallotsTest.verifyFrame(verifier, window, bytes).size());
       endStage("client");
     }
   }
@@ -205,9 +219,10 @@ class ReplayBenchmark {
                     total[1] / proposalCount)));
     System.out.printf(
         Locale.ROOT,
-        "%s collections %.1f us; live heap %d MB; entries %d; state hash %s%n",
+        "%s collections %.1f us; sent %d B; live heap %d MB; entries %d; state hash %s%n",
         line,
         1e3 * collectionMs / proposalCount,
+        sentByteCount / proposalCount,
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
         tip.header().ledgerSize(),
         tip.header().stateHash().toHex().substring(0, 16));
