@@ -4,7 +4,6 @@ import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.ballot.BallotRelay;
 import coop.cirrane.consensus.dissemination.Disseminator;
-import coop.cirrane.consensus.dissemination.LeaderRoute;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
@@ -92,7 +91,6 @@ final class EpochInstance {
   private final BallotRelay ballotRelay;
   private final EpochRequester epochRequester;
   private final QueryLimiter queryLimiter;
-  private final LeaderRoute leaderRoute;
   private final Proposer proposer;
   private final BlockReceiver receiver;
   private final ProgressMonitor monitor;
@@ -132,8 +130,7 @@ final class EpochInstance {
             });
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    leaderRoute = new LeaderRoute(context);
-    relay = new Relay(context, certificates, tree, leaderRoute, availability);
+    relay = new Relay(context, certificates, tree, availability);
     disseminator = new Disseminator(context, relay);
     mempool = new Mempool(context, tree, this::proposeSoon);
     ballotPool = new BallotPool(context);

@@ -6,15 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,7 +77,7 @@ class SubmissionQueueTest extends ClusterTest {
   void queuesAMembersRateThroughAStallOfTenSecondsAndRefusesTheExcess() {
     start(createOptions(1, 4));
     // The assumed rate of a new member decays to the measured one meanwhile.
-    for (int step = 0; step < 120; step++) {
+    for (int step = 0; step < 32; step++) {
       assertEquals(10, countAccepted(0, 10, "1"));
       assertEquals(10, countAccepted(1, 10, "1"));
       cluster.advanceTime(Duration.ofMillis(250));
@@ -166,5 +170,34 @@ class SubmissionQueueTest extends ClusterTest {
     advanceSeconds(2);
     assertEquals(0, countAccepted(0, 1, "1"));
     assertEquals(100, countAccepted(1, 100, "1"));
+  }
+
+  @Test
+  void aBacklogOfAllMembersEntersBlocksOnlyAsEarlierOnesBecomeFinal() {
+    start(createOptions(1, 4));
+    Map<Digest, Integer> sizesByBlock = new HashMap<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.BlockProposal proposal) {
+                Block block = proposal.block().block();
+                sizesByBlock.put(block.hash(), block.header().batchSize());
+              }
+              return !carries(message, VoteKind.FINALIZE);
+            });
+    for (int memberIndex = 0; memberIndex < SimulatedCluster.MEMBER_COUNT; memberIndex++) {
+      assertEquals(1_000, countAccepted(memberIndex, 1_000, "1"));
+    }
+    advanceSeconds(1);
+    assertEquals(
+        Tuning.MAX_BLOCK_PROPOSAL_COUNT,
+        sizesByBlock.values().stream().mapToInt(size -> size).sum());
+
+    cluster.getNetwork().heal();
+    cluster.runUntil(
+        "the queue is empty",
+        TIMEOUT,
+        () -> cluster.getNode(0).getStatus().pendingProposalCount() == 0);
   }
 }

@@ -347,8 +347,6 @@ public final class BallotCaster {
         .toList();
   }
 
-
-
   /** Returns whether this node has a choice on an open proposal that only a new epoch can sign. */
   public boolean hasUnsignableChoice() {
     for (Iterator<OwnBatch> batches = unsignableBatches.iterator(); batches.hasNext(); ) {

@@ -26,7 +26,6 @@ public final class Relay {
 
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final LeaderRoute leaderRoute;
   private final Availability availability;
   private final Supplier<RelayGroups> groups;
   private final BlockGossip gossip;
@@ -38,11 +37,9 @@ public final class Relay {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      LeaderRoute leaderRoute,
       Availability availability) {
     this.context = context;
     this.certificates = certificates;
-    this.leaderRoute = leaderRoute;
     this.availability = availability;
     groups = Suppliers.memoize(() -> new RelayGroups(context));
     gossip = new BlockGossip(context, certificates);
@@ -86,18 +83,14 @@ public final class Relay {
     long view = signed.block().view();
     boolean isPulled = puller.onBlock(senderIndex, signed.block());
     forwardAsGateway(senderIndex, proposal.gatewayPath(), signed);
-    boolean isFromLeader = senderIndex == signed.block().header().leaderIndex();
-    if (isFromLeader && proposal.gatewayPath() < 0 && !Disseminator.usesRelays(context)) {
-      return;
-    }
-    if (!isFromLeader && !isPulled && !isFetched) {
-      leaderRoute.onBlockReceived(senderIndex);
-    }
-    if (Disseminator.usesRelays(context) || !isFetched) {
-      forwardAsRelay(signed, isPulled);
-    }
+    // A leader of few nodes sends its blocks to each of them.
+    boolean isDirect =
+        proposal.gatewayPath() < 0 && senderIndex == signed.block().header().leaderIndex();
     if (Disseminator.usesRelays(context)) {
+      forwardAsRelay(signed, isPulled);
       gossip.onBlockAdded(signed, (isPulled || isFetched) && !isOnPath(senderIndex, view));
+    } else if (!isDirect && !isFetched) {
+      forwardAsRelay(signed, isPulled); // The leader has a lower direct_send_limit.
     }
   }
 
@@ -134,8 +127,6 @@ public final class Relay {
     boolean isPrimary =
         groups.get().getOwnRelay(view, RelayGroups.PRIMARY_PATH) == context.selfIndex;
     if ((isPrimary && !isPulled) || signed.block().getBodyByteCount() < MIN_ANNOUNCED_BYTES) {
-      leaderRoute.onBlockRelayed(
-          signed.block().hash(), selectFollowers(groups.get().streamOwnGroup(), header));
       sendBlock(groups.get().streamOwnGroup(), signed);
     } else {
       context.send(

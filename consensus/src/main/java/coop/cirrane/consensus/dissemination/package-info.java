@@ -1,5 +1,2 @@
-/**
- * Delivery of blocks from the leader through relays, and of inputs to the leader through the same
- * relays.
- */
+/** Delivery of blocks from the leader through gateways and relays. */
 package coop.cirrane.consensus.dissemination;

@@ -78,8 +78,8 @@ public final class Tuning {
   public static final int MAX_BLOCK_PROPOSAL_COUNT = 1_280;
 
   /**
-   * One member's share of a block, unless the others have more than twice as many. At 600 nodes it
-   * is three times the busiest member's peak rate, and adds half to the peak load.
+   * One member's share of a block, unless the others have more than twice as many. From 20 members
+   * on it is half of this: at 600 nodes, three times the busiest member's peak rate.
    */
   public static final int MEMBER_PROPOSALS_PER_BLOCK = 128;
 
@@ -175,14 +175,6 @@ public final class Tuning {
    */
   public static final long MAX_COMPARISON_PAUSE_MS = 1_000;
 
-  // Inputs on their way through a relay.
-
-  /** A node uses a relay only for this long after a block has come through it. */
-  public static final long RELAY_FRESHNESS_MS = 350;
-
-  /** A relay passes on proposals for this long after it has relayed a block. */
-  public static final long RELAY_SERVICE_MS = 1_000;
-
   // Evidence. docs/promises.md states the retention.
 
   /** How long a node keeps a signed claim, for a conflicting one to arrive. */
@@ -200,9 +192,6 @@ public final class Tuning {
     checkState(
         CLAIM_FORWARD_DELAY_MS + 2 * CLAIM_FORWARD_INTERVAL_MS < CLAIM_RETENTION_MS,
         "a claim must be forwarded three times before it expires");
-    checkState(
-        RELAY_SERVICE_MS > 2 * RELAY_FRESHNESS_MS,
-        "a relay must serve for longer than nodes use it");
     checkState(
         MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest view must allow several requests");
     checkState(SYNC_EPOCH_HINT_DELAY_MS > TICK_INTERVAL_MS, "ticks start the catch-up");

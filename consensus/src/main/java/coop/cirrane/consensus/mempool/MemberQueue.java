@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.mempool;
 
+import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.Collection;
@@ -16,11 +17,11 @@ final class MemberQueue {
   /** The drain rate is the best count of these intervals, which loses an eighth in each. */
   private static final long RATE_INTERVAL_MS = 1_000;
 
-  /** Assumed for a member without recent proposals. */
+  /** Assumed for a member without recent proposals, and halved with each measured interval. */
   private static final double INITIAL_DRAIN_RATE = 1_000;
 
   private static final long IDLE_TIMEOUT_MS = 5_000;
-  private static final int MIN_IN_FLIGHT_COUNT = 256;
+  private static final int BURST_IN_FLIGHT_COUNT = 1_024;
   private static final int MIN_QUEUE_LIMIT = 32;
 
   /** The queue holds this time at the drain rate, and a burst of any size for an interval. */
@@ -53,7 +54,9 @@ final class MemberQueue {
   private long byteCount;
 
   /** In proposals per interval. */
-  private double drainRate = INITIAL_DRAIN_RATE;
+  private double drainRate;
+
+  private double assumedRate = INITIAL_DRAIN_RATE;
 
   private long intervalStartMs;
   private int intervalOpenedCount;
@@ -87,7 +90,11 @@ final class MemberQueue {
 
   boolean isFull(long nowMs) {
     return size() >= MIN_QUEUE_LIMIT + scaleDrainRate(QUEUE_TIME_MS) + computeStallAllowance(nowMs)
-        && nowMs - getOldest().acceptedMs > RATE_INTERVAL_MS;
+        && isDelayed(nowMs);
+  }
+
+  private boolean isDelayed(long nowMs) {
+    return size() > 0 && nowMs - getOldest().acceptedMs > RATE_INTERVAL_MS;
   }
 
   /** Returns whether proposals wait only because the member has more than its part of a block. */
@@ -101,7 +108,7 @@ final class MemberQueue {
   }
 
   private double scaleDrainRate(long durationMs) {
-    return drainRate * durationMs / RATE_INTERVAL_MS;
+    return Math.max(drainRate, assumedRate) * durationMs / RATE_INTERVAL_MS;
   }
 
   Pending add(SignedProposal signed, long nowMs) {
@@ -131,19 +138,29 @@ final class MemberQueue {
     stallAllowance = Math.clamp(stallAllowance - 1.0 / 8, 0, size());
     progressMs = nowMs;
     if (nowMs - intervalStartMs >= RATE_INTERVAL_MS) {
-      drainRate = Math.max(intervalOpenedCount, drainRate * 7 / 8);
+      drainRate =
+          Math.max(
+              (double) intervalOpenedCount * RATE_INTERVAL_MS / (nowMs - intervalStartMs),
+              drainRate * 7 / 8);
+      assumedRate /= 2;
       intervalStartMs = nowMs;
       intervalOpenedCount = 0;
     }
-    drainRate = Math.max(drainRate, ++intervalOpenedCount);
+    intervalOpenedCount++;
   }
 
-  /** Puts waiting proposals in flight, up to an interval's worth, and returns all in flight. */
-  Collection<Pending> releaseWaiting() {
-    while (!waiting.isEmpty() && inFlight.size() < Math.max(MIN_IN_FLIGHT_COUNT, drainRate)) {
+  /**
+   * Returns the oldest proposals, which the leaders should have. Of a backlog these are about as
+   * many as one leader takes, since the next one gets the others again.
+   */
+  Iterable<Pending> releaseWaiting(long nowMs) {
+    int count =
+        (int) (Math.max(drainRate, intervalOpenedCount) * QUEUE_TIME_MS / RATE_INTERVAL_MS)
+            + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
+    while (!waiting.isEmpty() && inFlight.size() < count) {
       inFlight.add(waiting.removeFirst());
     }
-    return inFlight;
+    return Iterables.limit(inFlight, count);
   }
 
   Collection<Pending> getInFlight() {

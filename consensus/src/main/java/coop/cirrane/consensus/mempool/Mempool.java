@@ -47,7 +47,7 @@ public final class Mempool {
     this.context = context;
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
-    proposals = new ProposalPool(context, onWork);
+    proposals = new ProposalPool(context, tree, onWork);
     rejoinLimiter = new RejoinLimiter(context, tree);
   }
 

@@ -199,7 +199,7 @@ final class ProposalOutbox {
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
     for (MemberQueue queue : queuesByMember.values()) {
-      for (Pending pending : queue.releaseWaiting()) {
+      for (Pending pending : queue.releaseWaiting(nowMs)) {
         if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
           dueBySentWindow
               .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())

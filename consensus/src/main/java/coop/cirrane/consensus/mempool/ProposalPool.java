@@ -3,6 +3,7 @@ package coop.cirrane.consensus.mempool;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
@@ -58,6 +59,8 @@ public final class ProposalPool {
   private final EpochContext context;
 
   private final Runnable onWork;
+  private final OpeningWindow window;
+  private final int minMemberShare;
 
   /**
    * In the order of the members' turns. The nodes that sent one member's proposals take turns too.
@@ -72,11 +75,21 @@ public final class ProposalPool {
 
   private long receivedByteCount;
 
-  public ProposalPool(EpochContext context, Runnable onWork) {
+  public ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
+    window = new OpeningWindow(tree);
+    minMemberShare =
+        Math.clamp(
+            Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
+            Tuning.MEMBER_PROPOSALS_PER_BLOCK / 2,
+            Tuning.MEMBER_PROPOSALS_PER_BLOCK);
     this.context = context;
 
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
+  }
+
+  void onCommitted(Block block) {
+    window.onCommitted(block.header(), context.getNowMs());
   }
 
   public boolean hasProposals() {
@@ -162,13 +175,14 @@ public final class ProposalPool {
     List<Received> selected = new ArrayList<>();
     Map<String, Integer> sharesByMember = new HashMap<>();
     Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
+    int maxCount = window.getFreeCount(parent);
     long byteCount = 0;
     while (!queuesByMember.isEmpty()
-        && selected.size() < Tuning.MAX_BLOCK_PROPOSAL_COUNT
+        && selected.size() < maxCount
         && byteCount < MAX_SELECTED_BYTES) {
       var turn = queuesByMember.pollFirstEntry();
       int share = sharesByMember.getOrDefault(turn.getKey(), 0);
-      if (share >= Math.max(Tuning.MEMBER_PROPOSALS_PER_BLOCK, (selected.size() - share) / 2)) {
+      if (share >= Math.max(minMemberShare, (selected.size() - share) / 2)) {
         servedQueues.put(turn.getKey(), turn.getValue());
         continue;
       }

@@ -72,6 +72,7 @@ public final class SubmissionRouter {
 
   /** A rejoined node signs again only in the next window, so the end of this one counts as work. */
   public void onCommitted(Block block, Optional<Head> head) {
+    mempool.proposals.onCommitted(block);
     for (Rejoin rejoin : block.getBody().rejoins()) {
       hasUncoveredRejoin |= mempool.rejoinLimiter.onCommitted(rejoin);
     }
