@@ -77,3 +77,20 @@ usable at once when the process resumes.
 In one run, a firewall dropped all packets between four nodes for 20 s. A node had closed all three
 connections after 7.3 s. It had reconnected 0.8 s after the rule was removed, and the waiting proposal
 had its receipt after 1.0 s.
+
+## Whole blocks per call
+
+A profile of 126 one-core nodes at 3,000/s attributed about 7% of a node's samples to the transport: 2.9% writing, 2.2% reading and
+decrypting, 0.9% polling, 0.5% framing. So no redesign could gain much, but a relay's burst of copies is on every block's path.
+
+`SslHandler` called BoringSSL and allocated an output buffer once per 16 KB record, although a chunk has 64 KB. A block was read
+64 KB per poll, so a commit of 10 to 20 ms could run between its halves, and its array grew in three steps. Now one call encrypts a chunk,
+a poll reads up to 512 KB from a peer, and the array grows 16-fold. Thread CPU time in `TransportBenchmark`, alternating runs on reserved cores of a
+loaded machine; the three changes were measured together:
+
+| | Before | After | With chunks of 256 KB too |
+| --- | --- | --- | --- |
+| Send 200 KB to 24 peers, ms | 6.4, 7.1, 6.7 | 3.4, 5.3 | 3.3 |
+| Receive 200 KB, ms | 0.27, 0.24, 0.27 | 0.14, 0.18 | 0.17 |
+
+Small frames varied between 10 and 16 ms per 599 peers with either code. Larger chunks again gained nothing.
