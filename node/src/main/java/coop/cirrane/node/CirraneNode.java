@@ -226,7 +226,7 @@ public final class CirraneNode implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .name("cirrane-tables")
-        .priority(Thread.MIN_PRIORITY)
+        .priority(Thread.MIN_PRIORITY + 1)
         .start(
             () -> {
               try {

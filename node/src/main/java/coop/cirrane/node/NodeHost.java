@@ -55,7 +55,7 @@ public final class NodeHost implements Host, AutoCloseable {
           Thread.ofPlatform()
               .name("worker-", 0)
               .daemon()
-              .priority(Thread.MIN_PRIORITY + 1)
+              .priority(Thread.MIN_PRIORITY + 2)
               .factory());
 
   private final BatchThread<SigningTask> signerThread;

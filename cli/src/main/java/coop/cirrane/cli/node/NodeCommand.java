@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Spec;
 /** Runs one node until a signal or a failure stops it. */
 @Command(name = "node", description = "Run a node.")
 public final class NodeCommand implements Callable<Integer> {
+  /** With the value {@code false}, this environment variable disables the {@link WarmUp}. */
+  public static final String WARM_UP_VARIABLE = "CIRRANE_WARM_UP";
 
   @Option(
       names = "--config",
@@ -53,6 +57,14 @@ public final class NodeCommand implements Callable<Integer> {
 
     node.startTableVerifier();
     new HeapTrimmer(node).start();
-    return ServiceProcess.runUntilStopped(node.getTermination(), node::close);
+    Resources resources = new Resources();
+    if (!"false".equals(System.getenv(WARM_UP_VARIABLE))) {
+      Path scratchDirectory = node.getConfig().dataDirectory().resolve("warm-up");
+      for (WarmUpLoad load : ServiceLoader.load(WarmUpLoad.class)) {
+        resources.add(new WarmUp(scratchDirectory, load, new ActivitySampler(node))).start();
+      }
+    }
+    resources.add(node);
+    return ServiceProcess.runUntilStopped(node.getTermination(), resources::close);
   }
 }

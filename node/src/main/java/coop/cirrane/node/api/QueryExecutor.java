@@ -34,7 +34,7 @@ final class QueryExecutor implements AutoCloseable {
           THREAD_COUNT,
           Thread.ofPlatform()
               .name("api-query-", 0)
-              .priority(Thread.MIN_PRIORITY)
+              .priority(Thread.MIN_PRIORITY + 1)
               .daemon()
               .factory());
 

@@ -8,11 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.reflect.ClassPath;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Main;
-import coop.cirrane.cli.weights.WeightTable;
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.node.CirraneNode;
-import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 
 /**
  * The run that the launcher records in the JVM's AOT cache: temporary loopback networks in one
@@ -29,6 +24,7 @@ import picocli.CommandLine;
  * leaders, relays and collectors, so that a new node need not collect them (journal/cpu-cost.md).
  */
 public final class StartupTraining {
+  private static final int BLOCK_INTERVAL_MS = 10;
   private static final String POLICY =
       "{version: 1, rules: [{when: 'key != \"reserve\" || value.mw > 0', vote: yes}]}";
 
@@ -70,22 +66,8 @@ public final class StartupTraining {
 
   private static void runNetwork(Path directory, @Nullable Path policyFile, NetworkTask task)
       throws IOException {
-    var devnet = new Devnet(directory);
-    // These settings give four nodes the relays and both kinds of ballot record of a large network.
-    NodeOverrides overrides =
-        CommandLine.populateCommand(
-            new NodeOverrides(),
-            "--set=replica.direct_send_limit=0",
-            "--set=replica.min_ballot_group_size=2",
-            "--set=replica.block_interval_ms=10");
     try (Resources resources = new Resources()) {
-      var ports = resources.add(PortReservation.reserveEphemeral(Limits.MIN_NODE_COUNT));
-      new NetworkCreator(devnet, null, ports::getPort, policyFile, overrides)
-          .createNetwork(WeightTable.createUniform(Limits.MIN_NODE_COUNT));
-      for (DevnetNode node : devnet.readNodes()) {
-        resources.add(CirraneNode.start(NodeConfig.read(devnet.getConfigFile(node.nodeId()))));
-      }
-      task.run(devnet);
+      task.run(ScratchNetwork.start(directory, policyFile, BLOCK_INTERVAL_MS, resources));
     }
   }
 
