@@ -29,13 +29,14 @@ public final class KnownKeyScheme implements SignatureScheme {
   private static final SignatureScheme LIBRARY = NativeSignatureScheme.INSTANCE;
 
   /** Shares an inversion well, and bounds the work that follows a forged signature. */
-  private static final int CHUNK_SIZE = 64;
+  private static final int CHUNK_SIZE = 256;
 
   /** A pass over all lanes costs about as much as the library takes for one signature. */
   private static final int MIN_CHUNK_SIZE = 2;
 
   private static final int MAX_TRIAL_COUNT = 300;
   private static final int REQUIRED_WIN_COUNT = 3;
+  private static final int WARM_UP_CHUNK_COUNT = 60;
 
   /** A table is built when its key first signs. It is empty for an invalid key. */
   private volatile Map<Ed25519PublicKey, Supplier<Optional<CombTable>>> tablesByKey = Map.of();
@@ -81,8 +82,13 @@ public final class KnownKeyScheme implements SignatureScheme {
       winCount = 2 * (middleNs - startNs) < System.nanoTime() - middleNs ? winCount + 1 : 0;
       Thread.sleep(trialCount); // The compiler needs the core.
     }
-    verifier.findInvalidIndexes(
-        List.of(toCombCheck(createTable(check.key()).orElseThrow(), check)));
+    // Until its hashes and lookups are compiled too, the verifier is slower than the library.
+    List<CombVerifier.Check> checks =
+        Collections.nCopies(CHUNK_SIZE, toCombCheck(createTable(check.key()).orElseThrow(), check));
+    for (int count = 0; count < WARM_UP_CHUNK_COUNT; count++) {
+      checkState(verifier.findInvalidIndexes(checks).isEmpty(), "a valid signature was refused");
+      Thread.sleep(count);
+    }
     for (Supplier<Optional<CombTable>> table : tablesByKey.values()) {
       var _ = table.get();
     }
@@ -131,6 +137,9 @@ public final class KnownKeyScheme implements SignatureScheme {
       } else {
         unaccepted.add(check);
       }
+    }
+    if (combChecks.isEmpty()) {
+      return unaccepted;
     }
     CombVerifier verifier = Objects.requireNonNullElseGet(idleVerifiers.poll(), CombVerifier::new);
     verifier.findInvalidIndexes(combChecks).stream().mapToObj(added::get).forEach(unaccepted::add);
