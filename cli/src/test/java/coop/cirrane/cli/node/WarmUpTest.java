@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@SuppressWarnings("ThreadPriorityCheck") // The priority is what one test checks.
 class WarmUpTest {
   @TempDir Path directory;
 
