@@ -9,7 +9,8 @@ import java.util.List;
  * The proposals of one batch by position, the decided ones included. Thread-safe. A holder keeps no
  * proposal in memory: the bytes are outside the heap while the batch is recent, and are then read
  * from the store. After the batch has left the state, a method throws {@link IllegalStateException}
- * if the store no longer holds the opening block.
+ * if the store no longer holds the opening block, or if that block copied proposals under rules
+ * version 1.
  */
 public interface PackedBatch {
   Digest openingHash();

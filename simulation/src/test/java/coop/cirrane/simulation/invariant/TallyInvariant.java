@@ -119,7 +119,7 @@ final class TallyInvariant {
           proposal);
       openedIds.add(proposal.id());
     }
-    batches.put(batch.openingHash(), createBatch(batch.proposals(), epoch.snapshot()));
+    batches.put(batch.openingHash(), createBatch(List.copyOf(batch.proposals()), epoch.snapshot()));
   }
 
   private void addBallots(Epoch epoch, BatchBallots ballots) {
