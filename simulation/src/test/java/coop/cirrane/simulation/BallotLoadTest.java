@@ -22,11 +22,14 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What ballots cost stays bounded, whatever nodes send and however many proposals are open. */
@@ -93,6 +96,33 @@ class BallotLoadTest extends ClusterTest {
     advanceSeconds(1);
     int setCount = listBodies(height).stream().mapToInt(body -> body.ballotSets().size()).sum();
     assertTrue(setCount <= 3 * 4, "sets: " + setCount);
+  }
+
+  @Test
+  void aReturningNodeDecidesItsBacklogAtTheRateOfBlocks() {
+    start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
+    SimulatedNode absent = getFollowers().getFirst();
+    SimulatedNode entry = getFollowers().getLast();
+    absent.pause();
+    for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+      List<SignedProposal> proposals =
+          Stream.generate(
+                  () ->
+                      client.createProposal(
+                          SimulatedCluster.SUPERMAJORITY_TYPE, "key", "1", LIFETIME))
+              .limit(100)
+              .toList();
+      entry.execute(replica -> proposals.forEach(replica::submitProposal));
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    advanceSeconds(7);
+    assertEquals(10_000, cluster.getInvariants().countOpenProposals());
+
+    absent.start();
+    cluster.runUntil(
+        "the backlog is decided",
+        Duration.ofMillis(500),
+        () -> cluster.getInvariants().countOpenProposals() == 0);
   }
 
   @Test
