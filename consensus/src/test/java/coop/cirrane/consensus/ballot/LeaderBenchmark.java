@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -111,7 +112,8 @@ class LeaderBenchmark {
                     chain.getTimeMs() + 60_000,
                     Proposal.ANY_VERSION)));
       }
-      ExecutedBlock executed = chain.commit(builder.build());
+      ExecutedBlock executed = builder.build();
+      chain.ledger().commit(executed, Optional.empty());
       openingHashes.add(executed.block().hash());
       boolean isMaintenanceDue = blockIndex % 10 == 0;
       measure(
