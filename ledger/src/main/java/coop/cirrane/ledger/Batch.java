@@ -76,8 +76,12 @@ public interface Batch {
   /** Returns the yes weight that passes the proposal at {@code position} in {@code epoch}. */
   long getRequiredWeight(int position, Epoch epoch);
 
-  /** Returns whether a block that records {@code leaf} would add a ballot of the node. */
-  boolean lacksBallots(int nodeIndex, BallotLeaf leaf);
+  /** Returns how many ballots of the node a block that records {@code leaf} would add. */
+  int countNewBallots(int nodeIndex, BallotLeaf leaf);
+
+  default boolean lacksBallots(int nodeIndex, BallotLeaf leaf) {
+    return countNewBallots(nodeIndex, leaf) > 0;
+  }
 
   /** Returns whether {@code choices} has a ballot on a proposal without an outcome. */
   default boolean hasOpenBallot(ChoiceVector choices) {

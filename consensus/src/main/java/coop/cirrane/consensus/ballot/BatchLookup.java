@@ -78,7 +78,7 @@ final class BatchLookup {
       if (batch != null && leaf.fitsBatchSize(batch.size())) {
         load += batch.getLoad();
         loadedTallyCount += batch.isTallyLoaded() ? 0 : 1;
-        newBallotCount = countNewBallots(batch, set.signerIndex(), leaf);
+        newBallotCount = batch.countNewBallots(set.signerIndex(), leaf);
         backlogBallotCount += BallotTuning.countBacklogBallots(batch, leaf.choices(), state);
       }
       int byteCount = leaf.choices().getByteCount();
@@ -90,11 +90,5 @@ final class BatchLookup {
       }
     }
     return new Effect(addsBallots, backlogBallotCount, loadedTallyCount);
-  }
-
-  static int countNewBallots(Batch batch, int signerIndex, BallotLeaf leaf) {
-    return batch.hasSheet(signerIndex)
-        ? leaf.choices().countNewBallots(batch.getRecordedChoices(signerIndex))
-        : leaf.choices().countBallots();
   }
 }

@@ -18,8 +18,10 @@ final class PooledSet {
     DONE
   }
 
-  /** A signature in a list of this size costs about a quarter of a single one. */
-  static final int VERIFICATION_CHUNK_SIZE = 64;
+  /**
+   * A signature in a list of this size costs a third of a single one. One forgery voids the list.
+   */
+  static final int VERIFICATION_CHUNK_SIZE = 128;
 
   final SharedSet shared;
   final int signerIndex;

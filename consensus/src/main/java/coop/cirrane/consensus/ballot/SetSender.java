@@ -162,7 +162,7 @@ final class SetSender {
                     .findBatch(leaf.openingHash())
                     .map(
                         batch ->
-                            BatchLookup.countNewBallots(batch, context.selfIndex, leaf)
+                            batch.countNewBallots(context.selfIndex, leaf)
                                 < leaf.choices().countBallots())
                     .orElseGet(
                         () ->

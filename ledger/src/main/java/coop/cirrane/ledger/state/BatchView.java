@@ -60,8 +60,8 @@ public final class BatchView implements Batch {
   }
 
   @Override
-  public boolean lacksBallots(int nodeIndex, BallotLeaf leaf) {
-    return leaf.fitsBatchSize(size()) && tally.countNewBallots(nodeIndex, leaf.choices()) > 0;
+  public int countNewBallots(int nodeIndex, BallotLeaf leaf) {
+    return leaf.fitsBatchSize(size()) ? tally.countNewBallots(nodeIndex, leaf.choices()) : 0;
   }
 
   @Override
