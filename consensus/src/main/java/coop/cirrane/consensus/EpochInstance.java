@@ -146,7 +146,7 @@ final class EpochInstance {
     escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, mempool);
     submissions = new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox);
     queryLimiter = new QueryLimiter(context);
-    epochRequester = new EpochRequester(context, submissions);
+    epochRequester = new EpochRequester(context, submissions::submitRejoin);
     escalator =
         new Escalator(
             context, certificates, pacemaker, voter, outbox, ballotCaster, escalatedInput);
@@ -190,7 +190,7 @@ final class EpochInstance {
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
     claimExchange.restoreClaims();
-    recovery.onEpochStarted(context, certificates, tree, submissions, voter::disable);
+    recovery.onEpochStarted(context, certificates, tree, submissions::submitRejoin, voter::disable);
     if (recovery.isComplete()) {
       enableSigning(0);
     }

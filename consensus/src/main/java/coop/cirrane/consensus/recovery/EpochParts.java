@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.recovery;
 
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.RestartRules;
@@ -11,7 +10,7 @@ record EpochParts(
     EpochContext context,
     CertificateStore certificates,
     BlockTree tree,
-    SubmissionRouter submissions,
+    RejoinSink submissions,
     Runnable disableVoting) {
   RestartRules.Quorum getQuorum() {
     return new RestartRules.Quorum(

@@ -3,7 +3,6 @@ package coop.cirrane.consensus.recovery;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.ledger.LedgerState;
@@ -14,12 +13,12 @@ import coop.cirrane.ledger.LedgerState;
  */
 public final class EpochRequester {
   private final EpochContext context;
-  private final SubmissionRouter submissions;
+  private final RejoinSink submissions;
   private long dueMs = ReplicaContext.NEVER_MS;
   private boolean isWaiting;
   private boolean hasSubmitted;
 
-  public EpochRequester(EpochContext context, SubmissionRouter submissions) {
+  public EpochRequester(EpochContext context, RejoinSink submissions) {
     this.context = context;
     this.submissions = submissions;
   }

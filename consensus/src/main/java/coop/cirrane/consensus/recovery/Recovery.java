@@ -7,7 +7,6 @@ import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.recovery.RecoveryState.Complete;
 import coop.cirrane.consensus.recovery.RecoveryState.ForcePending;
@@ -178,7 +177,7 @@ public final class Recovery {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      SubmissionRouter submissions,
+      RejoinSink submissions,
       Runnable disableVoting) {
     if (state instanceof Forced forced) {
       // An earlier process may have entered this epoch too.

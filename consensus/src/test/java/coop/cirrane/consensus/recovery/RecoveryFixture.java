@@ -1,0 +1,440 @@
+package coop.cirrane.consensus.recovery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.host.ClaimChunk;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.host.StepDelays;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.Signer;
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.consensus.signing.SigningJournal;
+import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Node 0 of seven, with a real ledger and signer. The tests play its peers and its clock. */
+final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
+  /** The total is 100, and the commit quorum 67. */
+  private static final int[] WEIGHTS = {18, 18, 16, 16, 16, 15, 1};
+
+  static final int[] ALL_NODES = {0, 1, 2, 3, 4, 5, 6};
+
+  /** With node 0, these hold 68. */
+  static final int[] SMALL_QUORUM = {0, 1, 2, 3};
+
+  static final int STALL_ROUND_COUNT = Tuning.RECOVERY_STALL_ROUND_COUNT + 1;
+
+  record Sent(List<Integer> nodeIndexes, Message message) {}
+
+  record Submitted(Rejoin rejoin, boolean isRepeated) {}
+
+  final TestNetwork network = TestNetwork.createModelled(WEIGHTS);
+  final TestChain chain = new TestChain(network);
+  final List<Sent> sentMessages = new ArrayList<>();
+  final List<Submitted> submissions = new ArrayList<>();
+  final List<String> events = new ArrayList<>();
+  final List<String> delayReports = new ArrayList<>();
+  final List<SigningRequest> signingRequests = new ArrayList<>();
+
+  /** Each view from which the recovery has enabled voting. */
+  final List<Long> firstViews = new ArrayList<>();
+
+  int disableCount;
+  Recovery recovery;
+  EpochContext context;
+  CertificateStore certificates;
+  private final Random random = new Random(1);
+  private final Queue<Runnable> callbacks = new ArrayDeque<>();
+  private List<JournalRecord> journalRecords = new ArrayList<>();
+  private ReplicaContext replica;
+  private Signer signer;
+  private long nowMs;
+
+  RecoveryFixture start(List<JournalRecord> records) {
+    return start(TestNetwork.getNodeId(0), records);
+  }
+
+  RecoveryFixture start(String nodeId, List<JournalRecord> records) {
+    replace(records);
+    signer = new Signer(network.getEd25519Signer(nodeId), network.getBlsSigner(nodeId), this);
+    replica =
+        new ReplicaContext(
+            new NodeIdentity(
+                nodeId,
+                network.getEd25519Signer(nodeId).getPublicKey(),
+                network.getBlsSigner(nodeId).getPublicKey()),
+            ReplicaConfig.DEFAULT,
+            network.scheme(),
+            chain.ledger(),
+            (_, cast, _) -> cast,
+            this,
+            this);
+    recovery = new Recovery(replica, records);
+    startEpoch();
+    return this;
+  }
+
+  /** Returns a node that has resumed after the stall timeout, without nodes 4 to 6. */
+  RecoveryFixture resume(JournalRecord... records) {
+    start(Stream.concat(JournalRecord.NEW_JOURNAL.stream(), Stream.of(records)).toList());
+    stall(SMALL_QUORUM);
+    assertTrue(recovery.isComplete());
+    return this;
+  }
+
+  void startEpoch(Certificate... stored) {
+    context =
+        new EpochContext(replica, chain.getState().epoch(), new StepDelays(this, 500), _ -> {});
+    certificates = new CertificateStore(chain.getState().view());
+    Stream.of(stored).forEach(certificates::add);
+    recovery.onEpochStarted(
+        context,
+        certificates,
+        new BlockTree(chain.ledger(), certificates, (_, _) -> {}),
+        this::submitRejoin,
+        () -> disableCount++);
+  }
+
+  void submitRejoin(Rejoin rejoin, boolean isRepeated) {
+    submissions.add(new Submitted(rejoin, isRepeated));
+  }
+
+  void advanceTime(long intervalMs) {
+    nowMs += intervalMs;
+    chain.advanceTime(intervalMs);
+  }
+
+  void tick() {
+    recovery.tick().ifPresent(firstViews::add);
+    runCallbacks();
+  }
+
+  void runCallbacks() {
+    while (!callbacks.isEmpty()) {
+      callbacks.remove().run();
+    }
+  }
+
+  void runRounds(int roundCount) {
+    for (int count = 0; count < roundCount; count++) {
+      advanceTime(Tuning.RECOVERY_ROUND_MS);
+      tick();
+    }
+  }
+
+  /** Starts a round, which these nodes answer as voting nodes with journals. */
+  void answer(int... nodeIndexes) {
+    runRounds(1);
+    for (int nodeIndex : nodeIndexes) {
+      // This node does not vote, and node 0 is this node.
+      answer(nodeIndex, nodeIndex != 0, nodeIndex == 0 ? getOwnHighestWindow() : 0);
+    }
+  }
+
+  private long getOwnHighestWindow() {
+    return recovery.getHighestWindow(context.getEpochNumber(), 0);
+  }
+
+  void stall(int... nodeIndexes) {
+    answer(nodeIndexes);
+    runRounds(STALL_ROUND_COUNT);
+  }
+
+  @CanIgnoreReturnValue
+  boolean answer(int nodeIndex, boolean isReady, long highestWindow) {
+    return recovery.onReply(
+        nodeIndex,
+        new Message.RecoveryReply(
+            0, getNonce(), isReady, highestWindow, List.of(), List.of(), List.of()));
+  }
+
+  @CanIgnoreReturnValue
+  boolean expose(
+      int nodeIndex, List<Certificate> held, List<SignedClaim> claims, List<BallotSet> sets) {
+    return recovery.onReply(
+        nodeIndex, new Message.RecoveryReply(0, getNonce(), true, 0, held, claims, sets));
+  }
+
+  @CanIgnoreReturnValue
+  boolean expose(int nodeIndex, SignedClaim claim) {
+    return expose(nodeIndex, List.of(), List.of(claim), List.of());
+  }
+
+  @CanIgnoreReturnValue
+  boolean expose(int nodeIndex, BallotSet set) {
+    return expose(nodeIndex, List.of(), List.of(), List.of(set));
+  }
+
+  long getNonce() {
+    return ((Message.RecoveryQuery) listSent(Message.RecoveryQuery.class).getLast().message())
+        .nonce();
+  }
+
+  List<Sent> listSent(Class<? extends Message> type) {
+    return sentMessages.stream().filter(sent -> type.isInstance(sent.message())).toList();
+  }
+
+  SignedClaim.OfVote signVote(Statement statement, int... nodeIndexes) {
+    Epoch epoch = chain.getState().epoch();
+    return new SignedClaim.OfVote(
+        statement,
+        network.attestAggregate(epoch, statement.toSignedBytes(epoch.id()), nodeIndexes));
+  }
+
+  Certificate createCertificate(Statement statement, int... nodeIndexes) {
+    Attestation.Aggregate aggregate =
+        (Attestation.Aggregate) signVote(statement, nodeIndexes).attestation();
+    return new Certificate(statement, aggregate.signers(), aggregate.signature());
+  }
+
+  /** Ends the current window with a certificate of the other nodes. */
+  void nullifyWindow() {
+    certificates.add(
+        createCertificate(Statement.createNullify(certificates.getCurrentView()), 1, 2, 3, 4, 5));
+    recovery.onWindowChanged().ifPresent(firstViews::add);
+  }
+
+  ExecutedBlock buildBlock(int leaderIndex, Consumer<BlockBuilder> addInputs) {
+    BlockBuilder builder =
+        chain
+            .ledger()
+            .startBlock(
+                chain.getState(), certificates.getCurrentView(), leaderIndex, chain.getTimeMs());
+    addInputs.accept(builder);
+    return builder.build();
+  }
+
+  @CanIgnoreReturnValue
+  ExecutedBlock commitBlock(Consumer<BlockBuilder> addInputs) {
+    return commitBlock(buildBlock(1, addInputs), true);
+  }
+
+  @CanIgnoreReturnValue
+  ExecutedBlock commitBlock(ExecutedBlock executed, boolean hasHead) {
+    chain.commit(executed);
+    BlockHeader header = executed.block().header();
+    recovery.onCommitted(
+        executed,
+        hasHead ? Optional.of(network.signHead(executed.epoch(), header)) : Optional.empty());
+    if (header.closesEpoch()) {
+      startEpoch();
+    } else {
+      certificates.onCommitted(header.view());
+    }
+    return executed;
+  }
+
+  void commitLastRejoin() {
+    commitBlock(builder -> assertTrue(builder.addRejoin(submissions.getLast().rejoin())));
+  }
+
+  /** Commits another node's request for an epoch, and the boundary. */
+  void closeEpoch() {
+    long epochNumber = chain.getState().epoch().number();
+ openBatch(); // Only an open proposal justifies a request.
+    commitBlock(
+        builder -> assertTrue(builder.addRejoin(signRejoin(1, Rejoin.EPOCH_REQUEST_NONCE))));
+    if (chain.getState().epoch().number() == epochNumber) {
+      commitBlock(_ -> {});
+    }
+    assertEquals(epochNumber + 1, context.getEpochNumber());
+  }
+
+  Rejoin signRejoin(int nodeIndex, Digest nonce) {
+    return new Rejoin(
+        nodeIndex,
+        nonce,
+        network
+            .getEd25519Signer(TestNetwork.getNodeId(nodeIndex))
+            .sign(Rejoin.toSignedBytes(chain.getState().epoch().id(), nonce)));
+  }
+
+  /** Returns a block's inputs that open a batch of two proposals. */
+  Consumer<BlockBuilder> createOpening() {
+    return builder -> {
+      for (int count = 0; count < 2; count++) {
+        assertTrue(
+            builder.addProposal(
+                network.createProposal(
+                    ProposalType.DISPATCH_RULE,
+                    "key" + random.nextLong(),
+                    "1",
+                    chain.getTimeMs() + 600_000)));
+      }
+    };
+  }
+
+  Batch openBatch() {
+    return commitBlock(createOpening()).openedBatch().orElseThrow();
+  }
+
+  /** Opens a batch before the node starts. */
+  Batch storeBatch() {
+    chain.setLeader(1);
+    return chain.commitBlock(createOpening()).openedBatch().orElseThrow();
+  }
+
+  BallotSet signSet(int nodeIndex, Batch batch, String choices) {
+    return chain.signSet(nodeIndex, Map.of(batch.openingHash(), choices));
+  }
+
+  static JournalRecord createSheetRecord(Batch batch, String choices) {
+    return new JournalRecord.SignedSheet(
+        batch.getOpeningView(0), new Sheet(batch.openingHash(), TestNetwork.parseChoices(choices)));
+  }
+
+  /** Signs as this process does. */
+  void signBallots(Batch batch, String choices) {
+    sign(
+        new SigningRequest.SignBallots(
+            context.epoch.id(),
+            List.of(
+                new SigningRequest.BatchChoices(
+                    batch.openingHeader(), TestNetwork.parseChoices(choices))),
+            false),
+        _ -> {});
+  }
+
+  void signStatement(Statement statement) {
+    sign(new SigningRequest.SignVote(context.epoch.id(), statement, Optional.empty()), _ -> {});
+  }
+
+  RecoveryStatus getStatus() {
+    return recovery.findStatus().orElseThrow();
+  }
+
+  /** Returns the journal as a later process would load it. */
+  SigningHistory loadHistory() {
+    return new SigningHistory(journalRecords);
+  }
+
+  @Override
+  public List<JournalRecord> load() {
+    return List.copyOf(journalRecords);
+  }
+
+  @Override
+  public void append(List<JournalRecord> records) {
+    journalRecords.addAll(records);
+  }
+
+  @Override
+  public void replace(List<JournalRecord> records) {
+    journalRecords = new ArrayList<>(records);
+  }
+
+  @Override
+  public void onEvent(String description) {
+    events.add(description);
+  }
+
+  @Override
+  public void onRecoveryDelayed(String description) {
+    delayReports.add(description);
+  }
+
+  @Override
+  public long getMonotonicTimeMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return chain.getTimeMs();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    callbacks.add(task);
+  }
+
+  @Override
+  public void send(List<String> peerIds, Message message) {
+    sentMessages.add(
+        new Sent(
+            peerIds.stream().map(context.epoch.snapshot()::indexOf).sorted().toList(), message));
+  }
+
+  @Override
+  public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    recovery.onSigningRequest(request);
+    signingRequests.add(request);
+    SigningResult result = signer.process(List.of(request)).getFirst();
+    callbacks.add(() -> onResult.accept(result));
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void storeBlock(SignedBlock block, Runnable onDurable) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void pruneBlocks(EpochView floor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<byte[]> takeStoredClaims() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void appendClaims(ClaimChunk chunk) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void syncLedger(Runnable onDurable) {
+    throw new UnsupportedOperationException();
+  }
+}
