@@ -409,7 +409,8 @@ final class EpochInstance {
 
   void signDueVotes() {
     voter.signDueVotes();
-    if (isSigningEnabled()) {
+    // Most proposals that are open in the middle of a replay turn out to be decided.
+    if (isSigningEnabled() && !shared.chainSync.isReplaying(certificates)) {
       ballotCaster.castBallots();
     }
   }

@@ -28,7 +28,9 @@ final class MessageRouter {
   }
 
   void routeMessage(EpochInstance instance, String peerId, Message message) {
-    if (shared.findFork().isPresent()) {
+    if (shared.findFork().isPresent()
+        || (shared.chainSync.isReplaying(instance.certificates)
+            && !isUsefulDuringReplay(instance, message))) {
       return;
     }
     if (message instanceof Message.HeadAnnouncement announcement) {
@@ -73,6 +75,23 @@ final class MessageRouter {
         }
       }
     }
+  }
+
+  /** A node that replays final blocks cannot collect, lead or compare claims in time. */
+  private static boolean isUsefulDuringReplay(EpochInstance instance, Message message) {
+    return switch (message) {
+      case Message.Vote _,
+          Message.Ballots _,
+          Message.LateVote _,
+          Message.Submission _,
+          Message.Escalation _,
+          Message.Claims _ ->
+          false;
+      case Message.BlockProposal proposal ->
+          proposal.block().block().view() >= instance.certificates.getFinalizedView()
+              || proposal.epoch() != instance.context.getEpochNumber();
+      default -> true;
+    };
   }
 
   /** Routes the messages that arrived before the epoch of {@code instance} started. */

@@ -196,6 +196,7 @@ final class StepLoop {
       return;
     }
     replica.listener().onEpochStarted(instance.context.epoch);
+    shared.chainSync.onEpochStarted();
     instance.restoreState(storedBlocks);
     serveBlocksWithoutHead();
     storedBlocks.removeIf(

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * share the rate by their weight plus the mean weight, so that each has a minimum.
  */
 public final class BlockServer {
-  private static final int SEGMENT_BYTE_COUNT = 1 << 20;
+  static final int SEGMENT_BYTE_COUNT = 1 << 20;
   private static final int MAX_CONCURRENT_READ_COUNT = 2;
   private static final long MAX_RECENT_BYTES = 4 << 20;
   private static final int MAX_RECENT_COUNT = 2 * Views.WINDOW_LENGTH;

@@ -6,40 +6,83 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches finalized blocks in bulk when this node is behind. A peer's claim to be ahead is only a
  * hint: the node trusts certificates alone, and asks a random peer after each request that fails.
+ * While the replies are full, it asks several peers for consecutive segments, so that the execution
+ * never waits for a transfer. See journal/catch-up.md.
  */
 public final class ChainSync {
-
   private static final int MAX_DRAW_COUNT = 8;
+
+  /** The segments that are requested or wait for their commit. One peer serves 16 MB/s. */
+  private static final int MAX_SEGMENT_COUNT = 5;
+
+  private static final long MAX_WAITING_BYTES = 8 << 20;
+
+  /** Consecutive requests overlap by this much, since a gap costs a round trip. */
+  private static final int OVERLAP_PERCENT = 12;
 
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
-  private final ReplicaContext replica;
+  private record Request(long fromHeight, long sentMs) {}
 
+  private final ReplicaContext replica;
   private final ForkDetector forkDetector;
+  private final Map<String, Request> requestsByPeer = new LinkedHashMap<>();
+
+  /** Verified segments of the current epoch, by the height of their first block. */
+  private final NavigableMap<Long, ChainSegment> segments = new TreeMap<>();
 
   private @Nullable Hint hint;
   private @Nullable NodeSet recentSigners;
-  private @Nullable String awaitedPeerId;
+  private int leaderIndex = -1;
+
+  /** The distance between consecutive requests, or 0 for one request at a time. */
+  private int strideBlockCount;
+
   private long requestMs = ReplicaContext.NEVER_MS;
+
+  /** When this node fell behind, or last committed a segment. */
+  private long progressMs = ReplicaContext.NEVER_MS;
+
+  private boolean isBehind;
   private long timeoutMs = Tuning.MIN_SYNC_TIMEOUT_MS;
   private int failureCount;
+  private boolean isCommitScheduled;
 
   public ChainSync(ReplicaContext replica, ForkDetector forkDetector) {
-
     this.replica = replica;
-
     this.forkDetector = forkDetector;
+  }
+
+  /**
+   * Returns whether this node is working through a backlog of final blocks. It then has no use for
+   * the messages that help to order new ones. A transfer that stalls ends this state.
+   */
+  public boolean isReplaying(CertificateStore certificates) {
+    boolean wasBehind = isBehind;
+    isBehind =
+        CatchUpRules.isFarBehind(certificates)
+            || (isBehind && CatchUpRules.isLagging(certificates));
+    if (isBehind && !wasBehind) {
+      progressMs = replica.getNowMs();
+    }
+    return isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS;
   }
 
   public void onHeightClaimed(String peerId, long height) {
@@ -58,9 +101,16 @@ public final class ChainSync {
     }
   }
 
+  /** The waiting segments and their scheduled commit belong to the closed epoch. */
+  public void onEpochStarted() {
+    segments.clear();
+    isCommitScheduled = false;
+  }
+
   /** {@code isPolling} is for a node that may get no message that would show it to be behind. */
   public void tick(EpochContext context, CertificateStore certificates, boolean isPolling) {
     long nowMs = replica.getNowMs();
+    leaderIndex = context.schedule.getLeader(certificates.getCurrentWindow());
     recentSigners =
         certificates.getUncommittedFinalizations().stream()
             .findFirst()
@@ -72,13 +122,12 @@ public final class ChainSync {
           getHeight() + 1,
           CatchUpRules.isFarBehind(certificates) ? 0 : Tuning.SYNC_HINT_DELAY_MS);
     }
-    if (awaitedPeerId != null) {
-      if (nowMs - requestMs < timeoutMs) {
-        return;
-      }
-      awaitedPeerId = null;
+    if (requestsByPeer.values().removeIf(request -> nowMs - request.sentMs() >= timeoutMs)) {
       failureCount++;
       timeoutMs = Math.min(Tuning.MAX_SYNC_TIMEOUT_MS, timeoutMs * 5 / 4);
+    }
+    if (findRequestedEnd(getHeight() + 1).isPresent() || isCommitScheduled) {
+      return;
     }
     if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
       Optional<String> hintedPeerId = hint.peerId().filter(_ -> failureCount % 3 == 0);
@@ -91,46 +140,112 @@ public final class ChainSync {
 
   /**
    * Requests the blocks after a verified segment, and passes the segment to {@code commitSegment}
-   * in a later step, so that the request leaves first and the next transfer overlaps the execution.
+   * in a later step, so that the requests leave first.
    */
   public void onResponse(
       EpochContext context,
       String peerId,
       Optional<ChainSegment> response,
       Consumer<ChainSegment> commitSegment) {
-    if (!peerId.equals(awaitedPeerId)) {
+    Request request = requestsByPeer.remove(peerId);
+    if (request == null) {
       return;
     }
-    awaitedPeerId = null;
     timeoutMs =
         Math.clamp(
-            4 * (replica.getNowMs() - requestMs),
+            4 * (replica.getNowMs() - request.sentMs()),
             Tuning.MIN_SYNC_TIMEOUT_MS,
             Tuning.MAX_SYNC_TIMEOUT_MS);
     ChainSegment segment = response.orElse(null);
-    if (segment == null || !isUseful(segment) || !segment.verify(replica.scheme(), context.epoch)) {
+    if (segment == null
+        || !isUseful(segment, request)
+        || !segment.verify(replica.scheme(), context.epoch)) {
       response.ifPresent(
           found -> forkDetector.onAnnouncement(peerId, new Message.HeadAnnouncement(found.head())));
       failureCount++;
       return;
     }
-    long lastHeight = segment.blocks().getLast().header().height();
-    // A peer that serves one block at a time must not keep this node's attention.
-    boolean keepsPeer = lastHeight - getHeight() > 1 && replica.host().getRandom().nextInt(4) > 0;
-    request(keepsPeer ? peerId : samplePeerId(context), lastHeight + 1);
-    context.runLater(0, () -> commitSegment.accept(segment));
+    boolean isFull =
+        countBytes(segment) > BlockServer.SEGMENT_BYTE_COUNT
+            || segment.blocks().size() == ChainSegment.MAX_BLOCK_COUNT;
+    strideBlockCount =
+        isFull ? Math.max(1, segment.blocks().size() * (100 - OVERLAP_PERCENT) / 100) : 0;
+    // A peer that serves a few blocks at a time must not keep this node's attention.
+    failureCount = isFull ? 0 : failureCount + 1;
+    segments.merge(
+        getFirstHeight(segment),
+        segment,
+        (old, added) -> getLastHeight(added) > getLastHeight(old) ? added : old);
+    requestSegments(context);
+    scheduleCommit(context, commitSegment);
   }
 
-  private boolean isUseful(ChainSegment segment) {
-    return segment.blocks().getFirst().header().height() <= getHeight() + 1
-        && segment.blocks().getLast().header().height() > getHeight();
+  private boolean isUseful(ChainSegment segment, Request request) {
+    return getFirstHeight(segment) <= Math.max(request.fromHeight(), getHeight() + 1)
+        && getLastHeight(segment) >= Math.max(request.fromHeight(), getHeight() + 1);
   }
 
+  /** Commits one segment per step, so that the replies and the timers get their turns. */
+  private void scheduleCommit(EpochContext context, Consumer<ChainSegment> commitSegment) {
+    if (isCommitScheduled || segments.isEmpty() || segments.firstKey() > getHeight() + 1) {
+      return;
+    }
+    isCommitScheduled = true;
+    context.runLater(
+        0,
+        () -> {
+          isCommitScheduled = false;
+          ChainSegment segment = segments.pollFirstEntry().getValue();
+          commitSegment.accept(segment);
+          progressMs = replica.getNowMs();
+          if (strideBlockCount > 0) {
+            requestSegments(context);
+          }
+          scheduleCommit(context, commitSegment);
+        });
+  }
+
+  /** Requests the lowest heights that no segment and no request covers. */
+  private void requestSegments(EpochContext context) {
+    int maxCount = strideBlockCount > 0 ? MAX_SEGMENT_COUNT : 2;
+    long height = getHeight() + 1;
+    long waitingByteCount = 0;
+    for (int count = 0; count < maxCount && waitingByteCount < MAX_WAITING_BYTES; count++) {
+      Map.Entry<Long, ChainSegment> held = segments.floorEntry(height);
+      if (held != null && getLastHeight(held.getValue()) >= height) {
+        waitingByteCount += countBytes(held.getValue());
+        height = getLastHeight(held.getValue()) + 1;
+        continue;
+      }
+      if (findRequestedEnd(height).isEmpty()) {
+        request(samplePeerId(context), height);
+      }
+      OptionalLong endHeight = findRequestedEnd(height);
+      if (endHeight.isEmpty() || strideBlockCount == 0) {
+        return;
+      }
+      height = endHeight.getAsLong();
+    }
+  }
+
+  /** Returns the height after the blocks that a request for {@code height} is expected to yield. */
+  private OptionalLong findRequestedEnd(long height) {
+    return requestsByPeer.values().stream()
+        .filter(request -> request.fromHeight() <= height)
+        .mapToLong(request -> request.fromHeight() + Math.max(1, strideBlockCount))
+        .filter(endHeight -> endHeight > height)
+        .max();
+  }
+
+  /** A peer gets one request at a time, since a reply does not name its request. */
   private void request(String peerId, long fromHeight) {
-    awaitedPeerId = peerId;
-    requestMs = replica.getNowMs();
-    replica.send(
-        peerId, new Message.ChainRequest(replica.getFinalizedState().epoch().number(), fromHeight));
+    if (requestsByPeer.size() < MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
+      requestMs = replica.getNowMs();
+      requestsByPeer.put(peerId, new Request(fromHeight, requestMs));
+      replica.send(
+          peerId,
+          new Message.ChainRequest(replica.getFinalizedState().epoch().number(), fromHeight));
+    }
   }
 
   private String samplePeerId(EpochContext context) {
@@ -138,20 +253,35 @@ public final class ChainSync {
     if (!bootstrapPeerIds.isEmpty() && replica.host().getRandom().nextBoolean()) {
       return bootstrapPeerIds.get(replica.host().getRandom().nextInt(bootstrapPeerIds.size()));
     }
-
-    // The signers of a recent finalization are rarely catching up themselves. Some draws ignore
-    // them, because the heavy ones besides this node may all be faulty.
+    // Some draws ignore the preference, because the heavy signers may all be faulty.
     int drawCount = failureCount % 4 == 3 ? 0 : MAX_DRAW_COUNT;
     int peerIndex = context.samplePeer(failureCount);
-    for (int draw = 0;
-        draw < drawCount && recentSigners != null && !recentSigners.contains(peerIndex);
-        draw++) {
+    for (int draw = 0; draw < drawCount && !isPreferred(context, peerIndex); draw++) {
       peerIndex = context.samplePeer(failureCount);
     }
     return context.getNodeId(peerIndex);
   }
 
+  /** The signers of a recent finalization are rarely catching up themselves. */
+  private boolean isPreferred(EpochContext context, int peerIndex) {
+    return (recentSigners == null || recentSigners.contains(peerIndex))
+        && (peerIndex != leaderIndex || strideBlockCount == 0)
+        && !requestsByPeer.containsKey(context.getNodeId(peerIndex));
+  }
+
   private long getHeight() {
     return replica.getFinalizedState().height();
+  }
+
+  private static long getFirstHeight(ChainSegment segment) {
+    return segment.blocks().getFirst().header().height();
+  }
+
+  private static long getLastHeight(ChainSegment segment) {
+    return segment.blocks().getLast().header().height();
+  }
+
+  private static long countBytes(ChainSegment segment) {
+    return segment.blocks().stream().mapToLong(Block::getBodyByteCount).sum();
   }
 }

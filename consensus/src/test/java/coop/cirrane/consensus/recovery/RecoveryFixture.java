@@ -271,7 +271,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   /** Commits another node's request for an epoch, and the boundary. */
   void closeEpoch() {
     long epochNumber = chain.getState().epoch().number();
- openBatch(); // Only an open proposal justifies a request.
+    openBatch(); // Only an open proposal justifies a request.
     commitBlock(
         builder -> assertTrue(builder.addRejoin(signRejoin(1, Rejoin.EPOCH_REQUEST_NONCE))));
     if (chain.getState().epoch().number() == epochNumber) {

@@ -173,7 +173,7 @@ class RejoinTest {
   @Test
   void requestsAnEpochWhileAChoiceStaysUnsignable() {
     node.start(NEW_JOURNAL).openBatch();
- EpochRequester requester = new EpochRequester(node.context, node::submitRejoin);
+    EpochRequester requester = new EpochRequester(node.context, node::submitRejoin);
     BiFunction<Long, Boolean, Integer> countRequestsAfter =
         (intervalMs, hasChoice) -> {
           node.advanceTime(intervalMs);
