@@ -25,7 +25,7 @@ public final class EpochRequester {
 
   public void runMaintenance(boolean hasUnsignableChoice) {
     long nowMs = context.getNowMs();
-    if (hasUnsignableChoice && !isWaiting) {
+    if (!isWaiting) {
       dueMs = nowMs + Tuning.EPOCH_REQUEST_DELAY_MS;
       hasSubmitted = false;
     }

@@ -5,7 +5,6 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.RestartRules;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -47,7 +46,6 @@ final class PeerAnswers {
     this.context = context;
     nonce = context.nextRandomLong();
     highestWindows = new long[context.getNodeCount()];
-    Arrays.fill(highestWindows, Message.RecoveryReply.NO_JOURNAL);
   }
 
   /** Starts a round if one is due, and returns whether it did. */
@@ -61,15 +59,18 @@ final class PeerAnswers {
       roundsSinceQuorum++;
     }
     boolean isFullRound = ++roundCount % FULL_ROUND_PERIOD == 0;
-    if (isReady && !isFullRound && !isAnswerOutstanding()) {
-      return true;
+    if (!isReady || isFullRound || isAnswerOutstanding()) {
+      sendQueries(isReady, isFullRound);
     }
+    return true;
+  }
+
+  private void sendQueries(boolean isReady, boolean isFullRound) {
     BitSet skippedNodes =
         isReady ? answeredNodes : isFullRound && isStalled() ? new BitSet() : readyNodes;
     context.send(
         context.schedule.streamNodesByWeight().filter(index -> !skippedNodes.get(index)),
         new Message.RecoveryQuery(context.getEpochNumber(), nonce, isReady));
-    return true;
   }
 
   /** Notes the state of a peer that has started too. */
@@ -126,9 +127,7 @@ final class PeerAnswers {
   }
 
   long getLostJournalWeight() {
-    return sumWeight(
-        index ->
-            answeredNodes.get(index) && highestWindows[index] == Message.RecoveryReply.NO_JOURNAL);
+    return sumWeight(index -> highestWindows[index] == Message.RecoveryReply.NO_JOURNAL);
   }
 
   /** A witness votes, has a journal, and has reported the highest window that it has entered. */

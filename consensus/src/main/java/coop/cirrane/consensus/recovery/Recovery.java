@@ -81,7 +81,8 @@ public final class Recovery {
 
   /** Returns whether this node may cast ballots and answer read barriers. */
   public boolean isComplete() {
-    return getPermission(state.basis(), history.isUsable()) == Permission.SIGN_AND_ANSWER;
+    Basis basis = state instanceof Complete complete ? complete.basis() : Basis.NONE;
+    return getPermission(basis, history.isUsable()) == Permission.SIGN_AND_ANSWER;
   }
 
   private Permission getPermission(Basis basis, boolean isJournalUsable) {
@@ -277,9 +278,7 @@ public final class Recovery {
       return false;
     }
     current.audit.checkSheets(reply);
-    if (isComplete()) {
-      current.audit.checkExposedSheets();
-    }
+    current.audit.checkExposedSheets();
     current.answers.addAnswer(senderIndex, reply);
     return true;
   }

@@ -20,9 +20,6 @@ import coop.cirrane.core.vote.EpochView;
  * </pre>
  */
 sealed interface RecoveryState {
-  default Basis basis() {
-    return this instanceof Forced ? Basis.FORCED : Basis.NONE;
-  }
 
   /** The node signs only rejoin records, and asks its peers what they hold of its signatures. */
   record Querying() implements RecoveryState {}

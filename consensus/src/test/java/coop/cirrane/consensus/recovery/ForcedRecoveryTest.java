@@ -122,6 +122,7 @@ class ForcedRecoveryTest {
     node.start(List.of());
     answerWithoutJournals(2, 3, 4, 5, 6);
     assertTrue(node.recovery.force(0).orElseThrow().contains("needs a node without"));
+    assertEquals(-1, node.getStatus().maxToleratedPercent());
 
     node.start(NEW_JOURNAL).certificates.add(createFinalization());
     stall(2, 3, 4, 5, 6);

@@ -99,7 +99,7 @@ class JournalAuditTest {
     node.signStatement(Statement.createNullify(32));
     checkCertificate(0);
     checkCertificate(32);
-    Certificate ofOthers = node.createCertificate(Statement.createNullify(64), 1, 2, 3, 4, 5);
+    Certificate ofOthers = node.createCertificate(Statement.createNullify(33), 1, 2, 3, 4, 5);
     node.recovery.checkCertificate(ofOthers);
     Batch batch = node.openBatch();
     assertTrue(
@@ -267,5 +267,41 @@ class JournalAuditTest {
     node.closeEpoch();
     checkCertificate(0);
     assertStale(!isBoundaryLate);
+  }
+
+  @Test
+  void laterEpochsHaveNoRecoveryState() {
+    Batch batch = node.storeBatch();
+    start(true);
+    node.closeEpoch();
+    node.closeEpoch();
+    assertFalse(node.recovery.isAwaitingSheets(batch));
+  }
+
+  @Test
+  void aRecoveryOutlastsTheAudit() {
+    Batch batch = node.storeBatch();
+    node.start(NEW_JOURNAL).answer(SMALL_QUORUM);
+    node.advanceTime(EARLIER_PERIOD_MS);
+    node.commitBlock(_ -> {});
+    node.nullifyWindow();
+    node.nullifyWindow();
+    node.runRounds(STALL_ROUND_COUNT);
+    assertTrue(node.recovery.isAwaitingSheets(batch));
+    node.runRounds(Tuning.RECOVERY_DISCOVERY_ROUND_COUNT);
+    assertFalse(node.recovery.isAwaitingSheets(batch));
+
+    node.recovery.checkCertificate(node.createCertificate(NULLIFY, ALL_NODES));
+    node.answer(ALL_NODES);
+    node.runRounds(STALL_ROUND_COUNT);
+    assertTrue(node.getStatus().maxToleratedPercent() >= 0);
+  }
+
+  @Test
+  void choicesOfAnEarlierEpochAreNotThoseOfThisOne() {
+    Batch batch = node.storeBatch();
+    start(false, createSheetRecord(batch, "y-"));
+    node.closeEpoch();
+    assertEquals(parseChoices("--"), node.recovery.getSignedChoices(batch));
   }
 }

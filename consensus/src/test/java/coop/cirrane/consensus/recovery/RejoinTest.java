@@ -13,7 +13,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.ExecutedBlock;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
@@ -118,9 +118,10 @@ class RejoinTest {
   @Test
   void anExposedSheetGivesARejoinedNodeANewJournal() {
     submitRejoin(NEW_JOURNAL);
-    Batch batch = node.openBatch();
+    ExecutedBlock opening = node.buildBlock(1, node.createOpening());
+    node.expose(6, node.signSet(0, opening.openedBatch().orElseThrow(), "y-"));
+    node.commitBlock(opening, true);
     node.commitLastRejoin();
-    node.expose(6, node.signSet(0, batch, "y-"));
     node.nullifyWindow();
     assertEquals(List.of(new JournalRecord.Floor(new EpochView(0, 2))), node.load());
   }

@@ -122,6 +122,8 @@ class ResumeTest {
     node.stall(SMALL_QUORUM);
     assertEquals(
         "The node is fetching the final blocks after height 0.", node.getStatus().description());
+    node.certificates.onCommitted(3);
+    assertTrue(node.getStatus().description().contains("waits for the other nodes to commit"));
   }
 
   @Test
@@ -156,6 +158,7 @@ class ResumeTest {
     node.answer(0, false, 0);
     assertEquals(Collections.nCopies(8, others), listQueriedNodes(8));
     assertEquals(List.of(List.of(1, 2, 3, 4, 5, 6), others), listQueriedNodes(2));
+    assertEquals(Collections.nCopies(8, others), listQueriedNodes(8));
   }
 
   @Test
@@ -177,6 +180,7 @@ class ResumeTest {
     node.start(NEW_JOURNAL).runRounds(11);
     assertEquals(List.of(), node.delayReports);
     node.runRounds(1);
+    node.tick();
     assertEquals(List.of(node.getStatus().description()), node.delayReports);
     node.runRounds(60);
     assertEquals(2, node.delayReports.size());
