@@ -67,8 +67,7 @@ final class BlankPositions {
     }
     int readCount = view.getReadCount();
     RuleSet.ChangeVerdict change =
-        currentRules.evaluateChange(
-            PolicyInput.createAll(proposal.proposal(), proposal.id(), view).getFirst());
+        currentRules.evaluateChange(new PolicyInput(proposal.proposal(), proposal.id(), view));
     if (view.getReadCount() == readCount) {
       verdicts[position] = change.verdict();
       unconditionalPositions.set(

@@ -14,9 +14,9 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +41,10 @@ final class WebhookClient {
   private final WebhookEndpoint endpoint;
   private final HttpPoster poster;
 
-  /** The answers of one response by item ID, and the items that a later response will answer. */
-  record Votes(Map<Digest, Action> actions, Set<Digest> laterIds) {}
+  record Answer(Digest itemId, Action action) {}
+
+  /** The answers of one response, and the items that a later response will answer. */
+  record Votes(List<Answer> answers, Set<Digest> laterIds) {}
 
   /** The webhook has asked for a pause, so the request's content is not the cause. */
   static final class RetryAfterException extends RuntimeException {
@@ -121,14 +123,16 @@ final class WebhookClient {
   }
 
   private static Votes readVotes(JsonParser parser, int expectedCount) throws IOException {
-    var votes = new Votes(HashMap.newHashMap(expectedCount), HashSet.newHashSet(expectedCount / 2));
+    var votes = new Votes(new ArrayList<>(expectedCount), HashSet.newHashSet(expectedCount / 2));
     for (String id = parser.nextFieldName(); id != null; id = parser.nextFieldName()) {
       parser.nextToken();
       String vote = parser.getText();
       if (vote.equals(LATER)) {
         votes.laterIds().add(Digest.fromHex(id));
       } else {
-        votes.actions().put(Digest.fromHex(id), Action.parse("a vote", vote, Action.MANUAL));
+        votes
+            .answers()
+            .add(new Answer(Digest.fromHex(id), Action.parse("a vote", vote, Action.MANUAL)));
       }
     }
     return votes;

@@ -307,7 +307,7 @@ final class WebhookDispatcher {
       onFailure(call, Throwables.getRootCause(failure));
     }
     if (call.kind == Kind.POLL) {
-      boolean isBusy = votes != null && !votes.actions().isEmpty();
+      boolean isBusy = votes != null && !votes.answers().isEmpty();
       long intervalMs = isBusy ? BUSY_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
       thread.schedule(
           () -> {
@@ -320,7 +320,7 @@ final class WebhookDispatcher {
   }
 
   private void onResponse(Call call, Votes votes) {
-    votes.actions().forEach(pending::addAnswer);
+    votes.answers().forEach(answer -> pending.addAnswer(answer.itemId(), answer.action()));
     castChoices();
     error = null;
     window.onSuccess(thread.getElapsedMs());

@@ -54,6 +54,11 @@ final class WebhookRequestWriter {
   private List<WebhookQuestion> questions = new ArrayList<>();
   private int itemCount;
 
+  /** An object with the fields that precede the proposals, and the offenders that it lists. */
+  private byte[] header = {};
+
+  private List<String> offenders = List.of();
+
   /** A change that goes to the webhook. */
   private record Change(int index, PolicyInput input, Digest itemId, @Nullable Verdict obstacle) {}
 
@@ -74,19 +79,23 @@ final class WebhookRequestWriter {
 
   /** {@code waitMs} is 0 unless the request is a poll. */
   void startRequest(int waitMs) {
-    var header =
-        Json.MAPPER
-            .createObjectNode()
-            .put("version", 1)
-            .put("ledger_id", origin.ledgerId().toHex())
-            .put("node_id", origin.nodeId());
-    ledger.listOffenders().forEach(header.putArray("offenders")::add);
-    if (waitMs > 0) {
-      header.put("wait_ms", waitMs);
+    List<String> currentOffenders = ledger.listOffenders();
+    if (header.length == 0 || !offenders.equals(currentOffenders)) {
+      offenders = currentOffenders;
+      var fields =
+          Json.MAPPER
+              .createObjectNode()
+              .put("version", 1)
+              .put("ledger_id", origin.ledgerId().toHex())
+              .put("node_id", origin.nodeId());
+      offenders.forEach(fields.putArray("offenders")::add);
+      header = Json.toBytes(fields);
     }
-    header.putArray("proposals");
-    byte[] emptyBody = Json.toBytes(header);
-    body.clear().writeBytes(emptyBody, 0, emptyBody.length - END.length);
+    body.clear().writeBytes(header, 0, header.length - "}".length());
+    if (waitMs > 0) {
+      body.writeCharSequence(",\"wait_ms\":" + waitMs, StandardCharsets.UTF_8);
+    }
+    body.writeCharSequence(",\"proposals\":[", StandardCharsets.UTF_8);
     questions = new ArrayList<>();
     itemCount = 0;
   }

@@ -79,7 +79,8 @@ class PolicyFuzzTest {
         input -> {
           try {
             assertTrue(
-                WebhookClient.parseVotes(200, input).actions().values().stream()
+                WebhookClient.parseVotes(200, input).answers().stream()
+                    .map(WebhookClient.Answer::action)
                     .allMatch(Action.NO::equals));
           } catch (IOException expected) {
             // The dispatcher treats invalid JSON as a failed request.

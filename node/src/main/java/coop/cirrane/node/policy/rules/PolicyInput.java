@@ -13,20 +13,42 @@ import org.jspecify.annotations.Nullable;
 public final class PolicyInput {
   private final Proposal proposal;
   private final Digest proposalId;
-  private final KeyChange change;
   private final LedgerView ledger;
+  private final String type;
+  private final String key;
+  private final long expectedVersion;
+
+  /** Null until the value of a single change is read. Most rules do not read it. */
+  private @Nullable String value;
+
   private @Nullable KeyValue current;
   private boolean isCurrentLoaded;
+
+  /** Requires a proposal with one change. */
+  public PolicyInput(Proposal proposal, Digest proposalId, LedgerView ledger) {
+    this.proposal = proposal;
+    this.proposalId = proposalId;
+    this.ledger = ledger;
+    type = proposal.type();
+    key = proposal.key();
+    expectedVersion = proposal.expectedVersion();
+  }
 
   private PolicyInput(Proposal proposal, Digest proposalId, KeyChange change, LedgerView ledger) {
     this.proposal = proposal;
     this.proposalId = proposalId;
-    this.change = change;
     this.ledger = ledger;
+    type = change.type();
+    key = change.key();
+    expectedVersion = change.expectedVersion();
+    value = change.value();
   }
 
   /** Returns one input per change. */
   public static List<PolicyInput> createAll(Proposal proposal, Digest id, LedgerView ledger) {
+    if (proposal.changeCount() == 1) {
+      return List.of(new PolicyInput(proposal, id, ledger));
+    }
     List<PolicyInput> inputs = new ArrayList<>(proposal.changeCount());
     for (KeyChange change : proposal.changes()) {
       inputs.add(new PolicyInput(proposal, id, change, ledger));
@@ -47,8 +69,23 @@ public final class PolicyInput {
     return proposalId;
   }
 
-  KeyChange getChange() {
-    return change;
+  String getType() {
+    return type;
+  }
+
+  String getKey() {
+    return key;
+  }
+
+  String getValue() {
+    if (value == null) {
+      value = proposal.value();
+    }
+    return value;
+  }
+
+  long getExpectedVersion() {
+    return expectedVersion;
   }
 
   LedgerView getLedger() {
@@ -58,7 +95,7 @@ public final class PolicyInput {
   /** Reads the key at most once, so that all readers of this input see one version. */
   Optional<KeyValue> findCurrent() {
     if (!isCurrentLoaded) {
-      current = ledger.findValue(change.type(), change.key()).orElse(null);
+      current = ledger.findValue(type, key).orElse(null);
       isCurrentLoaded = true;
     }
     return Optional.ofNullable(current);

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.table.KeyValue;
 import java.io.IOException;
@@ -84,12 +83,11 @@ public final class PolicyJson {
    */
   public static void writeChange(JsonGenerator json, PolicyInput input, boolean includesCurrent)
       throws IOException {
-    KeyChange change = input.getChange();
-    json.writeStringField("type", change.type());
-    json.writeStringField("key", change.key());
-    json.writeStringField("value", change.value());
-    if (change.expectedVersion() != Proposal.ANY_VERSION) {
-      json.writeNumberField("expected_version", change.expectedVersion());
+    json.writeStringField("type", input.getType());
+    json.writeStringField("key", input.getKey());
+    json.writeStringField("value", input.getValue());
+    if (input.getExpectedVersion() != Proposal.ANY_VERSION) {
+      json.writeNumberField("expected_version", input.getExpectedVersion());
     }
     if (!includesCurrent) {
       return;

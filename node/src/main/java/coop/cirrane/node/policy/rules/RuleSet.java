@@ -78,26 +78,28 @@ public final class RuleSet {
     if (version == FIRST_VERSION && input.getProposal().effectiveMs().isPresent()) {
       return new ChangeVerdict(EFFECTIVE_TIME, Optional.empty());
     }
-    if (version == FIRST_VERSION && input.getChange().type().equals(ProposalType.CHARTER_CHANGE)) {
+    if (version == FIRST_VERSION && input.getType().equals(ProposalType.CHARTER_CHANGE)) {
       return new ChangeVerdict(CHARTER_CHANGE, Optional.empty());
     }
     var variables = new RuleVariables(input);
     Verdict verdict = evaluateAllRoundings(variables);
     Optional<Verdict> yesObstacle = Optional.empty();
-    if (verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK) {
+    boolean mayBeYes = verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK;
+    if (mayBeYes) {
       if (variables.hasReadCurrent()) {
         yesObstacle = checkCurrentIsPinned(input, "the rules read the key's current state");
       } else if (verdict.action() == Action.WEBHOOK) {
         yesObstacle = checkWebhookInput(input);
       }
     }
-    if (verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK) {
-      Optional<Verdict> versionObstacle = checkRulesVersion(input.getChange());
+    if (mayBeYes && input.getType().equals(ProposalType.CHARTER_CHANGE)) {
+      var change = new KeyChange(input.getType(), input.getKey(), input.getValue());
+      Optional<Verdict> versionObstacle = checkRulesVersion(change);
       yesObstacle = versionObstacle.isPresent() ? versionObstacle : yesObstacle;
     }
     // An answer to this version must not be taken for one to the later version that is expected.
     boolean isAhead =
-        yesObstacle.isPresent() && input.getChange().expectedVersion() > input.getCurrentVersion();
+        yesObstacle.isPresent() && input.getExpectedVersion() > input.getCurrentVersion();
     if (verdict.action() == Action.WEBHOOK && isAhead) {
       return new ChangeVerdict(FUTURE_VERSION, Optional.empty());
     }
@@ -142,7 +144,7 @@ public final class RuleSet {
 
   /** Returns a manual verdict if the proposal could pass against another state of its key. */
   private Optional<Verdict> checkCurrentIsPinned(PolicyInput input, String cause) {
-    long expectedVersion = input.getChange().expectedVersion();
+    long expectedVersion = input.getExpectedVersion();
     String problem;
     if (expectedVersion == Proposal.ANY_VERSION) {
       problem = "the proposal has no expected_version";

@@ -3,7 +3,6 @@ package coop.cirrane.node.policy.rules;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.table.KeyValue;
 import dev.cel.common.types.CelType;
@@ -41,7 +40,7 @@ final class RuleVariables implements CelVariableResolver {
 
   private final PolicyInput input;
   private @Nullable JsonValues json;
-  private final Map<String, Object> computedValues = new HashMap<>(4);
+  private @Nullable Map<String, Object> computedValues;
   private boolean hasReadCurrent;
 
   RuleVariables(PolicyInput input) {
@@ -51,17 +50,16 @@ final class RuleVariables implements CelVariableResolver {
   @Override
   public Optional<Object> find(String name) {
     Proposal proposal = input.getProposal();
-    KeyChange change = input.getChange();
     return Optional.ofNullable(
         switch (name) {
-          case "proposal_type" -> change.type();
+          case "proposal_type" -> input.getType();
           case "proposer" -> proposal.memberId();
-          case "key" -> change.key();
+          case "key" -> input.getKey();
           case "value", "current_value", "offenders" -> getComputed(name);
           case "expected_version" ->
-              change.expectedVersion() == Proposal.ANY_VERSION
+              input.getExpectedVersion() == Proposal.ANY_VERSION
                   ? NullValue.NULL_VALUE
-                  : change.expectedVersion();
+                  : input.getExpectedVersion();
           case "deadline_ms" -> proposal.deadlineMs();
           case "effective_ms" -> convertTime(proposal.effectiveMs());
           case "rationale" -> proposal.rationale();
@@ -77,11 +75,12 @@ final class RuleVariables implements CelVariableResolver {
   }
 
   private Object getComputed(String name) {
+    computedValues = computedValues != null ? computedValues : new HashMap<>(4);
     return computedValues.computeIfAbsent(
         name,
         _ ->
             switch (name) {
-              case "value" -> parseJson(name, input.getChange().value());
+              case "value" -> parseJson(name, input.getValue());
               case "current_value" ->
                   parseJson(name, readCurrent().map(KeyValue::value).orElse("null"));
               default -> input.getLedger().listOffenders();
@@ -117,7 +116,7 @@ final class RuleVariables implements CelVariableResolver {
 
   /** See {@link JsonValues#selectNextRounding}. */
   boolean selectNextRounding() {
-    computedValues.clear();
+    computedValues = null;
     return json != null && json.selectNextRounding();
   }
 
