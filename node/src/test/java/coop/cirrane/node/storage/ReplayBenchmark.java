@@ -107,8 +107,10 @@ class ReplayBenchmark {
       totals.clear();
       sentByteCount = 0;
       long collectionStartMs = sumCollectionMs();
+      addThreadTimes(-1);
       replayBlocks(storage, input, pending, MEASURED_BLOCK_COUNT);
       long collectionMs = sumCollectionMs() - collectionStartMs;
+      addThreadTimes(1);
       System.gc();
       printTotals(pattern, collectionMs, pending.getLast().block.block());
     }
@@ -183,6 +185,13 @@ class ReplayBenchmark {
       sentByteCount += bytes.length;
       assertEquals(indexes.size(), PackedBallotsTest.verifyFrame(verifier, window, bytes).size());
       endStage("client");
+    }
+  }
+
+  private void addThreadTimes(int sign) throws IOException {
+    for (String name : List.of("storage-flush", "rocksdb:high", "rocksdb:low")) {
+      totals.computeIfAbsent(name, _ -> new long[2])[0] +=
+          sign * (long) (1e3 * ProcessCounters.readThreadCpuUs(name));
     }
   }
 

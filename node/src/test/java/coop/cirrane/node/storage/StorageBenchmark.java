@@ -94,8 +94,8 @@ final class StorageBenchmark {
     chain.commitNs = 0;
     chain.commitLatenciesNs.clear();
     long warmSize = storage.getArchive().getLedgerSize();
-    double flushUs = readThreadCpuUs("storage-flush");
-    double rocksUs = readThreadCpuUs("rocksdb:");
+    double flushUs = ProcessCounters.readThreadCpuUs("storage-flush");
+    double rocksUs = ProcessCounters.readThreadCpuUs("rocksdb:");
     long writtenByteCount = readProcessValue("io", "wchar");
     chain.extendTo(firstSize + count, rate, blockLimiter::acquire);
     double measuredCount = (double) (storage.getArchive().getLedgerSize() - warmSize);
@@ -103,8 +103,8 @@ final class StorageBenchmark {
         "CPU us per decision: execute %.1f, commit %.1f, flush %.1f, RocksDB background %.1f; written %.0f B; peak RSS %d MB%n",
         chain.executeNs / measuredCount / 1e3,
         chain.commitNs / measuredCount / 1e3,
-        (readThreadCpuUs("storage-flush") - flushUs) / measuredCount,
-        (readThreadCpuUs("rocksdb:") - rocksUs) / measuredCount,
+        (ProcessCounters.readThreadCpuUs("storage-flush") - flushUs) / measuredCount,
+        (ProcessCounters.readThreadCpuUs("rocksdb:") - rocksUs) / measuredCount,
         (readProcessValue("io", "wchar") - writtenByteCount) / measuredCount,
         readProcessValue("status", "VmHWM") / 1_024);
     printLatencies("commit", chain.commitLatenciesNs);
@@ -258,7 +258,7 @@ final class StorageBenchmark {
           RocksDB database = RocksDB.open(options, target.resolve("rocksdb").toString())) {
         SegmentLog.Appender appender = log.createAppender(1);
         boolean isLog = design.equals("segments");
-        double startCpuUs = readThreadCpuUs("");
+        double startCpuUs = ProcessCounters.readThreadCpuUs("");
         long startByteCount = readProcessValue("io", "wchar");
         List<Long> latenciesNs = new ArrayList<>();
         for (long height = 1; height <= blockCount; height++) {
@@ -281,7 +281,7 @@ final class StorageBenchmark {
             String.format(
                 "%s: per decision %.2f us CPU, %.0f B written, %.0f B stored; append",
                 design,
-                (readThreadCpuUs("") - startCpuUs) / count,
+                (ProcessCounters.readThreadCpuUs("") - startCpuUs) / count,
                 (readProcessValue("io", "wchar") - startByteCount) / count,
                 TestFiles.countBytes(target) / count),
             latenciesNs);
@@ -305,19 +305,6 @@ final class StorageBenchmark {
         sorted.get(sorted.size() / 2) / 1e6,
         sorted.get(sorted.size() * 99 / 100) / 1e6,
         sorted.getLast() / 1e6);
-  }
-
-  private static double readThreadCpuUs(String namePrefix) throws IOException {
-    double cpuUs = 0;
-    try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
-          cpuUs +=
-              Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ")[0]) / 1e3;
-        }
-      }
-    }
-    return cpuUs;
   }
 
   private static long readProcessValue(String fileName, String name) throws IOException {
