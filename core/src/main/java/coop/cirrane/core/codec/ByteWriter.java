@@ -191,9 +191,9 @@ public final class ByteWriter {
     consumer.accept(buffer, size);
   }
 
-  /** Returns a read-only view of the bytes, which is valid until the next write. */
+  /** Returns a view of the bytes, which is valid until the next write. */
   public ByteBuffer asByteBuffer() {
-    return ByteBuffer.wrap(buffer, 0, size).asReadOnlyBuffer();
+    return ByteBuffer.wrap(buffer, 0, size);
   }
 
   public Digest toDigest() {

@@ -81,7 +81,7 @@ public final class ArchiveWriter implements Closeable {
       appender.seal();
       log.sync();
     }
-    appender.append(archived.height(), archived, archived.block().getBodyByteCount());
+    appender.append(archived.height(), archived);
     lastHash = archived.block().hash();
   }
 

@@ -28,8 +28,11 @@ final class BlockCache {
   private static final Logger LOG = LoggerFactory.getLogger(BlockCache.class);
   private static final int MAX_RECENT_BYTES = 8 << 20;
 
-  /** Covers a batch from its opening to its receipts. Older blocks only lengthen collections. */
-  private static final long RECENT_INTERVAL_MS = 1_000;
+  /** Covers the receipts of a commit. Older blocks only lengthen collections. */
+  private static final long RECENT_INTERVAL_MS = 200;
+
+  /** Finalization can commit several blocks at once, however far apart their times are. */
+  private static final int MIN_RECENT_BLOCK_COUNT = 4;
 
   /**
    * Small, because each young collection copies these blocks, and that pause is a read's tail
@@ -68,8 +71,9 @@ final class BlockCache {
     recentByteCount += estimateByteCount(archived, MAX_RECENT_BYTES);
     long minTimestampMs = archived.header().timestampMs() - RECENT_INTERVAL_MS;
     while (recentByteCount > MAX_RECENT_BYTES
-        || requireNonNull(recentBlocks.firstEntry()).getValue().header().timestampMs()
-            < minTimestampMs) {
+        || (recentBlocks.size() > MIN_RECENT_BLOCK_COUNT
+            && requireNonNull(recentBlocks.firstEntry()).getValue().header().timestampMs()
+                < minTimestampMs)) {
       recentByteCount -=
           estimateByteCount(
               requireNonNull(recentBlocks.pollFirstEntry()).getValue(), MAX_RECENT_BYTES);

@@ -12,22 +12,28 @@ import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /** Derives the index rows of consecutive blocks. Not thread-safe. */
 final class BlockIndexer {
   /** Lower Merkle nodes are derived from their 32 entries or fewer. */
   static final int MIN_STORED_LEVEL = 5;
 
-  private final Set<Long> postedTerms = new HashSet<>();
+  private final BallotIndex ballotIndex = new BallotIndex();
+  private final EntryTags.Factory tagFactory = new EntryTags.Factory();
+
+  /**
+   * The terms posted for the current chunk, direct-mapped. A forgotten term is only written again.
+   */
+  private final long[] postedTerms = new long[2 * EntryTags.CHUNK_ENTRY_COUNT];
+
   private long postedChunk = -1;
 
   List<StateChange> createRows(ArchivedBlock archived, ExecutedBlock executed) {
-    List<StateChange> rows = BallotIndex.createRows(executed);
+    List<StateChange> rows = ballotIndex.createRows(executed);
     archived.findTransition().ifPresent(transition -> rows.add(createRow(transition)));
     for (MerkleNode node : executed.merkleNodes()) {
       if (node.level() >= MIN_STORED_LEVEL) {
@@ -50,7 +56,7 @@ final class BlockIndexer {
           addDatedVersions(entry.index(), proposal, rows);
         }
       }
-      EntryTags entryTags = EntryTags.forEntry(entry, proposal);
+      EntryTags entryTags = tagFactory.createTags(entry, proposal);
       tags.add(entryTags);
       addPostings(entry.index() / EntryTags.CHUNK_ENTRY_COUNT, entryTags.terms(), rows);
     }
@@ -88,10 +94,12 @@ final class BlockIndexer {
   private void addPostings(long chunk, long[] terms, List<StateChange> rows) {
     if (chunk != postedChunk) {
       postedChunk = chunk;
-      postedTerms.clear();
+      Arrays.fill(postedTerms, EntryTags.NO_TERM);
     }
     for (long term : terms) {
-      if (postedTerms.add(term)) {
+      int slot = Long.hashCode(term * 0x9e3779b97f4a7c15L) & (postedTerms.length - 1);
+      if (postedTerms[slot] != term) {
+        postedTerms[slot] = term;
         rows.add(new StateChange.Put(IndexKeys.forPosting(term, chunk), IndexKeys.EMPTY_VALUE));
       }
     }

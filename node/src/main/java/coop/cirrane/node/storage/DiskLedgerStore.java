@@ -226,9 +226,7 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   private void appendRecord(SegmentLog.Appender appender, ArchivedBlock archived) {
-    int expectedByteCount =
-        1_024 + archived.block().getBodyByteCount() + 136 * archived.entries().size();
-    writeLog(() -> appender.append(archived.height(), archived, expectedByteCount));
+    writeLog(() -> appender.append(archived.height(), archived));
   }
 
   private void writeLog(IoTask logWrite) {

@@ -135,7 +135,7 @@ final class EntryReader implements MerkleNodeSource {
     BitSet positions = new BitSet();
     positions.set(0);
     List<ArchivedBlock> found = new ArrayList<>();
-    BallotIndex.scanHeights(
+    BallotIndex.scanOwnRows(
         store.getIndex(),
         AddedBallots.forPositions(openingHash, positions),
         0,

@@ -1,12 +1,16 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.hash.Hashing;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.archive.EntryFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,9 @@ record EntryTags(long[] terms, long tag, long mask) {
   static final int CHUNK_ENTRY_COUNT = 16_384;
   static final int TAG_BYTES = 6;
 
+  /** A term ends in a bit offset, which is never 255. */
+  static final long NO_TERM = -1;
+
   /** The kind bits of a decision with several changes, whose key and type bits mean nothing. */
   private static final long SEVERAL_CHANGES = forKindBits(3);
 
@@ -32,40 +39,63 @@ record EntryTags(long[] terms, long tag, long mask) {
     return bits << (Byte.SIZE * TAG_BYTES - 2);
   }
 
-  static EntryTags forEntry(Entry entry, @Nullable Proposal proposal) {
-    if (proposal == null) {
-      return forFilter(new EntryFilter(EntryFilter.Kind.of(entry), null, null, null, null));
-    }
-    if (proposal.changeCount() == 1) {
-      return forDecision(entry, proposal.memberId(), proposal.type(), proposal.key());
-    }
-    List<EntryTags> all =
-        proposal.changes().stream()
-            .map(change -> forDecision(entry, proposal.memberId(), change.type(), change.key()))
-            .toList();
-    return new EntryTags(
-        all.stream().flatMapToLong(tags -> Arrays.stream(tags.terms)).distinct().toArray(),
-        all.getFirst().tag | SEVERAL_CHANGES,
-        all.getFirst().mask);
-  }
+  /**
+   * Creates the tags of entries, and remembers the hashes of members and types. Not thread-safe.
+   */
+  static final class Factory {
+    private final Map<String, Long> hashesByName = new HashMap<>();
 
-  private static EntryTags forDecision(Entry entry, String memberId, String type, String key) {
-    return forFilter(
-        new EntryFilter(
-            EntryFilter.Kind.DECISION,
-            memberId,
-            type,
-            key,
-            ((Entry.Decision) entry.content()).outcome()));
+    EntryTags createTags(Entry entry, @Nullable Proposal proposal) {
+      if (proposal == null) {
+        return forFilter(new EntryFilter(EntryFilter.Kind.of(entry), null, null, null, null));
+      }
+      if (proposal.changeCount() == 1) {
+        return forDecision(entry, proposal.memberId(), proposal.type(), proposal.key());
+      }
+      List<EntryTags> all =
+          proposal.changes().stream()
+              .map(change -> forDecision(entry, proposal.memberId(), change.type(), change.key()))
+              .toList();
+      return new EntryTags(
+          all.stream().flatMapToLong(tags -> Arrays.stream(tags.terms)).distinct().toArray(),
+          all.getFirst().tag | SEVERAL_CHANGES,
+          all.getFirst().mask);
+    }
+
+    private EntryTags forDecision(Entry entry, String memberId, String type, String key) {
+      if (hashesByName.size() > Limits.MAX_MEMBER_COUNT + Limits.MAX_TYPE_COUNT) {
+        hashesByName.clear();
+      }
+      return create(
+          hashText(key),
+          hashesByName.computeIfAbsent(memberId, EntryTags::hashText),
+          ((Entry.Decision) entry.content()).outcome(),
+          hashesByName.computeIfAbsent(type, EntryTags::hashText),
+          EntryFilter.Kind.DECISION);
+    }
   }
 
   static EntryTags forFilter(EntryFilter filter) {
+    return create(
+        filter.key() == null ? null : hashText(filter.key()),
+        filter.memberId() == null ? null : hashText(filter.memberId()),
+        filter.outcome(),
+        filter.type() == null ? null : hashText(filter.type()),
+        filter.kind());
+  }
+
+  private static EntryTags create(
+      @Nullable Long keyHash,
+      @Nullable Long memberHash,
+      @Nullable Outcome outcome,
+      @Nullable Long typeHash,
+      EntryFilter.@Nullable Kind kind) {
     Builder builder = new Builder();
-    builder.add(filter.key() == null ? null : hashText(filter.key()), 16);
-    builder.add(filter.memberId() == null ? null : hashText(filter.memberId()), 16);
-    builder.add(filter.outcome() == null ? null : Long.valueOf(filter.outcome().ordinal()), 3);
-    builder.add(filter.type() == null ? null : hashText(filter.type()), 11);
-    builder.add(filter.kind() == null ? null : Long.valueOf(filter.kind().ordinal()), 2);
+    builder.add(keyHash, 16);
+    builder.add(memberHash, 16);
+    builder.add(outcome == null ? null : Long.valueOf(outcome.ordinal()), 3);
+    builder.add(typeHash, 11);
+    builder.add(kind == null ? null : Long.valueOf(kind.ordinal()), 2);
     return new EntryTags(
         Arrays.copyOf(builder.terms, builder.termCount), builder.tag, builder.mask);
   }

@@ -35,6 +35,16 @@ final class IndexKeys {
     return createKey('B', openingHash.word0(), height);
   }
 
+  /** Names the row in which a block lists the ballots that it adds to many recent batches. */
+  static byte[] forCrowdedBlock(long height) {
+    return createKey('C', height);
+  }
+
+  /** Says that rows of {@link #forCrowdedBlock} soon after {@code openingHeight} list the batch. */
+  static byte[] forSharedItems(Digest openingHash, long openingHeight) {
+    return createKey('O', openingHash.word0(), openingHeight);
+  }
+
   /** Names a block with a late ballot on a proposal. */
   static byte[] forLateBallot(Digest proposalId, long epoch, long signerIndex, long height) {
     return createKey('D', proposalId.word0(), proposalId.word1(), epoch, signerIndex, height);

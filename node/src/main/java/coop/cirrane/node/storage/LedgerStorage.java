@@ -57,9 +57,16 @@ public final class LedgerStorage implements Closeable {
   private final StateMachine ledger;
   private final DiskLedgerArchive archive;
   private final Consumer<StorageException> onFailure;
+
+  @SuppressWarnings("ThreadPriorityCheck") // On one core, the replica goes first.
   private final ScheduledExecutorService flushThread =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("storage-flush").daemon().factory());
+          Thread.ofPlatform()
+              .name("storage-flush")
+              .priority(Thread.MIN_PRIORITY)
+              .daemon()
+              .factory());
+
   private int unsyncedFlushCount;
 
   private LedgerStorage(

@@ -20,7 +20,8 @@ import java.util.Optional;
 record Manifest(
     Digest ledgerId, Position tip, Optional<Head> latestHead, Position pruned, Optional<Gap> gap)
     implements Encodable {
-  static final int FORMAT_VERSION = 1;
+  /** Version 2 has further kinds of rows, and reads an index of version 1 as it is. */
+  static final int FORMAT_VERSION = 2;
 
   /** A block's height and the ledger size after it. */
   record Position(long height, long ledgerSize) implements Encodable {
@@ -56,7 +57,10 @@ record Manifest(
   static Manifest read(ByteReader reader) {
     int version = reader.readByte();
     checkArgument(
-        version == FORMAT_VERSION, "index version must be %s, got %s", FORMAT_VERSION, version);
+        version >= 1 && version <= FORMAT_VERSION,
+        "index version must be in 1..%s, got %s",
+        FORMAT_VERSION,
+        version);
     return new Manifest(
         Digest.read(reader),
         Position.read(reader),

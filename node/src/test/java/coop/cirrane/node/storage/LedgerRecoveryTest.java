@@ -77,7 +77,7 @@ class LedgerRecoveryTest {
     try (SegmentLog log = new SegmentLog(original, 1 << 20)) {
       SegmentLog.Appender appender = log.createAppender(1);
       for (long height = 1; height <= 2; height++) {
-        appender.append(height, Digest.ZERO, 0);
+        appender.append(height, Digest.ZERO);
       }
       appender.seal();
     }
@@ -92,7 +92,7 @@ class LedgerRecoveryTest {
         SegmentLog.Appender appender = log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE);
         long nextHeight = 1 + length / frameByteCount;
         assertEquals(nextHeight, appender.getNextHeight());
-        appender.append(nextHeight, MerkleHashes.EMPTY_ROOT, 0);
+        appender.append(nextHeight, MerkleHashes.EMPTY_ROOT);
         assertArrayEquals(MerkleHashes.EMPTY_ROOT.toBytes(), log.read(nextHeight));
       }
     }

@@ -265,7 +265,7 @@ final class StorageBenchmark {
           byte[] record = storage.getLog().read(height);
           long startNs = System.nanoTime();
           if (isLog) {
-            appender.append(height, writer -> writer.writeFixed(record), record.length);
+            appender.append(height, writer -> writer.writeFixed(record));
           } else {
             database.put(Longs.toByteArray(height), record);
           }

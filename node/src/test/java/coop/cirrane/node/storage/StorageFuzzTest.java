@@ -7,6 +7,8 @@ import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.node.storage.segment.SegmentFile;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +42,9 @@ class StorageFuzzTest {
       byte[] record = records.get(height);
       offsets[height] = content.size();
       content.writeBytes(
-          SegmentFile.encodeFrame(height, writer -> writer.writeFixed(record), record.length));
+          ByteBufUtil.getBytes(
+              Unpooled.wrappedBuffer(
+                  SegmentFile.encodeFrame(height, writer -> writer.writeFixed(record)))));
     }
     content.writeBytes(SegmentFile.encodeFooter(offsets, offsets.length));
 

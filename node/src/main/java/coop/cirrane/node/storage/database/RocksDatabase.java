@@ -2,6 +2,7 @@ package coop.cirrane.node.storage.database;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -56,7 +58,9 @@ public final class RocksDatabase implements AutoCloseable {
     INDEX
   }
 
-  private static final long MEMTABLE_BYTES = 8 << 20;
+  /** All nodes write the same rows, so with one size they would all flush at the same moment. */
+  private static final long MEMTABLE_BYTES =
+      ThreadLocalRandom.current().nextLong(10 << 20, 14 << 20);
 
   private final Path directory;
   private final RocksDB database;
@@ -80,8 +84,7 @@ public final class RocksDatabase implements AutoCloseable {
       Path directory, long blockCacheByteCount, Consumer<RocksDBException> onCorruption)
       throws RocksDBException {
     RocksDB.loadLibrary();
-    // All nodes compact at the same moment, so on one core it must yield to the replica.
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    BackgroundThreads.start();
     this.directory = directory;
     this.onCorruption = onCorruption;
     Cache blockCache = register(new LRUCache(blockCacheByteCount, 2, false, 0.5));
@@ -144,6 +147,27 @@ public final class RocksDatabase implements AutoCloseable {
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
       throw e;
+    }
+  }
+
+  /** On one core, flushes and compactions must yield to the replica. */
+  private static final class BackgroundThreads {
+    private static boolean isStarted;
+
+    /**
+     * A native thread inherits the nice value of its creator. The library's own lower priority
+     * suits only compactions: a flush that starves would block commits.
+     */
+    @SuppressWarnings("ThreadPriorityCheck")
+    static synchronized void start() {
+      if (!isStarted) {
+        isStarted = true;
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        Uninterruptibles.joinUninterruptibly(
+            Thread.ofPlatform()
+                .priority(Thread.MIN_PRIORITY)
+                .start(() -> Env.getDefault().setBackgroundThreads(1, Priority.HIGH)));
+      }
     }
   }
 

@@ -22,7 +22,7 @@ final class WriteBuffer {
 
   private static final int DELETED = -1;
 
-  private final ByteBuffer data;
+  private final byte[] data;
   private final int byteCount;
 
   /** The offsets of the current rows, by key. They are newer than the ranges that cover them. */
@@ -31,7 +31,7 @@ final class WriteBuffer {
   private final List<StateChange.DeleteRange> deletedRanges;
 
   private WriteBuffer(
-      ByteBuffer data, int byteCount, int[] offsets, List<StateChange.DeleteRange> deletedRanges) {
+      byte[] data, int byteCount, int[] offsets, List<StateChange.DeleteRange> deletedRanges) {
     this.data = data;
     this.byteCount = byteCount;
     this.offsets = offsets;
@@ -39,7 +39,7 @@ final class WriteBuffer {
   }
 
   static WriteBuffer createEmpty(int capacity) {
-    return new WriteBuffer(ByteBuffer.allocate(capacity), 0, new int[0], List.of());
+    return new WriteBuffer(new byte[capacity], 0, new int[0], List.of());
   }
 
   private record Row(byte[] key, byte @Nullable [] value) {}
@@ -69,9 +69,7 @@ final class WriteBuffer {
     }
     ByteBuffer target =
         ByteBuffer.wrap(
-                endOffset <= data.capacity()
-                    ? data.array()
-                    : Arrays.copyOf(data.array(), endOffset + endOffset / 2))
+                endOffset <= data.length ? data : Arrays.copyOf(data, endOffset + endOffset / 2))
             .position(byteCount);
     int[] merged = new int[offsets.length + rows.size()];
     int mergedCount = 0;
@@ -82,7 +80,7 @@ final class WriteBuffer {
       if (rowIndex + 1 < rows.size() && Arrays.equals(row.key(), rows.get(rowIndex + 1).key())) {
         continue;
       }
-      int index = findCeiling(row.key(), copiedCount);
+      int index = gallopToCeiling(row.key(), copiedCount);
       System.arraycopy(offsets, copiedCount, merged, mergedCount, index - copiedCount);
       mergedCount += index - copiedCount;
       copiedCount = hasKey(index, row.key()) ? index + 1 : index;
@@ -97,7 +95,7 @@ final class WriteBuffer {
     }
     System.arraycopy(offsets, copiedCount, merged, mergedCount, offsets.length - copiedCount);
     return new WriteBuffer(
-        target,
+        target.array(),
         target.position(),
         Arrays.copyOf(merged, mergedCount + offsets.length - copiedCount),
         deletedRanges);
@@ -123,8 +121,23 @@ final class WriteBuffer {
    * key}.
    */
   private int findCeiling(byte[] key, int fromIndex) {
+    return findCeiling(key, fromIndex, offsets.length);
+  }
+
+  /** Like {@link #findCeiling}, in fewer steps if the row is near {@code fromIndex}. */
+  private int gallopToCeiling(byte[] key, int fromIndex) {
     int low = fromIndex;
-    int high = offsets.length;
+    int high = fromIndex;
+    for (int step = 4; high < offsets.length && compareKey(high, key) < 0; step *= 2) {
+      low = high + 1;
+      high += step;
+    }
+    return findCeiling(key, low, Math.min(high, offsets.length));
+  }
+
+  private int findCeiling(byte[] key, int fromIndex, int endIndex) {
+    int low = fromIndex;
+    int high = endIndex;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compareKey(middle, key) < 0) {
@@ -142,20 +155,23 @@ final class WriteBuffer {
 
   private int compareKey(int index, byte[] key) {
     int start = offsets[index] + HEADER_BYTES;
-    return Arrays.compareUnsigned(
-        data.array(), start, start + data.getInt(offsets[index]), key, 0, key.length);
+    return Arrays.compareUnsigned(data, start, start + getInt(offsets[index]), key, 0, key.length);
+  }
+
+  private int getInt(int offset) {
+    return Ints.fromBytes(data[offset], data[offset + 1], data[offset + 2], data[offset + 3]);
   }
 
   byte[] getKey(int index) {
     int start = offsets[index] + HEADER_BYTES;
-    return Arrays.copyOfRange(data.array(), start, start + data.getInt(offsets[index]));
+    return Arrays.copyOfRange(data, start, start + getInt(offsets[index]));
   }
 
   /** Returns null for a deletion. */
   byte @Nullable [] getValue(int index) {
-    int start = offsets[index] + HEADER_BYTES + data.getInt(offsets[index]);
-    int length = data.getInt(offsets[index] + Integer.BYTES);
-    return length == DELETED ? null : Arrays.copyOfRange(data.array(), start, start + length);
+    int start = offsets[index] + HEADER_BYTES + getInt(offsets[index]);
+    int length = getInt(offsets[index] + Integer.BYTES);
+    return length == DELETED ? null : Arrays.copyOfRange(data, start, start + length);
   }
 
   private boolean isInDeletedRange(byte[] key) {

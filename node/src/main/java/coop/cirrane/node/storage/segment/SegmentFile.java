@@ -1,8 +1,8 @@
 package coop.cirrane.node.storage.segment;
 
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.Checksums;
+import coop.cirrane.node.disk.ScratchWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -35,6 +35,8 @@ public final class SegmentFile implements Closeable {
   private static final int FOOTER_MAGIC = 0x43534731;
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg");
 
+  private static final ScratchWriter FRAME_BUFFER = new ScratchWriter();
+
   private final RandomAccessFile file;
   private final long firstHeight;
 
@@ -60,16 +62,12 @@ public final class SegmentFile implements Closeable {
     return files;
   }
 
-  public static byte[] encodeFrame(long height, Encodable payload, int expectedByteCount) {
-    byte[] frame =
-        new ByteWriter(FRAME_HEADER_BYTES + expectedByteCount)
-            .writeLong(0)
-            .writeLong(height)
-            .write(payload)
-            .toBytes();
-    ByteBuffer buffer = ByteBuffer.wrap(frame).putInt(4, frame.length - FRAME_HEADER_BYTES);
-    buffer.putInt(0, Checksums.computeCrc32c(buffer.slice(4, frame.length - 4)));
-    return frame;
+  /** Returns a view of a frame, which is valid until the calling thread encodes the next one. */
+  public static ByteBuffer encodeFrame(long height, Encodable payload) {
+    ByteBuffer frame =
+        FRAME_BUFFER.take().writeLong(0).writeLong(height).write(payload).asByteBuffer();
+    frame.putInt(4, frame.limit() - FRAME_HEADER_BYTES);
+    return frame.putInt(0, Checksums.computeCrc32c(frame.slice(4, frame.limit() - 4)));
   }
 
   public static byte[] encodeFooter(int[] offsets, int count) {

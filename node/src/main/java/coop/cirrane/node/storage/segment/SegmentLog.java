@@ -12,6 +12,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -195,11 +196,10 @@ public final class SegmentLog implements Closeable {
         byte[] record = source.readRecord(firstHeight + index);
         offsets[index] = record == null ? SegmentFile.MISSING_OFFSET : offset;
         if (record != null) {
-          byte[] frame =
-              SegmentFile.encodeFrame(
-                  firstHeight + index, writer -> writer.writeFixed(record), record.length);
-          output.write(frame);
-          offset += frame.length;
+          ByteBuffer frame =
+              SegmentFile.encodeFrame(firstHeight + index, writer -> writer.writeFixed(record));
+          output.write(frame.array(), 0, frame.limit());
+          offset += frame.limit();
         }
       }
       output.write(SegmentFile.encodeFooter(offsets, offsets.length));
@@ -313,8 +313,8 @@ public final class SegmentLog implements Closeable {
       }
     }
 
-    public void append(long height, Encodable payload, int expectedByteCount) throws IOException {
-      byte[] frame = SegmentFile.encodeFrame(height, payload, expectedByteCount);
+    public void append(long height, Encodable payload) throws IOException {
+      ByteBuffer frame = SegmentFile.encodeFrame(height, payload);
       synchronized (SegmentLog.this) {
         checkArgument(
             height == getNextHeight(), "expected height %s, got %s", getNextHeight(), height);
@@ -324,12 +324,12 @@ public final class SegmentLog implements Closeable {
         if (file == null) {
           reopen(height, new SegmentFile.Scan(new int[0], new int[0]), 0);
         }
-        requireNonNull(file).write(frame);
+        requireNonNull(file).write(frame.array(), 0, frame.limit());
         if (count == offsets.length) {
           offsets = Arrays.copyOf(offsets, Math.max(256, 2 * count));
         }
         offsets[count++] = endOffset;
-        endOffset += frame.length;
+        endOffset += frame.limit();
         hasUnsyncedRecords = true;
       }
     }
