@@ -183,7 +183,7 @@ public final class CirraneNode implements AutoCloseable {
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(new ReplicaEventHandler(identity, scheme, transport, directory, this::fail));
     listeners.add(metrics);
-    listeners.add(new StageMetrics(meterRegistry));
+    listeners.add(new StageMetrics(meterRegistry, identity));
     listeners.add(policy);
 
     policy.registerMetrics(meterRegistry);

@@ -14,6 +14,7 @@ import java.util.Optional;
  * The replica's answer to a proposal, and what it takes to report that answer truthfully.
  *
  * @param error empty if the replica forwards the proposal or the chain holds it
+ * @param isOpened whether a final block has opened it
  * @param isQueueFull whether the refusal holds for every proposal of the member, unlike a quota
  * @param awaitsBlock whether the deadline has passed on this node's clock but not in a final block
  * @param ledgerSize the size of the finalized ledger that the answer rests on
@@ -21,6 +22,7 @@ import java.util.Optional;
 record Admission(
     long deadlineMs,
     Optional<ApiError> error,
+    boolean isOpened,
     boolean isQueueFull,
     boolean awaitsBlock,
     long ledgerSize) {
@@ -29,15 +31,22 @@ record Admission(
     long deadlineMs = signed.proposal().deadlineMs();
     Optional<Rejection> rejection = replica.submitProposal(signed);
     Optional<ApiError> error = rejection.map(ApiErrors::fromRejection);
+    boolean isOpened = state.containsProposal(signed);
     return new Admission(
         deadlineMs,
         error,
+        isOpened,
         rejection.filter(found -> found.code() == Rejection.Code.OVERLOADED).isPresent(),
         error.isEmpty()
             && deadlineMs < System.currentTimeMillis()
             && deadlineMs >= state.timestampMs()
-            && !state.containsProposal(signed),
+            && !isOpened,
         state.ledgerSize());
+  }
+
+  /** Returns false for a new proposal, which then costs no lookup in the archive. */
+  boolean mayBeDecided() {
+    return isOpened || (error.isPresent() && !isQueueFull);
   }
 
   /** Returns whether a node that lags could be wrong, so that a read barrier must come first. */

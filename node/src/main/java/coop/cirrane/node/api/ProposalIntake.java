@@ -166,7 +166,7 @@ final class ProposalIntake implements AutoCloseable {
 
   /** Waits for the replica, so that a backlog stays in the fair queue and out of the replica's. */
   private void processTurns(List<List<Submission>> turns) throws InterruptedException {
-    List<Submission> undecided = new ArrayList<>();
+    List<Submission> verified = new ArrayList<>();
     for (List<Submission> turn : turns) {
       Optional<ApiError> overload = findOverload(turn.getFirst().flow());
       if (overload.isPresent()) {
@@ -182,26 +182,22 @@ final class ProposalIntake implements AutoCloseable {
       for (Submission submission : turn) {
         try {
           checkSignature(submission.proposal(), areAllValid || submission.pollCount() > 0);
-          if (subscriptions.notifyIfDecided(submission.proposal().id())) {
-            finish(submission, Optional.empty());
-          } else {
-            undecided.add(submission);
-          }
+          verified.add(submission);
         } catch (RuntimeException e) {
           finishAll(List.of(submission), e);
         }
       }
     }
-    if (undecided.isEmpty()) {
+    if (verified.isEmpty()) {
       return;
     }
     try {
       applyAdmissions(
-          undecided,
+          verified,
           gateway
               .call(
                   replica ->
-                      undecided.stream()
+                      verified.stream()
                           .map(
                               submission ->
                                   Admission.submitProposal(
@@ -211,7 +207,7 @@ final class ProposalIntake implements AutoCloseable {
                           .toList())
               .get());
     } catch (ExecutionException | RejectedExecutionException e) {
-      finishAll(undecided, Objects.requireNonNullElse(e.getCause(), e));
+      finishAll(verified, Objects.requireNonNullElse(e.getCause(), e));
     }
   }
 
@@ -232,6 +228,9 @@ final class ProposalIntake implements AutoCloseable {
     for (int index = 0; index < submissions.size(); index++) {
       Submission submission = submissions.get(index);
       Admission admission = admissions.get(index);
+      if (admission.mayBeDecided() && finishIfDecided(submission)) {
+        continue;
+      }
       if (admission.needsBarrier() && !submission.isAfterBarrier()) {
         awaitingBarrier.add(submission);
       } else if (!admission.needsLaterHead(node.archive())) {
@@ -257,6 +256,19 @@ final class ProposalIntake implements AutoCloseable {
     if (!awaitingBarrier.isEmpty()) {
       repeatAfterBarrier(awaitingBarrier);
     }
+  }
+
+  /** Returns whether the submission is finished, which a failed lookup does too. */
+  private boolean finishIfDecided(Submission submission) {
+    try {
+      if (!subscriptions.notifyIfDecided(submission.proposal().id())) {
+        return false;
+      }
+      finish(submission, Optional.empty());
+    } catch (RuntimeException e) {
+      finishAll(List.of(submission), e);
+    }
+    return true;
   }
 
   private void recordOverload(Flow flow, Admission admission) {

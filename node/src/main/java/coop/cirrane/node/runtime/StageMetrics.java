@@ -3,6 +3,7 @@ package coop.cirrane.node.runtime;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.BlockStage;
+import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -33,6 +34,8 @@ public final class StageMetrics implements ReplicaListener {
 
   private final MeterRegistry registry;
   private final Map<BlockStage, Timer> blockTimers = new EnumMap<>(BlockStage.class);
+  private final NodeIdentity identity;
+  private final Timer buildTimer;
   private final Timer arrivalTimer;
   private final Timer blockCommitTimer;
   private final Timer openingTimer;
@@ -41,11 +44,14 @@ public final class StageMetrics implements ReplicaListener {
   private final NavigableMap<Long, Long> receiveTimesNsByView = new TreeMap<>();
   private final SequencedMap<Digest, Long> receiveTimesNsByHash = new LinkedHashMap<>();
   private final SequencedMap<Digest, Long> acceptTimesNsById = new LinkedHashMap<>();
+  private int selfIndex = -1;
   private long nullifyVoteWindow = -1;
   private String nullifyReason = "";
 
-  public StageMetrics(MeterRegistry registry) {
+  public StageMetrics(MeterRegistry registry, NodeIdentity identity) {
     this.registry = registry;
+    this.identity = identity;
+    buildTimer = createBlockTimer("built");
     for (BlockStage stage : BlockStage.values()) {
       blockTimers.put(stage, createBlockTimer(Json.toName(stage)));
     }
@@ -73,8 +79,10 @@ public final class StageMetrics implements ReplicaListener {
   @Override
   public void onBlockReceived(BlockHeader header) {
     if (receiveTimesNsByView.putIfAbsent(header.view(), System.nanoTime()) == null) {
-      arrivalTimer.record(
-          Math.max(0, System.currentTimeMillis() - header.timestampMs()), TimeUnit.MILLISECONDS);
+      (header.leaderIndex() == selfIndex ? buildTimer : arrivalTimer)
+          .record(
+              Math.max(0, System.currentTimeMillis() - header.timestampMs()),
+              TimeUnit.MILLISECONDS);
       removeExcess(receiveTimesNsByView);
     }
   }
@@ -123,6 +131,7 @@ public final class StageMetrics implements ReplicaListener {
 
   @Override
   public void onEpochStarted(Epoch epoch) {
+    selfIndex = identity.findIndex(epoch.snapshot());
     receiveTimesNsByView.clear();
     nullifyVoteWindow = -1;
   }

@@ -18,7 +18,15 @@ record MetricSamples(long timeUs, Map<String, Double> valuesBySeries) {
   private static final List<String> PROPOSAL_STAGES =
       List.of("accepted", "opened", "decided", "committed", "receipt_sent");
   private static final List<String> BLOCK_STAGES =
-      List.of("received", "executed", "verified", "stored", "notarized", "finalized", "committed");
+      List.of(
+          "built",
+          "received",
+          "executed",
+          "verified",
+          "stored",
+          "notarized",
+          "finalized",
+          "committed");
 
   static MetricSamples parse(long timeUs, String text) {
     Map<String, Double> values = new HashMap<>();
