@@ -6,18 +6,22 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
@@ -27,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,6 +171,42 @@ class LeaderChangeTest extends ClusterTest {
         process.transmit(peerIds, message);
       }
     }
+  }
+
+  @Test
+  void hundredsOfLateProposalsHideNoOverdueOneFromAnIdleCluster() {
+    Behavior censor =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            if (!(message instanceof Message.Submission || message instanceof Message.Escalation)) {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 7).setBehavior(0, censor));
+    Schedule schedule = new Schedule(getEpoch());
+    rotateLeaderUntil(leader -> !leader.isHonest() && schedule.getLeader(getWindow() + 1) != 0);
+    SignedProposal own = createProposal(LIFETIME);
+    cluster.getNode(0).execute(replica -> replica.submitProposal(own));
+    assertOutcome(Outcome.PASSED, own);
+    SignedProposal proposal = createProposal(LIFETIME);
+
+    Stream.concat(
+            Stream.generate(() -> createProposal(Duration.ofMillis(500))).limit(300),
+            Stream.of(proposal))
+        .forEach(signed -> cluster.getNode(1).execute(replica -> replica.submitProposal(signed)));
+
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(3)));
+  }
+
+  /** Returns a proposal of the first member. */
+  private SignedProposal createProposal(Duration lifetime) {
+    return Stream.generate(
+            () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", lifetime))
+        .filter(signed -> signed.proposal().memberId().equals(SimulatedCluster.formatMemberId(0)))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -6,6 +6,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
  * One member's proposals that this node has accepted and no final block holds. The rate at which
@@ -161,6 +162,11 @@ final class MemberQueue {
       inFlight.add(waiting.removeFirst());
     }
     return Iterables.limit(inFlight, count);
+  }
+
+  /** Returns the proposals in the order of their acceptance. */
+  Stream<Pending> streamAll() {
+    return Stream.concat(inFlight.stream(), waiting.stream());
   }
 
   Collection<Pending> getInFlight() {

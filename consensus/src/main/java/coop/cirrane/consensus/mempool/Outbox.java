@@ -59,13 +59,6 @@ public final class Outbox {
     return proposals.size();
   }
 
-  private boolean hasWork() {
-    return proposals.size() > 0
-        || !withdrawalsByProposal.isEmpty()
-        || !evidence.isEmpty()
-        || rejoin != null;
-  }
-
   public Optional<Rejection> addProposal(SignedProposal signed) {
     return proposals.add(signed);
   }
@@ -163,25 +156,19 @@ public final class Outbox {
   }
 
   /** Returns inputs that left before {@code sentBeforeMs} and that the tip lacks, one per body. */
-  public List<BlockBody> listOverdueInputs(long sentBeforeMs) {
-    if (!hasWork()) {
-      return List.of();
-    }
+  public Stream<BlockBody> streamOverdueInputs(long sentBeforeMs) {
     LedgerState tip = getRouter().getTipState();
-    int maxCount = Tuning.MEMBER_PROPOSALS_PER_BLOCK;
     return Streams.concat(
-            streamOverdue(evidence.values(), sentBeforeMs, Limits.MAX_EVIDENCE_PER_BLOCK)
-                .filter(tip::isNewEvidence)
-                .map(item -> BlockBody.ofOtherInputs(List.of(), List.of(item), List.of())),
-            streamOverdue(withdrawalsByProposal.values(), sentBeforeMs, maxCount)
-                .filter(item -> tip.checkWithdrawal(item).isEmpty())
-                .map(item -> BlockBody.ofOtherInputs(List.of(item), List.of(), List.of())),
-            proposals
-                .streamOverdue(sentBeforeMs, maxCount)
-                .limit(Tuning.MAX_BLOCK_PROPOSAL_COUNT)
-                .filter(signed -> !tip.containsProposal(signed))
-                .map(signed -> BlockBody.ofProposals(List.of(signed))))
-        .toList();
+        streamOverdue(evidence.values(), sentBeforeMs, MAX_OTHER_ITEM_COUNT)
+            .filter(tip::isNewEvidence)
+            .map(item -> BlockBody.ofOtherInputs(List.of(), List.of(item), List.of())),
+        streamOverdue(withdrawalsByProposal.values(), sentBeforeMs, MAX_OTHER_ITEM_COUNT)
+            .filter(item -> tip.checkWithdrawal(item).isEmpty())
+            .map(item -> BlockBody.ofOtherInputs(List.of(item), List.of(), List.of())),
+        proposals
+            .streamOverdue(sentBeforeMs)
+            .filter(signed -> !tip.containsProposal(signed))
+            .map(signed -> BlockBody.ofProposals(List.of(signed))));
   }
 
   private static <T> Stream<T> streamOverdue(

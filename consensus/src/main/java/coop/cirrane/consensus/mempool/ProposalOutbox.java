@@ -218,15 +218,12 @@ final class ProposalOutbox {
         });
   }
 
-  /** Returns each member's first proposals in flight that were accepted before {@code timeMs}. */
-  Stream<SignedProposal> streamOverdue(long timeMs, int maxCount) {
+  /**
+   * Returns the accepted proposals from before {@code timeMs}, whether or not they are in flight.
+   */
+  Stream<SignedProposal> streamOverdue(long timeMs) {
     return queuesByMember.values().stream()
-        .filter(queue -> !queue.isServedBacklog(timeMs))
-        .flatMap(
-            queue ->
-                queue.getInFlight().stream()
-                    .takeWhile(pending -> pending.acceptedMs < timeMs)
-                    .limit(maxCount))
+        .flatMap(queue -> queue.streamAll().takeWhile(pending -> pending.acceptedMs < timeMs))
         .map(pending -> pending.proposal);
   }
 }

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  * idle cluster could otherwise omit it for ever, since no window's clock would run.
  */
 public final class Escalator {
-  private static final int MAX_CANDIDATE_COUNT = 16;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -65,11 +64,17 @@ public final class Escalator {
     }
     long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
     Stream.concat(
-            ballotCaster.listOverdueInputs(sentBeforeMs, MAX_CANDIDATE_COUNT).stream(),
-            outbox.listOverdueInputs(sentBeforeMs).stream().limit(MAX_CANDIDATE_COUNT))
-        .filter(escalatedInput::needsBlock)
+            ballotCaster.listOverdueInputs(sentBeforeMs, Integer.MAX_VALUE).stream(),
+            outbox.streamOverdueInputs(sentBeforeMs))
+        .filter(this::needsBlock)
         .findFirst()
         .ifPresent(this::sendToAllNodes);
+  }
+
+  /** Inputs that no block can hold are tried again only after a pause. */
+  private boolean needsBlock(BlockBody input) {
+    dueMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
+    return escalatedInput.needsBlock(input);
   }
 
   private void sendToAllNodes(BlockBody input) {

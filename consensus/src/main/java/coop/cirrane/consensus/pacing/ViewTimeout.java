@@ -49,14 +49,14 @@ public final class ViewTimeout {
   }
 
   void onWait(long waitMs) {
-    isClusterSlow |= waitMs >= minTimeoutMs / 2;
+    isClusterSlow |= waitMs >= minTimeoutMs;
   }
 
   /** A slow leader can keep the timeout where it is, but cannot raise it this way. */
   void onWindowNotarized(long longestWaitMs) {
     scaleMs = Math.clamp(2 * longestWaitMs, minTimeoutMs, scaleMs);
     failedLeaderId = null;
-    isClusterSlow = longestWaitMs >= minTimeoutMs / 2;
+    isClusterSlow = longestWaitMs >= minTimeoutMs;
   }
 
   /**
