@@ -19,6 +19,9 @@ final class OpeningWindow {
   /** A longer gap between two commits is a stall, which says nothing about the capacity. */
   private static final long MAX_COMMIT_GAP_MS = 200;
 
+  /** A block that took the whole window would keep a busy leader silent for a timeout. */
+  private static final int MIN_BLOCK_COUNT = 4;
+
   private final BlockTree tree;
   private double recentCount;
   private long lastCommitMs = ReplicaContext.NEVER_MS;
@@ -35,10 +38,12 @@ final class OpeningWindow {
 
   /** Returns how many proposals a child of {@code parent} may open. It may be negative. */
   int getFreeCount(LedgerState parent) {
-    int freeCount = Math.max(Tuning.MAX_BLOCK_PROPOSAL_COUNT, (int) recentCount);
+    int windowCount = Math.max(Tuning.MAX_BLOCK_PROPOSAL_COUNT, (int) recentCount);
+    int freeCount = windowCount;
     for (PendingBlock pending : tree.getExecutedPath(parent.blockHash())) {
       freeCount -= pending.header().batchSize();
     }
-    return Math.min(freeCount, Tuning.MAX_BLOCK_PROPOSAL_COUNT);
+    return Math.min(
+        freeCount, Math.min(windowCount / MIN_BLOCK_COUNT, Tuning.MAX_BLOCK_PROPOSAL_COUNT));
   }
 }

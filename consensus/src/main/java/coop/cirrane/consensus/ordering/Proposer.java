@@ -147,7 +147,7 @@ public final class Proposer {
   private void startNextWindow(long window) {
     long firstView = Views.getFirstView(window);
     PendingBlock lastBlock = voter.findLastBlockOfWindow();
-    if (lastBlock == null || !pacemaker.allowsEarlyStart()) {
+    if (lastBlock == null || !pacemaker.allowsEarlyStart(lastBlock.view())) {
       return;
     }
     PendingBlock previous = findLastProposal(window);

@@ -98,17 +98,26 @@ public final class Pacemaker {
   public boolean isLeaderTimeOver(long delayMs, long notarizationMs) {
     long workMs = clock.getWorkMs() + delayMs;
     return workMs >= timeout.getLeaderLimitMs()
-        || workMs + notarizationMs >= getWindowLimitMs() - timeout.getAllowanceMs() / 2
+        || workMs + notarizationMs >= getLastNotarizationMs()
         || (windowToEnd >= window.number
             && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
   }
 
   /**
-   * Returns whether the next leader may extend a last block that is not notarized yet. A faulty
-   * predecessor can then void its window, so each such loss suspends this for many windows.
+   * Returns whether the next leader may extend the last block, at {@code lastView}, before it is
+   * notarized. Its window is void if that never happens, so it does not while this window is about
+   * to time out. A faulty leader can still cause that, so each loss suspends this for many windows.
    */
-  public boolean allowsEarlyStart() {
-    return window.number + 1 >= firstEarlyStartWindow && !presence.isDeclined(window.number + 1);
+  public boolean allowsEarlyStart(long lastView) {
+    return window.number + 1 >= firstEarlyStartWindow
+        && !presence.isDeclined(window.number + 1)
+        && window.votes.getHonestView() > lastView
+        && clock.getWorkMs() < getLastNotarizationMs();
+  }
+
+  /** Returns the work time by which a window's last block should be notarized. */
+  private long getLastNotarizationMs() {
+    return getWindowLimitMs() - timeout.getAllowanceMs() / 2;
   }
 
   /** Requires that {@link #updateView} has followed the current view. */
