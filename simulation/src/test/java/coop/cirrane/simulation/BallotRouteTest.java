@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,32 @@ class BallotRouteTest extends ClusterTest {
         .forEach(silentRelays::add);
 
     assertFalse(passWithout(silentRelays));
+  }
+
+  @Test
+  void aNewLeaderGetsEachNodesBacklogInOneSet() {
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof Message.Ballots || message instanceof Message.Escalation));
+    for (int count = 0; count < 10; count++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(60));
+    }
+    long height = getCommittedHeight();
+    cluster.getLeader().crash();
+    cluster.getNetwork().heal();
+    client.waitUntilSettled(TIMEOUT);
+
+    List<BallotSet> sets =
+        cluster.getInvariants().getBlocks().stream()
+            .skip(height)
+            .flatMap(block -> block.getBody().ballotSets().stream())
+            .toList();
+    assertTrue(
+        sets.stream().filter(set -> set.getLeafCount() > 8).count() > 40,
+        "recorded sets: " + sets.size());
   }
 
   @Test

@@ -163,7 +163,7 @@ public final class BallotCaster {
       }
     }
     signer.signIfDue();
-    lateSender.signIfDue(this::getTargets);
+    lateSender.signIfDue();
   }
 
   private void visitBacklog() {
@@ -327,7 +327,7 @@ public final class BallotCaster {
 
   public void runMaintenance() {
     signer.reserveBatches();
-    resendBallots(getTargets());
+    resendBallots(context.getTargets());
   }
 
   /** Returns the lowest opening view whose batch the journal may not know yet. */
@@ -368,10 +368,6 @@ public final class BallotCaster {
         || dueBatches.descendingSet().stream()
             .limit(MAX_BATCHES_PER_STEP)
             .anyMatch(own -> !own.isPolicyAsked && !unfinalizedBatches.contains(own));
-  }
-
-  private LeaderTargets getTargets() {
-    return context.getTargets();
   }
 
   private LedgerState getFinalizedState() {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Records this node's choices on closed batches, one signed record at a time. */
@@ -30,7 +29,7 @@ final class LateBallotSender {
     choices = ballots.getLateChoices();
   }
 
-  void signIfDue(Supplier<LeaderTargets> getTargets) {
+  void signIfDue() {
     if (isSigning || record != null || choices.isEmpty()) {
       return;
     }
@@ -56,7 +55,7 @@ final class LateBallotSender {
           record =
               new LateBallots(context.selfIndex, sequence, items, result.ed25519().orElseThrow());
           resendMs = ReplicaContext.NEVER_MS;
-          resendIfDue(getTargets.get());
+          resendIfDue(context.getTargets());
         },
         () -> isSigning = false);
   }

@@ -29,6 +29,11 @@ final class SetSender {
   /** Without this slack, an unforeseen surcharge would delay all later sets. */
   private static final double TOKEN_INTERVAL_FACTOR = 1.05;
 
+  /**
+   * A new leader gets a larger backlog as one new set, which costs it one check and fewer leaves.
+   */
+  private static final int MAX_RESENT_SET_COUNT = 2;
+
   private static final class SentSet {
     final SharedSet shared;
     final long signedMs;
@@ -110,47 +115,51 @@ final class SetSender {
             + Math.round(tokenCount * TOKEN_INTERVAL_FACTOR * intervalMs);
   }
 
-  /**
-   * Returns the overdue sets that it gives up, because a leader may refuse them as mostly
-   * redundant. Their remaining ballots need a new set.
-   */
+  /** Returns the sets that it withdraws. Their unrecorded ballots need a new set. */
   List<BallotSet> resendSets(LeaderTargets targets) {
     if (sets.isEmpty()) {
       return List.of();
     }
     LedgerState tip = getTipState();
-    sendSets(
+    List<SentSet> missedSets =
         sets.stream()
             .filter(sent -> sent.sentWindow < targets.currentWindow() && isUnrecorded(sent, tip))
-            .toList(),
-        targets,
-        true);
+            .toList();
+    if (missedSets.size() > MAX_RESENT_SET_COUNT) {
+      return withdrawSets(missedSets);
+    }
+    sendSets(missedSets, targets, true);
     long nowMs = context.getNowMs();
-    if (nowMs - Math.max(lastResendMs, lastWholeMs) < resendDelayMs
-        && nowMs - sets.getFirst().sentMs < 2 * BallotTuning.MAX_RESEND_DELAY_MS) {
+    if (nowMs - lastResendMs < resendDelayMs) {
       return List.of();
     }
-    List<SentSet> dueSets = new ArrayList<>();
-    List<BallotSet> obsoleteSets = new ArrayList<>();
-    for (SentSet sent : List.copyOf(sets)) {
-      if (isOverdue(sent, nowMs - sent.sentMs - resendDelayMs)
-          || (nowMs - sent.sentMs >= BallotTuning.MAX_RESEND_DELAY_MS && isUnrecorded(sent, tip))) {
-        sent.wasOverdue = true;
-        if (hasUselessBallot(sent.shared.set())) {
-          sets.remove(sent);
-          obsoleteSets.add(sent.shared.set());
-        } else {
-          dueSets.add(sent);
-        }
-      }
+    List<SentSet> dueSets = sets.stream().filter(sent -> isResendDue(sent, tip)).toList();
+    List<SentSet> uselessSets =
+        dueSets.stream().filter(sent -> hasUselessBallot(sent.shared.set())).toList();
+    if (!uselessSets.isEmpty()) {
+      return withdrawSets(uselessSets); // A leader may refuse them as padded.
     }
     if (!dueSets.isEmpty()) {
+      dueSets.forEach(sent -> sent.wasOverdue = true);
       sendSets(dueSets, targets, false);
       lastResendMs = nowMs;
       resendDelayMs =
           Math.max(resendDelayMs, Math.min(2 * resendDelayMs, BallotTuning.MAX_RESEND_DELAY_MS));
     }
-    return obsoleteSets;
+    return List.of();
+  }
+
+  private boolean isResendDue(SentSet sent, LedgerState tip) {
+    long nowMs = context.getNowMs();
+    return nowMs - sent.sentMs >= BallotTuning.MAX_RESEND_DELAY_MS
+        ? isUnrecorded(sent, tip)
+        : isOverdue(sent, nowMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
+  }
+
+  private List<BallotSet> withdrawSets(List<SentSet> withdrawn) {
+    sets.removeAll(withdrawn);
+    withdrawn.forEach(sent -> chargeTokens(-sent.chargedTokens));
+    return Lists.transform(withdrawn, sent -> sent.shared.set());
   }
 
   private boolean hasUselessBallot(BallotSet set) {

@@ -228,6 +228,7 @@ final class SetSigner {
         addBatch(own);
       }
     }
+    context.requestAdvance();
   }
 
   private void onRefused(Map<OwnBatch, ChoiceVector> choicesByBatch) {
