@@ -28,12 +28,19 @@ On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous v
 | Two paths | Both relays always send, the second after 40 ms | The second sends only if the first does not confirm. That halves the leader's sets, for another message type, and a faulty first relay defeats it. |
 | Relays | Drawn per window from the schedule. A relay adds the next leader by its own view of the handoff. | The window in the message: two more messages and checks per set during each handoff |
 | Shares at relays | Passed on | Summed. Sums from two relays overlap, and a straggler makes each of them useless. Adding 600 shares costs the leader 0.5 ms. |
+| A backlog at a change of leader | Signed again as one set | All sets again: five late sets have 400 leaves on 100 batches. |
 | Evidence | A set stays as it is for a second, and leaves when a final block holds it or aggregates of all its leaves | Dropping it when the tally covers it, which reads a tally per leaf |
 | Small aggregates on large batches | Two per block below 48 signers | All from 16 signers on. That limit dated from 52 us per Ed25519 signature; a further aggregate costs 430 us, and a set in a list about 15. |
 
 Only late answers make sets with many leaves. A rule that sends a light node's follow-up leaf only when its proposal nears the threshold
 was worked out for the delayed pattern and not built. Heavy nodes make the tally jump by up to 9%, and the tally is about 0.9 s behind lazy
 nodes, so the margin must be some 35% of the weight. That saves 28% of the leaves, and a longer interval saves 22% for 120 ms.
+Sending at once a ballot that decides by itself was not built either. It would help the 5% of proposals that hinge on one node, but the
+prompt answers on 80% proposals wait about 0.7 intervals too, and sending those at once doubles the sets.
+
+The factor of the root began at 1.4 ms. A leaf costs each follower about 1.3 us, so 600 nodes would then spend 0.2 core of this machine
+on 168,000 leaves a second, and 126 nodes on slower machines were already saturated at a third of that. It is now 1.9 ms, and grows with
+the time that blocks take to become final. A node that is slow itself sees a shorter time, since the certificates wait for it.
 
 ## What a faulty signer can make a leader do
 

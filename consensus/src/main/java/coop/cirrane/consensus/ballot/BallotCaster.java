@@ -91,7 +91,9 @@ public final class BallotCaster {
       OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
       if (!own.isPolicyAsked) {
         dueBatches.add(own);
-        unfinalizedBatches.add(own);
+        if (unfinalizedBatches.add(own)) {
+          own.openedMs = context.getNowMs();
+        }
       }
     }
   }
@@ -288,6 +290,7 @@ public final class BallotCaster {
     for (OwnBatch own : List.copyOf(unfinalizedBatches)) {
       if (executed.block().header().closesEpoch() || own.header.view() <= finalized.view()) {
         unfinalizedBatches.remove(own);
+        signer.onFinalized(context.getNowMs() - own.openedMs);
         if (finalized.findBatch(own.openingHash).isEmpty()) {
           ballots.discardTrackedChoices(own); // The policy may have seen forged content.
           removeBatch(own.openingHash);

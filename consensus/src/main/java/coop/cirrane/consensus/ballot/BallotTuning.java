@@ -28,6 +28,9 @@ final class BallotTuning {
   /** The longest wait before unrecorded ballots are sent again within one window. */
   static final long MAX_RESEND_DELAY_MS = 2_000;
 
+  /** The weight of the newest sample in a moving average. */
+  static final double SMOOTHING = 0.25;
+
   /** How long ballots that decide nothing wait for others. */
   static final long HOLD_MS = 150;
 

@@ -39,6 +39,10 @@ final class OwnBatch {
   ChoiceVector recorded;
 
   long epoch;
+
+  /** When this node executed the opening block, while that is not final. */
+  long openedMs;
+
   boolean isPolicyAsked;
   boolean hasDeferredChoices;
 

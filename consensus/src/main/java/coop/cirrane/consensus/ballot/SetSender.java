@@ -20,9 +20,6 @@ import java.util.List;
  * window through its relays, and directly, with a backoff, if that was not enough.
  */
 final class SetSender {
-  /** The weight of the newest set in {@link #wholeFraction}. */
-  private static final double SMOOTHING = 0.25;
-
   /** This node's part of the ledger's burst. The rest absorbs sets that blocks record together. */
   private static final long BURST_MS = BallotLimits.BURST_MS * 7 / 10;
 
@@ -204,7 +201,7 @@ final class SetSender {
           }
           int tokenCount = recordedSets.contains(sent.shared.set()) ? 1 : 0;
           chargeTokens(tokenCount - sent.chargedTokens);
-          wholeFraction += SMOOTHING * (tokenCount - wholeFraction);
+          wholeFraction += BallotTuning.SMOOTHING * (tokenCount - wholeFraction);
           lastWholeMs = tokenCount > 0 ? context.getNowMs() : lastWholeMs;
           resendDelayMs =
               sent.wasOverdue ? resendDelayMs : context.replica.config().viewTimeoutMs();

@@ -29,9 +29,12 @@ final class SetSigner {
   /**
    * Every node hashes and executes each leaf, and waiting merges the leaves of one batch. The sum
    * of that work and the wait is least at an interval that grows with the root of nodes times
-   * leaves: 310 ms for 80 leaves from each of 600 nodes.
+   * leaves: 440 ms for 90 leaves from each of 600 nodes. Two leaves wait for nothing.
    */
-  private static final double LEAF_INTERVAL_FACTOR_MS = 1.4;
+  private static final double LEAF_INTERVAL_FACTOR_MS = 1.9;
+
+  /** Blocks are usually final within this part of the view timeout. Later ones mean busy cores. */
+  private static final double USUAL_FINALITY_FRACTION = 0.4;
 
   /** Choices that arrive one by one would otherwise cost several sets and syncs per block. */
   private static final long MIN_DEFERRED_INTERVAL_MS = 40;
@@ -47,6 +50,9 @@ final class SetSigner {
 
   /** Whether the last set had no space for all choices. A backlog gains nothing from waiting. */
   private boolean hasBacklog;
+
+  /** The recent time from executing a block to committing it, capped at the view timeout. */
+  private double finalityDelayMs;
 
   private boolean isSigning;
   private boolean isWakeUpScheduled;
@@ -69,6 +75,12 @@ final class SetSigner {
     if (own.chosen.fillsBlankOf(own.signed)) {
       unsignedBatches.add(own);
     }
+  }
+
+  void onFinalized(long delayMs) {
+    finalityDelayMs +=
+        BallotTuning.SMOOTHING
+            * (Math.min(delayMs, context.replica.config().viewTimeoutMs()) - finalityDelayMs);
   }
 
   void removeBatch(OwnBatch own) {
@@ -137,16 +149,22 @@ final class SetSigner {
   }
 
   /**
-   * A leader that is behind gets fewer and larger sets, which cost it less for the same ballots.
+   * A cluster or a leader that is behind gets fewer and larger sets, which cost less for the same
+   * ballots.
    */
   private long getIntervalMs() {
     if (hasBacklog || unsignedBatches.size() >= BallotSet.MAX_LEAF_COUNT) {
       return 0;
     }
+    double slowdown =
+        Math.max(
+            1,
+            finalityDelayMs / (USUAL_FINALITY_FRACTION * context.replica.config().viewTimeoutMs()));
     long leafIntervalMs =
         Math.round(
-            LEAF_INTERVAL_FACTOR_MS
-                * Math.sqrt(context.getNodeCount() * (unsignedBatches.size() - 1.0)));
+            slowdown
+                * LEAF_INTERVAL_FACTOR_MS
+                * Math.sqrt(context.getNodeCount() * Math.max(0, unsignedBatches.size() - 2.0)));
     return Math.max(
         Math.max(leafIntervalMs, sender.getLagMs() / 2),
         unsignedBatches.first().hasDeferredChoices ? MIN_DEFERRED_INTERVAL_MS : 0);
