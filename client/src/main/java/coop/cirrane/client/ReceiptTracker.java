@@ -27,6 +27,11 @@ final class ReceiptTracker implements StreamPool.Listener {
   static final int MAX_PENDING_COUNT = 1 << 18;
 
   private static final long TICK_NS = 25_000_000L;
+
+  /** Many pending proposals are scanned less often, unless the health of a node changes. */
+  private static final long SCAN_INTERVAL_PER_PROPOSAL_NS = 100_000L;
+
+  private static final long MAX_SCAN_INTERVAL_NS = 200_000_000L;
   private static final long INITIAL_RETRY_DELAY_NS = 250_000_000L;
   private static final long MAX_RETRY_DELAY_NS = 4_000_000_000L;
   private static final int RETRIES_PER_NODE = 3;
@@ -42,6 +47,8 @@ final class ReceiptTracker implements StreamPool.Listener {
   private boolean isTickScheduled;
   private boolean isClosed;
   private long lastTickNs;
+  private long lastScanNs = System.nanoTime();
+  private List<StreamConnection> healthyConnections = List.of();
 
   ReceiptTracker(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
 
@@ -122,6 +129,21 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     pool.sampleLedgerSize(nowNs);
     budget.advanceTime(nowNs);
+    List<StreamConnection> healthy =
+        connections.stream()
+            .filter(connection -> connection.isResponsive() && !connection.isSuspect())
+            .toList();
+    if (!healthy.equals(healthyConnections)
+        || nowNs - lastScanNs
+            >= Math.min(MAX_SCAN_INTERVAL_NS, pendingById.size() * SCAN_INTERVAL_PER_PROPOSAL_NS)) {
+      healthyConnections = healthy;
+      lastScanNs = nowNs;
+      scanProposals(nowNs);
+    }
+    scheduleTick(nowNs);
+  }
+
+  private void scanProposals(long nowNs) {
     List<PendingProposal> oftenRefused = new ArrayList<>();
     for (PendingProposal pending : List.copyOf(pendingById.values())) {
       expireCallers(pending, nowNs);
@@ -135,7 +157,6 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     // Proposals that a quota keeps refusing must not take the budget from a first retry.
     oftenRefused.forEach(pending -> route(pending, nowNs));
-    scheduleTick(nowNs);
   }
 
   private void expireCallers(PendingProposal pending, long nowNs) {
