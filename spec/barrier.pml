@@ -1,5 +1,6 @@
 /*
- * The read barrier across an epoch change, restarts and a lost journal, with every interleaving.
+ * The read barrier across an epoch change, restarts, and a lost journal or a restored ledger, with
+ * every interleaving.
  *
  * ordering.pml shows that finalized blocks form one chain, so a block is only a position here: its
  * rank in (epoch, view) order. A client sees a commit as soon as its finalization can be assembled.
@@ -24,6 +25,9 @@ byte journaled_notarized[HONEST_COUNT];
 /* One node may lose its journal, once. */
 byte recovering_nodes;
 byte notarized_position_at_loss = NO_LOSS;
+
+/* Or its ledger returns to the first epoch, whose votes its surviving journal has dropped. */
+byte restored_nodes;
 
 bool is_request_received;
 byte required_position; /* What clients had seen when the request arrived. */
@@ -64,9 +68,12 @@ byte barrier_target;
 #endif
 
 #ifdef FAULT_ANSWER_WHILE_RECOVERING
-#define may_answer(node) true
+#define may_answer(node) (!has_member(restored_nodes, node))
+#elif defined(FAULT_ANSWER_BELOW_JOURNAL_EPOCH)
+#define may_answer(node) \
+  (!has_member(recovering_nodes | (is_barrier_in_next_epoch -> restored_nodes : 0), node))
 #else
-#define may_answer(node) (!has_member(recovering_nodes, node))
+#define may_answer(node) (!has_member(recovering_nodes | restored_nodes, node))
 #endif
 
 /* Views restart in each epoch, so the reader does not count a reply from a later epoch. */
@@ -79,7 +86,7 @@ byte barrier_target;
 #define get_reply(node) (highest_notarized[node] - (is_in_later_epoch(node) -> BOUNDARY : 0))
 
 #define may_finalize(node, position) \
-  (!has_member(recovering_nodes, node) && committed_position < position && \
+  (!has_member(recovering_nodes | restored_nodes, node) && committed_position < position && \
    position <= notarized_position)
 
 inline sign_finalize(node, position) {
@@ -112,7 +119,21 @@ active [HONEST_COUNT] proctype run_node() {
       add_member(barrier_repliers, _pid);
       barrier_target = get_maximum(barrier_target, get_reply(_pid))
     }
-  :: highest_notarized[_pid] = journaled_notarized[_pid] /* Restart from the journal. */
+  :: d_step { /* Restart from the journal. */
+      !has_member(restored_nodes, _pid) -> highest_notarized[_pid] = journaled_notarized[_pid]
+    }
+  :: d_step { /* Restore a backup, or wipe the ledger. */
+      notarized_position_at_loss == NO_LOSS && committed_position >= BOUNDARY ->
+      notarized_position_at_loss = 0;
+      add_member(restored_nodes, _pid);
+      highest_notarized[_pid] = 0
+    }
+  :: d_step { /* The ledger reaches the journal's epoch again. */
+      has_member(restored_nodes, _pid) ->
+      restored_nodes = 0;
+      journaled_notarized[_pid] = get_maximum(journaled_notarized[_pid], BOUNDARY);
+      highest_notarized[_pid] = journaled_notarized[_pid]
+    }
   :: d_step { /* Lose the journal. */
       notarized_position_at_loss == NO_LOSS ->
       notarized_position_at_loss = notarized_position;

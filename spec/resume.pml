@@ -4,13 +4,15 @@
  * Node 3 restarts. Any other node may hold a vote that its journal lacks, and any honest node may be
  * recovering too. The Byzantine node withholds what it holds and reports any state. Time is the
  * number of query rounds since a quorum answered. The timing assumption is that, before the last
- * round, each reachable honest node answers, and a quorum of voting nodes commits the rejoin.
+ * round, each reachable honest node answers, and a quorum of voting nodes commits the rejoin. The other nodes
+ * may answer at any time after the resume.
  */
 
 #include "common.pml"
 
 declare_property(exposed_vote_blocks_resume);
 declare_property(resumes_only_if_needed);
+declare_property(exposed_vote_stops_signing);
 
 #define SELF 3
 #define BYZANTINE HONEST_COUNT
@@ -32,6 +34,7 @@ byte answered_nodes = 1 << SELF;
 byte reported_recovering_nodes = 1 << SELF;
 byte round_count;
 bool is_journal_stale;
+bool has_resumed;
 
 #define can_commit_rejoin \
   (sum_weight(reachable_nodes & ~recovering_nodes) + is_byzantine_voting * BYZANTINE_WEIGHT >= \
@@ -72,7 +75,11 @@ inline receive_answer(node) {
     has_member(reachable_nodes & ~answered_nodes, node) ->
     add_member(answered_nodes, node);
     reported_recovering_nodes = reported_recovering_nodes | (recovering_nodes & (1 << node));
+#ifdef FAULT_IGNORE_LATE_ANSWER
+    is_journal_stale = is_journal_stale || (!has_resumed && has_member(lost_vote_holders, node))
+#else
     is_journal_stale = is_journal_stale || has_member(lost_vote_holders, node)
+#endif
   }
 }
 
@@ -94,9 +101,15 @@ active proctype restart_node() {
       round_count++
     }
   :: d_step {
-      may_resume ->
+      may_resume && !has_resumed ->
+      has_resumed = true;
       check_property(exposed_vote_blocks_resume, (lost_vote_holders & reachable_nodes) == 0);
       check_property(resumes_only_if_needed, !can_commit_rejoin)
+    }
+  :: d_step { has_resumed -> reachable_nodes = 7 }
+  :: d_step { /* Sign a vote. */
+      has_resumed && is_journal_usable ->
+      check_property(exposed_vote_stops_signing, (lost_vote_holders & answered_nodes) == 0)
     }
   od
 }

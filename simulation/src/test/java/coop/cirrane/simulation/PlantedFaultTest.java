@@ -3,14 +3,19 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.recovery.Recovery;
+import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.RandomScenario;
+import coop.cirrane.simulation.scenario.VolumeScenario;
+import coop.cirrane.simulation.scenario.VolumeScenario.Incident;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
@@ -214,6 +219,67 @@ public class PlantedFaultTest {
     patch(
         "ledger.tally.SignerBudgets", "getWaitMs", replaceBody(code -> code.lconst_0().lreturn()));
     assertCaught("BALLOT_RATE", BehaviorKind.FRAGMENTS_BALLOTS);
+  }
+
+  @Test
+  void aFirstStartThatEveryProcessRepeatsIsCaught() {
+    patch(
+        "consensus.recovery.Recovery",
+        "tick",
+        prependCode(code -> callStatic(code.aload(0), "repeatFirstStart")));
+    assertCaught("FORK|STALE_READ|CONFLICTING_SIGNATURES", Incident.LOST_VOLUME);
+  }
+
+  public static void repeatFirstStart(Recovery recovery) {
+    var _ = recovery.allowFirstStart();
+  }
+
+  @Test
+  void resumingBelowTheJournalsEpochIsCaught() {
+    patch(
+        "consensus.safety.RestartRules",
+        "decidePermission",
+        prependCode(code -> code.lconst_0().lstore(2)));
+    assertCaught("STALE_READ", Incident.RESTORED_LEDGER);
+  }
+
+  @Test
+  void ignoringALostVoteAfterAResumeIsCaught() {
+    patch("consensus.recovery.Recovery", "onReply", replaceResult("hasAnswered", true));
+    assertCaught("UNSAFE_RESUME", Incident.ROLLBACK);
+  }
+
+  @Test
+  void aCertificateRequestThatCannotBeContinuedIsCaught() {
+    patch(
+        "consensus.sync.CertificateFetcher",
+        "getRequestView",
+        replaceBody(code -> callStatic(code.aload(0), "getNotarizedView").lreturn()));
+    assertCaught("LIVENESS", Incident.OUTAGE);
+  }
+
+  public static long getNotarizedView(CertificateFetcher fetcher)
+      throws ReflectiveOperationException {
+    return ((CertificateStore) readField(fetcher, "certificates")).getNotarizedView();
+  }
+
+  private void assertCaught(String expectedKinds, Incident incident) {
+    String violation =
+        (String)
+            classLoader.invokeStatic(
+                PlantedFaultTest.class, "findVolumeViolation", incident.name());
+    assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
+  }
+
+  static String findVolumeViolation(String incidentName) {
+    for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+      try {
+        new VolumeScenario(seed).run(Incident.valueOf(incidentName));
+      } catch (Violation violation) {
+        return "seed " + seed + ": " + violation.getMessage();
+      }
+    }
+    return "no violation";
   }
 
   private void patch(String className, String methodName, CodeTransform transform) {

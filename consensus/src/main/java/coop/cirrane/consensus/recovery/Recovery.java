@@ -68,6 +68,9 @@ public final class Recovery {
   /** The last view whose batch an earlier process may have voted on. */
   private long lastEarlierView = Views.BASE_VIEW;
 
+  /** The epoch of {@link #lastEarlierView}. */
+  private long completedEpoch = -1;
+
   public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
     this.replica = replica;
     history = new SigningHistory(journalRecords);
@@ -106,10 +109,10 @@ public final class Recovery {
 
   /** Returns whether a new choice could still contradict one that a peer has yet to expose. */
   public boolean isAwaitingSheets(Batch batch) {
-    return attempt != null
-        && (batch.openingHeader().epoch() < replica.getFinalizedState().epoch().number()
+    return replica.getFinalizedState().epoch().number() == completedEpoch
+        && (batch.openingHeader().epoch() < completedEpoch
             || batch.openingHeader().view() <= lastEarlierView)
-        && attempt.answers.isAnswerOutstanding()
+        && requireNonNull(attempt).answers.isAnswerOutstanding()
         && getSignedChoices(batch).countBallots() < batch.size();
   }
 
@@ -426,6 +429,7 @@ public final class Recovery {
       return false;
     }
     state = new Complete(basis);
+    completedEpoch = current.parts.context().getEpochNumber();
     lastEarlierView =
         Math.max(
             current.parts.certificates().getNotarizedView(),

@@ -182,8 +182,9 @@ class JournalAuditTest {
     assertEquals(parseChoices("yn"), node.recovery.getSignedChoices(batch));
     assertStale(false);
 
+    node.answer(ALL_NODES);
     node.commitBlock(opening, true);
-    node.stall(ALL_NODES);
+    node.runRounds(STALL_ROUND_COUNT);
     assertStale(true);
   }
 
@@ -270,9 +271,14 @@ class JournalAuditTest {
   }
 
   @Test
-  void laterEpochsHaveNoRecoveryState() {
+  void aLaterEpochAwaitsNoSheets() {
     Batch batch = node.storeBatch();
-    start(true);
+    node.start(NEW_JOURNAL).runRounds(1);
+    IntStream.of(ALL_NODES).forEach(index -> node.answer(index, false, 0));
+    node.tick();
+    node.closeEpoch();
+    assertFalse(node.recovery.isAwaitingSheets(batch));
+    node.advanceTime(EARLIER_PERIOD_MS);
     node.closeEpoch();
     node.closeEpoch();
     assertFalse(node.recovery.isAwaitingSheets(batch));

@@ -204,6 +204,11 @@ public final class Invariants {
       addHeader(proposal.block().block());
     } else if (message instanceof RecoveryQuery query && rollbacks.containsKey(node.getId())) {
       rollbacks.get(node.getId()).onQuery(query, getTimeMs());
+    } else if (message instanceof Message.BarrierReply
+        && isEnabled
+        && node.isHonest()
+        && rollbacks.containsKey(node.getId())) {
+      rollbacks.get(node.getId()).checkBarrierAnswer(node);
     }
   }
 
@@ -218,6 +223,7 @@ public final class Invariants {
           .get(node.getId())
           .onReply(
               reply,
+              sender.getId(),
               epochs.get((int) reply.epoch()).snapshot().indexOf(node.getId()),
               node,
               getTimeMs());
@@ -263,6 +269,9 @@ public final class Invariants {
   public void onSigned(SimulatedNode node, SigningRequest request) {
     String nodeId = node.getId();
     Rollback rollback = rollbacks.get(nodeId);
+    if (rollback != null && request instanceof SignVote vote) {
+      rollback.onVoteSigned(vote.statement());
+    }
     if (rollback != null && request instanceof SignRejoin rejoin) {
       rollback.onRejoinSigned(rejoin.nonce());
     } else if (rollback != null

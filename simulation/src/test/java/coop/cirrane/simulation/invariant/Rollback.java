@@ -37,6 +37,12 @@ final class Rollback {
   private final Set<Digest> rejoinNonces = new HashSet<>();
   private final Set<BallotLeaf> exposedLeaves = new HashSet<>();
   private @Nullable RecoveryQuery query;
+  private final Set<String> answeredIds = new HashSet<>();
+  private final Set<Statement> resignedStatements = new HashSet<>();
+
+  /** A lost vote that the running process has received in an answer. */
+  private @Nullable Statement provedLoss;
+
   private long queryMs;
   private boolean isVoteExposed;
   private boolean hasRejoined;
@@ -54,15 +60,19 @@ final class Rollback {
     if (query == null || newQuery.nonce() != query.nonce()) {
       queryMs = nowMs;
       exposedLeaves.clear(); // Another process or epoch has started.
+      answeredIds.clear();
+      provedLoss = null;
     }
     query = newQuery;
   }
 
   /** Requires a reply of an honest node, in the epoch of the rolled-back node. */
-  void onReply(RecoveryReply reply, int nodeIndex, SimulatedNode node, long nowMs) {
+  void onReply(
+      RecoveryReply reply, String senderId, int nodeIndex, SimulatedNode node, long nowMs) {
     if (query == null || reply.epoch() != query.epoch() || reply.nonce() != query.nonce()) {
       return;
     }
+    boolean isFirstAnswer = answeredIds.add(senderId);
     addExposedSets(reply.sets(), nodeIndex);
     for (SignedClaim claim :
         Iterables.concat(
@@ -76,6 +86,11 @@ final class Rollback {
                 && journal.covers(new EpochView(reply.epoch(), vote.statement().view()))
                 && !journal.contains(reply.epoch(), vote.statement())) {
               isVoteExposed = true;
+              if (earlierStatements.contains(vote.statement())
+                  && !resignedStatements.contains(vote.statement())
+                  && isFirstAnswer) {
+                provedLoss = vote.statement();
+              }
               Violation.check(
                   !earlierStatements.contains(vote.statement())
                       || nowMs - queryMs > ANSWER_DELAY_MS
@@ -90,6 +105,23 @@ final class Rollback {
         }
       }
     }
+  }
+
+  void onVoteSigned(Statement statement) {
+    resignedStatements.add(statement);
+    if (statement.equals(provedLoss)) {
+      provedLoss = null; // The process had requested this signature before the answer arrived.
+    }
+  }
+
+  /** Proof of a lost vote must stop the node, however late it has arrived. */
+  void checkBarrierAnswer(SimulatedNode node) {
+    Violation.check(
+        provedLoss == null || hasRejoined,
+        Violation.Kind.UNSAFE_RESUME,
+        "%s answers barriers although a peer has shown its lost %s",
+        node,
+        provedLoss);
   }
 
   void onRejoinSigned(Digest nonce) {
