@@ -83,3 +83,41 @@ short inside a region and 200 ms between them. The model has no slow start, so t
 
 A dead relay now affects a view in every window, and no longer is replaced. While light nodes are down, gossip is therefore always on,
 at about 13 small messages per node and block.
+
+## Two paths
+
+### Problem
+
+One path with detection had three faults. A stalled gateway delayed its whole zone, and a stalled relay its group, until gossip began
+150 ms later. One late block turned gossip on for 60 s, so a loaded cluster always gossiped, and pulled blocks that were on their way. And
+relays drawn by weight at random could serve several views in one second: the busiest node sent up to 660 Mbit/s at 600 nodes.
+
+### Options
+
+| Option | Bytes per node and block | Cost of one stall | Verdict |
+| --- | --- | --- | --- |
+| One path, gossip after a timeout | 1 block | 150 ms and a pull | The old design |
+| Two paths that both send the block | 2 blocks | None | Used under 8 KiB, where an announcement costs as much |
+| **Two paths between regions; in a group, one relay sends and one announces** | 1.1 blocks and an announcement | About 40 ms, for one group or zone | Chosen |
+| Announce between regions too | 1.05 blocks | 40 ms and a wide-area round trip | Not built: it saves only the leader three copies |
+
+A needless pull costs one copy, so the chosen design degrades to the second one and no further.
+
+- **The primary relay is a turn, and the backup is a draw by weight.** Turns spread the bytes evenly: in a group of 25, a member relays
+  every 24th block. But most members by count may be faulty, so the path that must work is drawn by weight. It sends little.
+- **Gateways stay across windows.** With windows of 1.5 s, a new gateway per window would spend much of it in slow start. The
+  assignment message and its timers are gone: a flag on the block names the path, and a gateway whose acknowledgment is 200 ms overdue is
+  replaced at its next turn. The other path covers that block.
+- **Gossip starts on a view that does not advance,** not on a block that is late. On a busy cluster notarizations are late but keep
+  coming. The 60 s mode is gone. A node announces at once only while it has itself missed a block in the last 32 views, which keeps the
+  tests with 135 withholding nodes of 150 within their limits.
+
+### Results
+
+126 one-core nodes in three regions, 3,000/s, one run of about 20 s each, p50 / p99 in ms. In `stall`, a random 1% of the nodes stops for a
+second, every second.
+
+| Build | `unanimous` | `stall` |
+| --- | --- | --- |
+| Two paths, blocks at 16/s | 348 / 508 | 366 / 598 |
+| Two paths, with the window clock and packed batches, 24/s | 323 / 442 | 327 / 486 |

@@ -60,3 +60,29 @@ With one of six nodes paused for 4 s at 600 proposals/s (second design, load ave
 | 25% | 1,403 ms | 2,389 ms | 1.070 |
 
 The budget has a price: a node that pauses while it holds more than 2 s of proposals delays the excess by 2 s.
+
+## Third design
+
+In overload, clients added 33 to 61% in retries. Two retries per receipt means that a cluster at its capacity is offered three times that
+capacity until the refused backlog is gone, so new proposals stay slow long after the overload.
+
+| Option for retries | Verdict |
+| --- | --- |
+| A tenth of the new proposals | Right beside a steady load. A file of 100,000 rows has no new proposals, and would take hours |
+| One retry per receipt, less one per new proposal | Every retry earns its own receipt, so the rate grows until the cluster is saturated again |
+| **The larger of a tenth of the accepted proposals, and twice the receipts less three times the accepted** | Chosen. Over a second. The second term counts only when most receipts are not those of a steady load |
+
+The limit of this: a client that has only a backlog still uses all spare capacity. In a run of five nodes, such a client kept another
+client of the same members slow for 13 s after its own load had ended, until its calls timed out.
+
+Other changes, which were not measured one by one:
+
+- A proposal that was refused until halfway to its deadline fails. In a cold overload with a p99 of 60 s, the whole
+  lifetime, 421 proposals missed their expected outcome.
+- First retries go before later ones, so proposals that a quota keeps refusing cannot take the budget.
+- A node counts as behind after 450 ms, not 0.5 to 1 s, and as healthy again only under 150 ms. A node that was silent counts as behind until
+  its pong, since a resumed node first sends old receipts. If all nodes are behind, the least behind is used.
+- A busy client keeps a stream to its second node open, so that a failover needs no handshake.
+- Hedges are 2% of the proposals, not 5%. Under slow votes they are always used up, and never help.
+- Scanning all pending proposals every 25 ms took a tenth of a load generator's CPU under slow votes and pauses. The interval now grows with
+  their number, up to 200 ms, unless a node's health changes.

@@ -49,3 +49,49 @@ The API reports an exhausted quota as `overloaded`, and remembered every such re
 A member that kept submitting one exhausted type therefore had all its types refused, governance included. Only a full queue is
 remembered now. The outbox had the same fault: proposals that it had accepted before the quota ran out kept their member's 1,024
 positions in flight until their resend, 2 s later. Each commit now drops a member's oldest proposals while the ledger refuses them.
+
+## Admission by the drain rate
+
+### Problem
+
+A node refused a member once its oldest proposal had waited 1.5 s. That rule cannot tell a stall from an overload. A leader change of
+2 s refused load that the cluster could have drained at once, and at three times the capacity the rule began to refuse only when the queue
+held 4.5 s of work. Each new leader also got 1,024 proposals of every member again, and filled its whole pipeline with blocks of 1,280.
+Cold clusters of 126 nodes fell to 0.6 to 1.7 blocks a second, with 2 to 4 s from a block's arrival to its commit, and never caught up.
+
+### Options for the queue
+
+| Option | Verdict |
+| --- | --- |
+| A token bucket at the best recent rate of the chain | A node sees only its own arrivals, so it cannot know its part. And the best rate exceeds the mean, so an overload fills the 10 s that are meant for stalls |
+| A fixed limit per member | Rates differ 140-fold. Any limit is seconds of standing queue for one member or too little for another |
+| **Each member's own drain rate at this node** | Chosen. Leaders serve members in turn, so this rate is the max-min fair share, without any message |
+
+The limit is 1.5 s at that rate. Only a stall, a second in which nothing of the member opens, extends it, and the extension shrinks by one
+for every eight opened proposals. A slow period that is no stall extends nothing: in an overload the busiest member's rate falls far
+below its best, and would otherwise build the same standing queue.
+
+Wrong guesses:
+
+- A new member was first assumed to drain 1,000/s, losing an eighth a second like a measured rate. In a cold overload the fair share is
+  about 25/s, so every member could queue a minute of work. The assumption now halves each second.
+- A floor of 256 proposals in flight was 10 s of that share, all sent again to each leader. A delayed member now has 32 plus its rate.
+- Raising the rate within an interval made it depend on the phase of bursts: 40 or 50 for the same load. Only whole intervals count.
+
+### The opening window
+
+The first table of this file rejected a limit on unnotarized proposals as the only defense against a flood, and that still holds. It is
+needed beside the share, because many members that are each within their share can overload the cluster too. Blocks that are not final may hold
+as many proposals as became final in about 600 ms, and at least 1,280. Below that commit latency the window grows, and above it shrinks, so
+the backlog waits in the outboxes, where it can be refused, and not in blocks that ballots must queue behind. Ballots are not limited.
+
+Blocks now come twice as often, so 128 per block would have let a flood double the peak load. From 20 members on the share is 64.
+
+Five nodes on five cores, `independent`, 3,000/s plus 20,000/s for 15 s, one run on a loaded machine: 12,700 decisions a second, no
+nullified window, and a mean of 207 ms from a block's arrival to its commit.
+
+### Proposals go directly
+
+Single proposals used to pass through the node's block relay while the cluster was loaded. That cost 20 ms of linger and a signature
+check, and a stalled relay held them for 1.5 s. A second relay would double those costs, while the direct path has no third party that can
+stall.
