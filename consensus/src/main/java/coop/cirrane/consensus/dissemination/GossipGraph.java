@@ -16,10 +16,10 @@ final class GossipGraph {
 
   private static final int UNIFORM_ZONE_SOURCE_COUNT = 3;
 
-  /** These reach a zone whose relays all withhold. Quorums need the monitors most. */
+  /** These reach a zone whose relays all withhold. Quorums need the heavy nodes most. */
   private static final int GLOBAL_SOURCE_COUNT = 2;
 
-  private static final int MONITOR_GLOBAL_SOURCE_COUNT = 8;
+  private static final int HEAVY_GLOBAL_SOURCE_COUNT = 8;
 
   /** Keeps the heaviest node from having most nodes as listeners. */
   private static final int MAX_SOURCE_WEIGHT_PERCENT = 1;
@@ -47,7 +47,7 @@ final class GossipGraph {
                       zone.nodesByWeight()[Math.floorMod(bits, zone.nodesByWeight().length)]));
       random
           .longs(
-              rank < schedule.getMonitorCount() ? MONITOR_GLOBAL_SOURCE_COUNT : GLOBAL_SOURCE_COUNT)
+              rank < schedule.getHeavyNodeCount() ? HEAVY_GLOBAL_SOURCE_COUNT : GLOBAL_SOURCE_COUNT)
           .mapToInt(globalSampler::sample)
           .forEach(drawn::set);
       drawn.clear(nodeIndex);

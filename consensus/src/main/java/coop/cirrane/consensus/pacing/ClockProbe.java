@@ -57,7 +57,7 @@ public final class ClockProbe {
     return roundTripMs > timeout.getTimeoutMs() && !timeout.isClusterSlow();
   }
 
-  /** Nodes that start together must not ask the monitors at the same moment. */
+  /** Nodes that start together must not ask the heavy nodes at the same moment. */
   private long drawDueMs() {
     return replica.getNowMs()
         + Tuning.CLOCK_PROBE_INTERVAL_MS / 2
@@ -81,7 +81,7 @@ public final class ClockProbe {
       nonce = context.nextRandomLong();
       sentMs = context.getNowMs();
       context.send(
-          context.schedule.streamMonitors().filter(index -> index != context.selfIndex),
+          context.schedule.streamHeavyNodes().filter(index -> index != context.selfIndex),
           new Message.ClockQuery(epochNumber, nonce));
     }
   }

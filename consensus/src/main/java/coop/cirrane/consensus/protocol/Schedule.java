@@ -28,8 +28,8 @@ public final class Schedule {
   private static final int MAX_DRAW_COUNT = 16;
   private static final int LEADER_CACHE_SIZE = 8;
   private static final int MAX_QUORUM_NODE_PERCENT = 25;
-  private static final int MONITOR_WEIGHT_PERCENT = 80;
-  private static final int MIN_MONITOR_COUNT = 16;
+  private static final int HEAVY_WEIGHT_PERCENT = 80;
+  private static final int MIN_HEAVY_NODE_COUNT = 16;
 
   /** Nodes that are near each other: one region, or all of the lightest regions of many. */
   public record Zone(int[] nodesByWeight, WeightedSampler roleSampler) {}
@@ -44,7 +44,7 @@ public final class Schedule {
   private final Snapshot snapshot;
   private final int[] nodesByWeight;
   private final int[] quorumNodes;
-  private final int monitorCount;
+  private final int heavyNodeCount;
   private final WeightedSampler weightSampler;
   private final List<Zone> zones = new ArrayList<>();
   private final int[] zoneIndexes;
@@ -65,12 +65,12 @@ public final class Schedule {
         100 * heaviestNodes.length <= MAX_QUORUM_NODE_PERCENT * snapshot.nodeCount()
             ? heaviestNodes
             : new int[0];
-    monitorCount =
+    heavyNodeCount =
         Math.max(
-            Math.min(MIN_MONITOR_COUNT, nodesByWeight.length),
+            Math.min(MIN_HEAVY_NODE_COUNT, nodesByWeight.length),
             (int)
                 streamHeaviestNodes(
-                        Math.ceilDiv(snapshot.totalWeight() * MONITOR_WEIGHT_PERCENT, 100))
+                        Math.ceilDiv(snapshot.totalWeight() * HEAVY_WEIGHT_PERCENT, 100))
                     .count());
     weightSampler = new WeightedSampler(nodesByWeight, snapshot::getWeight);
     zoneIndexes = new int[snapshot.nodeCount()];
@@ -153,12 +153,12 @@ public final class Schedule {
   /**
    * Returns the heaviest nodes with 80% of the weight, whose honest part exceeds a third of all.
    */
-  public IntStream streamMonitors() {
-    return Arrays.stream(nodesByWeight, 0, monitorCount);
+  public IntStream streamHeavyNodes() {
+    return Arrays.stream(nodesByWeight, 0, heavyNodeCount);
   }
 
-  public int getMonitorCount() {
-    return monitorCount;
+  public int getHeavyNodeCount() {
+    return heavyNodeCount;
   }
 
   /** Returns the fewest nodes that hold {@code weight} together, or all nodes. */

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.ExecutedBlock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,6 +37,8 @@ public final class StageMetrics implements ReplicaListener {
   private final Map<BlockStage, Timer> blockTimers = new EnumMap<>(BlockStage.class);
   private final NodeIdentity identity;
   private final Timer buildTimer;
+  private final Timer spacingTimer;
+  private final Timer handoffTimer;
   private final Timer arrivalTimer;
   private final Timer blockCommitTimer;
   private final Timer openingTimer;
@@ -45,6 +48,7 @@ public final class StageMetrics implements ReplicaListener {
   private final SequencedMap<Digest, Long> receiveTimesNsByHash = new LinkedHashMap<>();
   private final SequencedMap<Digest, Long> acceptTimesNsById = new LinkedHashMap<>();
   private int selfIndex = -1;
+  private long lastTimestampMs = -1;
   private long nullifyVoteWindow = -1;
   private String nullifyReason = "";
 
@@ -55,6 +59,8 @@ public final class StageMetrics implements ReplicaListener {
     for (BlockStage stage : BlockStage.values()) {
       blockTimers.put(stage, createBlockTimer(Json.toName(stage)));
     }
+    spacingTimer = createBlockTimer("spacing");
+    handoffTimer = createBlockTimer("handoff");
     arrivalTimer = createBlockTimer("received");
     blockCommitTimer = createBlockTimer("committed");
     openingTimer = createProposalTimer(registry, "opened");
@@ -103,6 +109,12 @@ public final class StageMetrics implements ReplicaListener {
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+    long timestampMs = block.block().header().timestampMs();
+    if (lastTimestampMs >= 0) {
+      (Views.isWindowStart(block.block().view()) ? handoffTimer : spacingTimer)
+          .record(timestampMs - lastTimestampMs, TimeUnit.MILLISECONDS);
+    }
+    lastTimestampMs = timestampMs;
     Long receiveTimeNs = receiveTimesNsByView.get(block.block().view());
     receiveTimesNsByView.headMap(block.block().view(), true).clear();
     if (receiveTimeNs == null) {

@@ -19,6 +19,8 @@ record MetricSamples(long timeUs, Map<String, Double> valuesBySeries) {
       List.of("accepted", "opened", "decided", "committed", "receipt_sent");
   private static final List<String> BLOCK_STAGES =
       List.of(
+          "spacing",
+          "handoff",
           "built",
           "received",
           "executed",
