@@ -81,3 +81,13 @@ most one block per node adds a ballot there.
 
 A leaf on a closed or unknown batch, or past the end of its batch, counts for nothing, and no tally remembers it. Its set is held like a
 received one, for the retention period. Comparing such leaves without a limit would need memory or reads that a faulty leader controls.
+
+## Reading stored blocks for a comparison
+
+A held leaf on a closed batch or of a closed epoch has no tally, so its signer's recorded ballots are read from the blocks, 8 leaves twice
+a second. That looked small. After an epoch change under delayed votes, a profile of the heaviest of 126 nodes showed 83 to 168 ms of
+each second in these reads, for 30 s. The sets in flight at the boundary have thousands of leaves, they are all forwarded to the heavy nodes,
+and one leaf's signer has ballots in a dozen large blocks. The 8 reads were also one task of the worker that verifies blocks.
+
+Holders now compare their sets with the tallies just before the boundary block resets them. A read is one task, and a pause of 30 times
+its duration follows. Forwarded leaves go last, since their first holder compares them too.

@@ -2,9 +2,9 @@ package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
@@ -22,6 +22,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,6 +56,9 @@ final class BallotClaims {
   private static final int MAX_FORWARDED_BYTES = 256 << 10;
 
   private static final int MAX_READ_PART_COUNT = 8;
+
+  /** The pause after a read, as a multiple of its time. A read can decode 32 blocks. */
+  private static final int READ_PAUSE_FACTOR = 30;
 
   /** The node from which ballots came. */
   enum Source {
@@ -83,6 +88,7 @@ final class BallotClaims {
   private final BitSet forgingSenders = new BitSet();
 
   private final BitSet invalidShareSigners = new BitSet();
+  private final Queue<Part> unreadParts = new ArrayDeque<>();
   private boolean isReading;
 
   private final Map<Integer, SignerBudgets> budgetsBySigner = new LinkedHashMap<>();
@@ -312,15 +318,15 @@ final class BallotClaims {
     listHeld().stream()
         .filter(held -> clock.hasExpired(held.retentionStartMs))
         .forEach(this::release);
-    List<List<Part>> unreadParts = new ArrayList<>();
+    List<List<Part>> partsBySigner = new ArrayList<>();
     for (SignerBudgets budgets : budgetsBySigner.values()) {
-      unreadParts.add(
+      partsBySigner.add(
           budgets.streamItems().toList().stream()
               .flatMap(held -> held.parts.stream())
               .filter(part -> !part.isCompared && !compareWithState(part))
               .toList());
     }
-    readRecordedBallots(unreadParts);
+    queueReads(partsBySigner);
     logBallots();
     budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
     while (!closedTimesMs.isEmpty() && clock.hasExpired(closedTimesMs.firstEntry().getValue())) {
@@ -329,49 +335,60 @@ final class BallotClaims {
   }
 
   /**
-   * Compares some parts with the stored blocks, on a worker. Signers take turns, and a part that
-   * contradicts a tally comes first.
+   * Queues some parts for a comparison with the stored blocks. Signers take turns. A part that
+   * contradicts a tally comes first, and one that its first holder compares too comes last.
    */
-  private void readRecordedBallots(List<List<Part>> partsBySigner) {
-    List<Part> parts =
-        RoundRobin.interleave(partsBySigner).stream()
-            .sorted(Comparator.comparing(part -> findBatch(part.openingHash).isEmpty()))
-            .limit(isReading ? 0 : MAX_READ_PART_COUNT)
-            .toList();
-    if (parts.isEmpty()) {
+  private void queueReads(List<List<Part>> partsBySigner) {
+    unreadParts.clear();
+    RoundRobin.interleave(partsBySigner).stream()
+        .sorted(
+            Comparator.<Part, Boolean>comparing(part -> findBatch(part.openingHash).isEmpty())
+                .thenComparing(part -> part.getOwner().forwardDueMs == Long.MAX_VALUE))
+        .limit(MAX_READ_PART_COUNT)
+        .forEach(unreadParts::add);
+    readNextPart();
+  }
+
+  /** The worker also verifies blocks, so it reads one part at a time, and then rests. */
+  private void readNextPart() {
+    Part part = isReading ? null : unreadParts.poll();
+    if (part == null) {
       return;
     }
     isReading = true;
-    List<BitSet> positions = parts.stream().map(this::selectPositions).toList();
-    context
-        .replica
-        .host()
-        .offload(
-            () ->
-                Streams.zip(
-                        parts.stream(),
-                        positions.stream(),
-                        (part, partPositions) ->
-                            context
-                                .replica
-                                .ledger()
-                                .readBallots(
-                                    context.getEpochNumber(),
-                                    part.openingHash,
-                                    part.getOwner().ballots.signerIndex(),
-                                    partPositions))
-                    .toList(),
-            claims -> {
-              isReading = false;
-              for (int index = 0; index < parts.size(); index++) {
-                Part part = parts.get(index);
-                part.isCompared = true;
-                for (SignedClaim.OfBallots claim : claims.get(index)) {
-                  compareWithRecord(
-                      part.getOwner().ballots.signerIndex(), claim.sheet(), () -> claim);
-                }
-              }
-            });
+    int signerIndex = part.getOwner().ballots.signerIndex();
+    BitSet positions = selectPositions(part);
+    long startMs = context.getNowMs();
+    Host host = context.replica.host();
+    host.offload(
+        () ->
+            context
+                .replica
+                .ledger()
+                .readBallots(context.getEpochNumber(), part.openingHash, signerIndex, positions),
+        claims -> {
+          part.isCompared = true;
+          unreadParts.remove(part);
+          claims.forEach(claim -> compareWithRecord(signerIndex, claim.sheet(), () -> claim));
+          host.schedule(
+              Math.min(
+                  Tuning.CLAIM_FORWARD_DELAY_MS,
+                  READ_PAUSE_FACTOR * (context.getNowMs() - startMs)),
+              () -> {
+                isReading = false;
+                readNextPart();
+              });
+        });
+  }
+
+  /** Compares all parts with the tallies, before a boundary block resets those. */
+  void compareWithFinalTallies() {
+    listHeld()
+        .forEach(
+            held ->
+                held.parts.stream()
+                    .filter(part -> !part.isCompared)
+                    .forEach(this::compareWithState));
   }
 
   /**

@@ -213,6 +213,7 @@ public final class ClaimExchange {
     sets.forEach(shared -> recentSets.addSet(shared, senderIndex));
   }
 
+  /** Follows the ledger's commit, but precedes that of a boundary block. */
   public void onCommitted(ExecutedBlock executed) {
     Block block = executed.block();
     ClaimRecord.Commit commit =
@@ -220,8 +221,12 @@ public final class ClaimExchange {
             context.getEpochNumber(), block.view(), block.hash(), block.header().closesEpoch());
     services.log.addRecord(commit);
     detector.onCommitted(commit);
-    ballotClaims.onCommitted(executed);
     recentSets.onCommitted(block.getBody());
+    if (block.header().closesEpoch()) {
+      recentSets.passOnAllSets();
+      ballotClaims.compareWithFinalTallies();
+    }
+    ballotClaims.onCommitted(executed);
     chainConflicts.onCommitted(executed);
     for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
       ballotClaims.addBallots(new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER);
