@@ -79,7 +79,8 @@ the old manual allowed 13 s a window.
 - It also expected ballots on a proposal whose deadline came half a second after a boundary, which voids them all. The manual's
   margin had the same gap. The margin now starts again at a boundary.
 - A limit of 32 records per signer and batch found the fragmented ballots, but the fix bounds their rate and not their number.
-  `BALLOT_RATE` replaced it. No check measures what one receipt costs to build.
+  `BALLOT_RATE` replaced it. `RECEIPT_COST` checks what does hold: a receipt searches no more blocks than it has proofs, and has at most
+  one proof per node. With the index's filter disabled, `ReceiptCostTest` fails it.
 - The new checks and behaviors cost speed: 600 seeds took 64 thread-seconds before and 110 after, JIT warm-up included, on a
   shared machine.
 

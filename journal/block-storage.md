@@ -130,3 +130,27 @@ its promises, before those runs, found these. A test reproduced each of the firs
 | `restore` took no lock against a starting node | It locks the data directory |
 
 The backup's power loss and the failed sync have no test.
+
+## Rows and retention under late ballots
+
+`ReplayBenchmark` replays 600 nodes at the peak. Under `delayed`, RocksDB got 3.4 MB/s of state in 7,000 writes and 1,800 deletions
+a second, the backlog's opening included, and 6,700 index rows, of which 2,400 were one per block and batch. Figures are us of CPU
+per proposal, from single runs side by side on a machine at a load of 40 to 60.
+
+| `delayed` | Commit | Flush | RocksDB's flush | Compaction | Collections |
+| --- | --- | --- | --- | --- | --- |
+| Before | 11.6 | 5.9 | 3.1 | 9.6 | 15.1 |
+| Memtables of 24 MB, compaction at 4 files | 12.1 | 7.3 | 2.8 | 7.0 | 14.9 |
+| Memtables of 16 MB, compaction at 6 files, decoded blocks kept for 200 ms in place of 1 s | 11.9 | 6.8 | 2.7 | 8.3 | 9.0 |
+| Blob files for values above 400 B | 12.1 | 6.1 | 4.4 | 8.9 | 15.0 |
+| No rows per block and batch, as a bound | 10.4 | 5.5 | 3.0 | 7.5 | 14.8 |
+| Chosen: one row per crowded block, 200 ms, memtables of 10 to 14 MB, one frame buffer, unboxed postings | 9.8 | 6.4 | 3.0 | 6.9 | 6.5 |
+
+Commits allocate 2.9 KB per proposal in place of 6, and 1.1 in place of 3 under `independent`. Larger memtables were expected to halve the
+background work. They move it: a larger skip list makes each insertion dearer. Blob files gain nothing, because few ballot rows live to
+a second compaction. A longer write buffer was not built: the rows of a batch live for 10 to 15 s, so only a buffer of a minute would
+spare most of them, and a start after a crash would execute that minute again.
+
+All nodes write the same rows, so all flushed in the same instant. Each process now draws its memtable size, and both flush
+threads run at a nice value of 4. The library's own low priority, 19, would starve a flush on a busy core until it blocks
+commits. The effect of these two on latency is not measured.

@@ -23,3 +23,10 @@ nothing reads no block. Waiters share a latch and wake one another, so a commit 
 One run on a loaded machine, four nodes, 4,000 entries of 16 KiB: the node served 400 page readers and 800 event streams,
 with 0.8 to 1.0 GB resident. That is far above two pages, and the cause is not profiled. The effect on commit latency is not
 measured.
+
+## Clients that disconnect
+
+1,000 clients asked for a large page and gave up after 5 s. Their queries stayed queued, and that address got no answer for up to a
+minute. Interrupting a request's thread was rejected, because an interrupt closes a file channel that the thread is using. A request
+now marks the places where it only waits, and a disconnect interrupts it there and removes its query. The address was
+served again 1.1 s after the last disconnect, of which 1 s is the test's own pause.

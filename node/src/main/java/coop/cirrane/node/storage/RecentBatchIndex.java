@@ -15,12 +15,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
- * What {@link BallotIndex} holds for the batches of the last seconds, in memory, so that their
+ * What {@link BallotIndex} holds for the batches of the last minute, in memory, so that their
  * receipts need no scan of the database. One thread writes, and any thread reads.
  */
 final class RecentBatchIndex {
-  private static final long MAX_AGE_MS = 15_000;
-  private static final int MAX_BATCH_COUNT = 1_024;
+  /** Covers the proposals that wait while heavy nodes pause, whose receipts are due at once. */
+  private static final long MAX_AGE_MS = 60_000;
+
+  private static final int MAX_BATCH_COUNT = 2_048;
 
   /** A batch with more than this, about 1,000 blocks at the peak, is left to the database. */
   private static final int MAX_WORDS_PER_BATCH = 4_096;

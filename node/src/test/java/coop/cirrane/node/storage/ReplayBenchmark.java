@@ -33,6 +33,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,7 @@ class ReplayBenchmark {
       addThreadTimes(1);
       System.gc();
       printTotals(pattern, collectionMs, pending.getLast().block.block());
+      printOldReceipts(storage.getArchive());
     }
   }
 
@@ -185,6 +187,25 @@ class ReplayBenchmark {
       sentByteCount += bytes.length;
       assertEquals(indexes.size(), PackedBallotsTest.verifyFrame(verifier, window, bytes).size());
       endStage("client");
+    }
+  }
+
+  /** The first half warms the compiler up. */
+  private void printOldReceipts(LedgerArchive archive) {
+    Head head = archive.findLatestHead().orElseThrow();
+    long[] costsNs = new long[DECISIONS_PER_RECEIPT == 0 ? 0 : 200];
+    for (int index = -costsNs.length; index < costsNs.length; index++) {
+      startStage();
+      var _ = archive.createReceipt(random.nextLong(head.header().ledgerSize() / 4), head, 0);
+      costsNs[Math.abs(index) % costsNs.length] = THREADS.getCurrentThreadCpuTime() - stageStartNs;
+    }
+    Arrays.sort(costsNs);
+    if (costsNs.length > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "an old receipt: p50 %.1f ms, p90 %.1f ms%n",
+          costsNs[100] / 1e6,
+          costsNs[180] / 1e6);
     }
   }
 
