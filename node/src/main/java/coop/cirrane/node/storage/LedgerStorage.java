@@ -63,7 +63,7 @@ public final class LedgerStorage implements Closeable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform()
               .name("storage-flush")
-              .priority(Thread.MIN_PRIORITY)
+              .priority(Thread.MIN_PRIORITY + 1)
               .daemon()
               .factory());
 

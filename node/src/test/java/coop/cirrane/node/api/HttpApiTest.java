@@ -303,7 +303,7 @@ class HttpApiTest {
               HexFormat.of().parseHex("828100000000" + "63")); // A masked binary frame with tag 99.
       assertTrue(
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)
-              .contains("tag must be < 7, got 99"));
+              .contains("tag must be < 8, got 99"));
     }
   }
 

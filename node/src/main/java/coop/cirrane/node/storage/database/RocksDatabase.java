@@ -165,7 +165,7 @@ public final class RocksDatabase implements AutoCloseable {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         Uninterruptibles.joinUninterruptibly(
             Thread.ofPlatform()
-                .priority(Thread.MIN_PRIORITY)
+                .priority(Thread.MIN_PRIORITY + 1)
                 .start(() -> Env.getDefault().setBackgroundThreads(1, Priority.HIGH)));
       }
     }
