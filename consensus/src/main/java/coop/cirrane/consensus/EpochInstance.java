@@ -12,11 +12,11 @@ import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.EscalatedInput;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.ordering.BlockReceiver;
+import coop.cirrane.consensus.ordering.EscalatedInput;
 import coop.cirrane.consensus.ordering.Escalator;
 import coop.cirrane.consensus.ordering.Heartbeats;
 import coop.cirrane.consensus.ordering.ProgressMonitor;
@@ -143,7 +143,8 @@ final class EpochInstance {
         new Proposer(
             context, certificates, tree, voter, pacemaker, mempool, ballotPool, this::onProposed);
     receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
-    escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, mempool);
+    escalatedInput =
+        new EscalatedInput(context, certificates, tree, pacemaker, mempool, ballotPool);
     submissions = new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox);
     queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions::submitRejoin);

@@ -6,16 +6,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Submission;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IdleTest extends ClusterTest {
@@ -32,6 +39,33 @@ class IdleTest extends ClusterTest {
       advanceSeconds(20);
     }
     assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  void anEscalatedSetThatNoLeaderWouldRecordEndsNoWindow() {
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> Choice.BLANK));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(10);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    LedgerState state = adversary.process().getLedger().getFinalizedState();
+    List<Sheet> paddedSheets =
+        Stream.concat(
+                Stream.of(state.findOpenPosition(proposal.id()).orElseThrow().openingHash()),
+                Stream.generate(adversary::drawDigest).limit(30))
+            .map(hash -> new Sheet(hash, ChoiceVector.create(1, _ -> Choice.YES)))
+            .toList();
+    BallotSet set =
+        Adversary.signSheets(getEpoch().id(), 0, cluster.getNode(0).getKeys(), paddedSheets).set();
+    long view = cluster.getNewestStatus().view();
+
+    adversary
+        .process()
+        .transmit(
+            adversary.getPeerIds(),
+            new Message.Escalation(0, BlockBody.ofBallotSets(List.of(set), List.of())));
+    advanceSeconds(10);
+
+    assertEquals(view, cluster.getNewestStatus().view());
   }
 
   @Test

@@ -130,7 +130,7 @@ class ResumeTest extends ClusterTest {
   @ParameterizedTest(name = "the holder answers after {0} ms")
   @ValueSource(ints = {5_200, 20_000})
   void aLostVoteThatArrivesAfterTheResumeStopsTheNode(int delayMs) {
-    // The node is too light to be a monitor, whose nullify votes would end the window.
+    // The node is too light for its nullify vote to end the window.
     rollBackAfterVote(
         Stream.concat(Stream.of(2, 27, 11, 10, 8, 6, 6), Stream.generate(() -> 3).limit(10))
             .toList(),

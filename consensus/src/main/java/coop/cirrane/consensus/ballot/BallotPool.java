@@ -6,6 +6,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
@@ -269,13 +270,34 @@ public final class BallotPool {
   }
 
   private void dropIfRedundant(PooledSet pooled, BatchLookup batches) {
-    if (!batches.mayAddBallots(pooled.getSet(), mayLoadTallies(pooled))) {
+    if (!batches.mayAddBallots(pooled.getSet(), mayLoadTallies(pooled.senderIndex))) {
       pooled.state = State.DONE;
     }
   }
 
-  private boolean mayLoadTallies(PooledSet pooled) {
-    return peers.get(pooled.senderIndex).tallyLoadEndMs
+  /** Returns whether a leader would record an escalated set in a child of {@code tip}. */
+  public boolean isSetUseful(int senderIndex, BallotSet set, LedgerState tip) {
+    BatchLookup batches = new BatchLookup(tip);
+    if (set.signerIndex() >= peers.size()
+        || !batches.mayAddBallots(set, mayLoadTallies(senderIndex))) {
+      return false;
+    }
+    BatchLookup.Effect effect = batches.computeEffect(set);
+    if (!effect.isUseful()) {
+      chargeTallyLoads(senderIndex, effect);
+    }
+    return effect.isUseful();
+  }
+
+  private void chargeTallyLoads(int senderIndex, BatchLookup.Effect effect) {
+    Peer sender = peers.get(senderIndex);
+    sender.tallyLoadEndMs =
+        Math.max(sender.tallyLoadEndMs, context.getNowMs())
+            + effect.loadedTallyCount() * TALLY_LOAD_INTERVAL_MS;
+  }
+
+  private boolean mayLoadTallies(int senderIndex) {
+    return peers.get(senderIndex).tallyLoadEndMs
         < context.getNowMs() + TALLY_LOAD_BURST_COUNT * TALLY_LOAD_INTERVAL_MS;
   }
 
@@ -283,7 +305,7 @@ public final class BallotPool {
       BlockBuilder builder, BatchLookup batches, PooledSet pooled, int[] backlogBallotCounts) {
     long nowMs = context.getNowMs();
     Peer signer = peers.get(pooled.signerIndex);
-    if (!mayLoadTallies(pooled)) {
+    if (!mayLoadTallies(pooled.senderIndex)) {
       dropIfRedundant(pooled, batches); // An earlier set of the chunk may have spent the budget.
     }
     if (pooled.state == State.DONE
@@ -294,10 +316,7 @@ public final class BallotPool {
     BatchLookup.Effect effect = batches.computeEffect(pooled.getSet());
     if (!effect.isUseful()) {
       pooled.state = State.DONE;
-      Peer sender = peers.get(pooled.senderIndex);
-      sender.tallyLoadEndMs =
-          Math.max(sender.tallyLoadEndMs, nowMs)
-              + effect.loadedTallyCount() * TALLY_LOAD_INTERVAL_MS;
+      chargeTallyLoads(pooled.senderIndex, effect);
       return false;
     }
     if (!builder.addBallotSet(pooled.getSet())) {

@@ -51,6 +51,11 @@ public final class Mempool {
     rejoinLimiter = new RejoinLimiter(context, tree);
   }
 
+  /** Returns whether every honest leader adds a block for the record. */
+  public boolean isRejoinExpected(Rejoin rejoin) {
+    return rejoinLimiter.isExpected(rejoin);
+  }
+
   public boolean hasOtherItems() {
     return !withdrawals.isEmpty()
         || !evidence.isEmpty()

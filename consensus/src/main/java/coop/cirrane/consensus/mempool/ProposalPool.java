@@ -38,7 +38,7 @@ public final class ProposalPool {
    * A late proposal costs its member no quota, so the empty block that makes its refusal final
    * follows another empty block only after this time.
    */
-  static final long EMPTY_BLOCK_INTERVAL_MS = 5_000;
+  public static final long EMPTY_BLOCK_INTERVAL_MS = 5_000;
 
   /** A proposal whose signature is unchecked, so its member is only the sender's claim. */
   private record Received(int senderIndex, SignedProposal proposal) {

@@ -4,7 +4,6 @@ import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.EscalatedInput;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
@@ -74,7 +73,7 @@ public final class Escalator {
   /** Inputs that no block can hold are tried again only after a pause. */
   private boolean needsBlock(BlockBody input) {
     dueMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
-    return escalatedInput.needsBlock(input);
+    return escalatedInput.needsBlock(context.selfIndex, input);
   }
 
   private void sendToAllNodes(BlockBody input) {

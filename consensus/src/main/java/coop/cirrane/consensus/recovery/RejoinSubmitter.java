@@ -24,7 +24,7 @@ final class RejoinSubmitter {
     this.parts = parts;
   }
 
-  /** A repeated record goes to the monitors, so that they replace a leader that ignores it. */
+  /** A repeated record goes to all nodes, so that they replace a leader that ignores it. */
   void submitIfDue() {
     EpochContext context = parts.context();
     // A leader normally ends the window for a committed record, and each record is rate limited.

@@ -7,8 +7,8 @@ import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.BitSet;
 
 /**
- * Leads at full speed and serves its monitors, but omits the ballots of the lightest nodes, which
- * hold too little weight to end its window. It omits those of faulty nodes too.
+ * Leads at full speed, but omits the ballots of the lightest nodes, which hold too little weight to
+ * end its window. It omits those of faulty nodes too.
  */
 public final class SelectiveLeader implements Behavior {
   private static final int OMITTED_WEIGHT_PERCENT = 30;

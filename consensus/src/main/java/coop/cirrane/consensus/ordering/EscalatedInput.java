@@ -1,8 +1,11 @@
-package coop.cirrane.consensus.mempool;
+package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.mempool.ProposalPool;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -23,12 +26,14 @@ public final class EscalatedInput {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
-  private final RejoinLimiter rejoinLimiter;
+  private final Mempool mempool;
+  private final BallotPool ballotPool;
 
   /** By sender, the time from which another of its inputs is worth a check. */
   private final long[] nextCheckMs;
 
   private @Nullable BlockBody input;
+  private int inputSenderIndex;
   private long adoptedView;
   private long sentWindow = -1;
 
@@ -37,12 +42,14 @@ public final class EscalatedInput {
       CertificateStore certificates,
       BlockTree tree,
       Pacemaker pacemaker,
-      Mempool mempool) {
+      Mempool mempool,
+      BallotPool ballotPool) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.pacemaker = pacemaker;
-    rejoinLimiter = mempool.rejoinLimiter;
+    this.mempool = mempool;
+    this.ballotPool = ballotPool;
     nextCheckMs = new long[context.getNodeCount()];
     Arrays.fill(nextCheckMs, ReplicaContext.NEVER_MS);
   }
@@ -65,11 +72,12 @@ public final class EscalatedInput {
       return;
     }
     nextCheckMs[senderIndex] = context.getNowMs() + minIdleMs;
-    if (!needsBlock(offered)) {
+    if (!needsBlock(senderIndex, offered)) {
       return;
     }
     if (context.replica.ledger().verifyInputs(context.epoch, offered)) {
       input = offered;
+      inputSenderIndex = senderIndex;
       adoptedView = certificates.getCurrentView();
       sentWindow = -1;
       sendToLeader(offered);
@@ -83,7 +91,7 @@ public final class EscalatedInput {
    * view, since it may have displaced an input that still waits.
    */
   public void updateInput() {
-    if (input != null && needsBlock(input)) {
+    if (input != null && needsBlock(inputSenderIndex, input)) {
       sendToLeader(input);
     } else if (certificates.getCurrentView() != adoptedView) {
       input = null;
@@ -100,14 +108,16 @@ public final class EscalatedInput {
   }
 
   /**
-   * Returns whether an honest leader adds a block for {@code body}. It offers the input to a block
-   * that is never built, so the ledger's own rules apply. For a late proposal, the block is the one
-   * that makes its refusal final.
+   * Returns whether an honest leader adds a block for {@code body}. It asks the leader's pools and
+   * offers the input to a block that is never built, so that their own rules apply. For a late
+   * proposal, the block is the one that makes its refusal final.
    */
-  public boolean needsBlock(BlockBody body) {
+  boolean needsBlock(int senderIndex, BlockBody body) {
     LedgerState tip = tree.getTipState();
     if (tip.epoch().number() != context.getEpochNumber()
-        || !body.rejoins().stream().allMatch(rejoinLimiter::isExpected)) {
+        || !body.rejoins().stream().allMatch(mempool::isRejoinExpected)
+        || !body.ballotSets().stream()
+            .allMatch(set -> ballotPool.isSetUseful(senderIndex, set, tip))) {
       return false;
     }
     long wallTimeMs = context.replica.host().getWallTimeMs();
