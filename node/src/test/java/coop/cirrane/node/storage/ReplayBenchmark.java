@@ -1,4 +1,6 @@
 package coop.cirrane.node.storage;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.core.block.BlockHeader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -67,7 +69,10 @@ class ReplayBenchmark {
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private record Pending(ExecutedBlock block, Head head) {}
+  /** With {@code -Dcirrane.leader=true}, the stage "execute" builds each block from its inputs. */
+private static final boolean IS_LEADER = Boolean.getBoolean("cirrane.leader");
+
+private record Pending(ExecutedBlock block, Head head) {}
 
   /** By stage, the CPU time in nanoseconds and the allocated bytes. */
   private final Map<String, long[]> totals = new LinkedHashMap<>();
@@ -150,7 +155,7 @@ class ReplayBenchmark {
       endStage("decode");
       assertTrue(BallotSet.verifyAll(ModelledSignatureScheme.INSTANCE, epoch, body.ballotSets()));
       endStage("hash_sets");
-      pending.add(new Pending(ledger.execute(parent, block), head));
+      pending.add(new Pending(IS_LEADER ? rebuildBlock(ledger, parent, block) : ledger.execute(parent, block), head));
       endStage("execute");
       if (pending.size() > PENDING_BLOCK_COUNT) {
         Pending oldest = pending.remove();
@@ -216,7 +221,16 @@ class ReplayBenchmark {
     }
   }
 
-  private void startStage() {
+  private static ExecutedBlock rebuildBlock(Ledger ledger, LedgerState parent, Block block) {
+BlockHeader header = block.header();
+BlockBuilder builder = ledger.startBlock(parent, header.view(), header.leaderIndex(), header.timestampMs());
+var _ = builder.addInputs(block.getBody());
+ExecutedBlock built = builder.build();
+assertEquals(block, built.block());
+return built;
+}
+
+private void startStage() {
     stageStartNs = THREADS.getCurrentThreadCpuTime();
     stageStartByteCount = THREADS.getCurrentThreadAllocatedBytes();
   }
