@@ -141,6 +141,10 @@ public final class BallotSet {
         new Attestation.Single(signerIndex, signature));
   }
 
+  public int countBallots() {
+    return leaves.countBallots();
+  }
+
   /** Returns an upper bound on the set's encoded size, without the table of opening hashes. */
   public int getByteCount() {
     return 4 + Ed25519Signature.LENGTH + 3 * leaves.size() + leaves.getChoiceByteCount();
@@ -148,21 +152,32 @@ public final class BallotSet {
 
   /** Writes the sets after one sorted table of their opening hashes, to which the leaves refer. */
   public static void writeAll(ByteWriter writer, List<BallotSet> sets) {
-    Map<Digest, Integer> tableIndexes = new HashMap<>();
+    // One lookup per leaf finds the cell into which the sort then writes the table index.
+    Map<Digest, int[]> cellsByHash = new HashMap<>();
+    List<int[]> cells = new ArrayList<>(sets.stream().mapToInt(BallotSet::getLeafCount).sum());
+    int byteCount = 0;
     for (BallotSet set : sets) {
+      byteCount += set.getByteCount();
       for (int index = 0; index < set.getLeafCount(); index++) {
-        tableIndexes.putIfAbsent(set.getOpeningHash(index), 0);
+        int[] cell = cellsByHash.get(set.getOpeningHash(index));
+        if (cell == null) {
+          cell = new int[1];
+          cellsByHash.put(set.getOpeningHash(index), cell);
+        }
+        cells.add(cell);
       }
     }
-    List<Digest> table = tableIndexes.keySet().stream().sorted().toList();
+    List<Digest> table = cellsByHash.keySet().stream().sorted().toList();
     for (int index = 0; index < table.size(); index++) {
-      tableIndexes.put(table.get(index), index);
+      requireNonNull(cellsByHash.get(table.get(index)))[0] = index;
     }
+    writer.ensureCapacity(byteCount + Digest.LENGTH * table.size());
     writer.writeList(table).writeCount(sets.size());
+    int cellIndex = 0;
     for (BallotSet set : sets) {
       writer.writeCount(set.signerIndex).writeCount(set.getLeafCount());
       for (int index = 0, previousIndex = -1; index < set.getLeafCount(); index++) {
-        int tableIndex = requireNonNull(tableIndexes.get(set.getOpeningHash(index)));
+        int tableIndex = cells.get(cellIndex++)[0];
         set.leaves.writeChoices(index, writer.writeCount(tableIndex - previousIndex - 1));
         previousIndex = tableIndex;
       }

@@ -125,6 +125,14 @@ final class PackedLeaves extends AbstractList<BallotLeaf> implements RandomAcces
     writer.writeFixed(bytes, startOffset, (char) descriptors[index] - startOffset);
   }
 
+  int countBallots() {
+    int count = 0;
+    for (int index = 0; index < descriptors.length; index++) {
+      count += SparseChoices.countBallots((int) (descriptors[index] >>> Integer.SIZE));
+    }
+    return count;
+  }
+
   int getChoiceByteCount() {
     return choiceByteCount;
   }

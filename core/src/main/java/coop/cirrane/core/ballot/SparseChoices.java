@@ -140,6 +140,10 @@ public final class SparseChoices implements Encodable {
   }
 
   public int countBallots() {
+    return countBallots(summary);
+  }
+
+  static int countBallots(int summary) {
     return summary >>> Short.SIZE;
   }
 

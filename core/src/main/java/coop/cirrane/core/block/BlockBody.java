@@ -146,6 +146,7 @@ public record BlockBody(
 
   @Override
   public void write(ByteWriter writer) {
+    writer.ensureCapacity(proposals.stream().mapToInt(SignedProposal::byteCount).sum());
     if (hasVersion2Ballots()) {
       writer.writeCount(VERSION_2_MARKER);
     }

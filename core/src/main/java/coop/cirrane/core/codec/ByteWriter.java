@@ -160,6 +160,13 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Avoids repeated growth while up to {@code byteCount} further bytes are written. */
+  public void ensureCapacity(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, size + byteCount + DEFAULT_CAPACITY);
+    }
+  }
+
   public int size() {
     return size;
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 hash, held as four big-endian words. */
 public record Digest(long word0, long word1, long word2, long word3)
@@ -96,7 +97,26 @@ public record Digest(long word0, long word1, long word2, long word3)
     if (word0 != other.word0) {
       return Long.compareUnsigned(word0, other.word0);
     }
-    return Arrays.compareUnsigned(toBytes(), other.toBytes());
+    return equals(other) ? 0 : Arrays.compareUnsigned(toBytes(), other.toBytes());
+  }
+
+  /**
+   * A record's own methods use method handles, which are slow until the optimizing compiler has
+   * run.
+   */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Digest digest
+        && word0 == digest.word0
+        && word1 == digest.word1
+        && word2 == digest.word2
+        && word3 == digest.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * Long.hashCode(word0) + Long.hashCode(word1)) + Long.hashCode(word2))
+        + Long.hashCode(word3);
   }
 
   @Override

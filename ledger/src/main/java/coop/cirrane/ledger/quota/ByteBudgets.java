@@ -9,7 +9,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.ledger.Rejection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,6 +26,7 @@ public final class ByteBudgets implements Encodable {
   public static final int FREE_GOVERNANCE_PROPOSALS_PER_DAY = 8;
 
   private static final long DAY_MS = 86_400_000;
+  private static final int TYPICAL_BUCKET_BYTES = 32;
 
   private record Bucket(long spentBytes, long updatedMs, int freeProposalCount) {
     static final Bucket FULL = new Bucket(0, 0, 0);
@@ -47,7 +48,11 @@ public final class ByteBudgets implements Encodable {
     }
   }
 
-  private final Map<String, Bucket> bucketsByMember = new HashMap<>();
+  private final Map<String, Bucket> bucketsByMember = new LinkedHashMap<>();
+
+  /** Whether the order of insertion is that of the IDs. */
+  private boolean isSorted = true;
+
   private boolean isModified;
 
   public static ByteBudgets read(ByteReader reader) {
@@ -65,8 +70,9 @@ public final class ByteBudgets implements Encodable {
 
   @Override
   public void write(ByteWriter writer) {
+    writer.ensureCapacity(TYPICAL_BUCKET_BYTES * bucketsByMember.size());
     writer.writeCount(bucketsByMember.size());
-    new TreeMap<>(bucketsByMember)
+    (isSorted ? bucketsByMember : new TreeMap<>(bucketsByMember))
         .forEach(
             (memberId, bucket) ->
                 writer
@@ -106,6 +112,7 @@ public final class ByteBudgets implements Encodable {
   /** Takes the bytes, or else one of the day's free governance proposals. */
   public void charge(Quotas quotas, String memberId, long timeMs, int byteCount) {
     Bucket bucket = getBucket(quotas, memberId, timeMs);
+    isSorted &= bucketsByMember.containsKey(memberId);
     bucketsByMember.put(
         memberId,
         bucket.spentBytes + byteCount <= quotas.budgetBytes()

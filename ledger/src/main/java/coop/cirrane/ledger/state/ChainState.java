@@ -50,6 +50,9 @@ public final class ChainState implements LedgerState {
   private final Digest blockHash;
   private final Epoch epoch;
 
+  /** Direct-mapped by opening hash, since every leaf of every pooled set asks for its batch. */
+  private final @Nullable Batch[] foundBatches = new Batch[512];
+
   /** Created on first use, and never charged. */
   private @Nullable Admissions admissions;
 
@@ -302,7 +305,13 @@ public final class ChainState implements LedgerState {
 
   @Override
   public Optional<Batch> findBatch(Digest openingHash) {
-    return findActiveBatch(openingHash).map(this::createView);
+    int slot = (int) openingHash.word0() & (foundBatches.length - 1);
+    Batch batch = foundBatches[slot];
+    if (batch == null || !batch.openingHash().equals(openingHash)) {
+      batch = findActiveBatch(openingHash).map(this::createView).orElse(null);
+      foundBatches[slot] = batch;
+    }
+    return Optional.ofNullable(batch);
   }
 
   public Optional<BatchSummary> findActiveBatch(Digest openingHash) {

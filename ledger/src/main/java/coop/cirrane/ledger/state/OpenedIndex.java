@@ -4,8 +4,10 @@ import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import java.util.Collection;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proposals that finalized blocks opened and whose deadline has not passed. Those with a near
@@ -17,6 +19,12 @@ public final class OpenedIndex {
   private final StateTable table;
   private final NavigableMap<Long, Group> groups = new TreeMap<>();
   private long timestampMs;
+
+  /**
+   * The last expired set, for the next group. Growing a new one leaves garbage in the old
+   * generation.
+   */
+  private @Nullable WordPairSet spareIds;
 
   OpenedIndex(StateTable table) {
     this.table = table;
@@ -31,7 +39,11 @@ public final class OpenedIndex {
   /** Adds the IDs of a block that the store now holds. */
   public void addBlock(Collection<OpenedId> ids, long blockTimestampMs) {
     timestampMs = blockTimestampMs;
-    groups.headMap(timestampMs >>> OpenedId.SPARE_BIT_COUNT).clear();
+    Map<Long, Group> expired = groups.headMap(timestampMs >>> OpenedId.SPARE_BIT_COUNT);
+    for (Group group : expired.values()) {
+      spareIds = group.ids.isSparse() ? null : group.ids;
+    }
+    expired.clear();
     for (OpenedId id : ids) {
       if (OpenedList.isNear(id.deadlineMs(), timestampMs)) {
         getGroup(id).addId(id);
@@ -70,7 +82,9 @@ public final class OpenedIndex {
   }
 
   private Group createGroup(long number) {
-    Group group = new Group();
+    Group group = new Group(spareIds == null ? new WordPairSet() : spareIds);
+    group.ids.clear();
+    spareIds = null;
     table.scanState(
         StateKeys.forOpenedId(OpenedId.createFirst(number << OpenedId.SPARE_BIT_COUNT)),
         StateKeys.forOpenedId(OpenedId.createFirst((number + 1) << OpenedId.SPARE_BIT_COUNT)),
@@ -87,8 +101,12 @@ public final class OpenedIndex {
    * last 12 bits.
    */
   private static final class Group {
-    private final WordPairSet ids = new WordPairSet();
+    private final WordPairSet ids;
     private boolean hasRows;
+
+    Group(WordPairSet ids) {
+      this.ids = ids;
+    }
 
     void addId(OpenedId id) {
       ids.add(id.highBits(), getSecondWord(id));

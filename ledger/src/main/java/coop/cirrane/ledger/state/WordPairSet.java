@@ -1,5 +1,7 @@
 package coop.cirrane.ledger.state;
 
+import java.util.Arrays;
+
 /**
  * A set of 128-bit hashes in one array with linear probing, which the garbage collector never
  * traces.
@@ -28,6 +30,18 @@ public final class WordPairSet {
     return (firstWord | secondWord) == 0
         ? hasZeroPair
         : !isEmptySlot(findSlot(firstWord, secondWord));
+  }
+
+  /** Returns whether the pairs use less than a quarter of the capacity. */
+  boolean isSparse() {
+    return size < slots.length / 8;
+  }
+
+  /** Keeps the capacity. */
+  void clear() {
+    Arrays.fill(slots, 0);
+    size = 0;
+    hasZeroPair = false;
   }
 
   public int size() {

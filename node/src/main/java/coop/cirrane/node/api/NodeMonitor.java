@@ -5,7 +5,6 @@ import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
-import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
@@ -60,9 +59,7 @@ final class NodeMonitor implements ReplicaListener {
       }
     }
     for (BallotSet set : block.block().getBody().ballotSets()) {
-      for (BallotLeaf leaf : set.leaves()) {
-        ballotCount += leaf.choices().countBallots();
-      }
+      ballotCount += set.countBallots();
     }
     for (LateBallots late : block.block().getBody().lateBallots()) {
       ballotCount += late.items().size();

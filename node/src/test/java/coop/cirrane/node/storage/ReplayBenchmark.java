@@ -1,6 +1,4 @@
 package coop.cirrane.node.storage;
-import coop.cirrane.ledger.BlockBuilder;
-import coop.cirrane.core.block.BlockHeader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,12 +8,14 @@ import coop.cirrane.core.api.BallotWindow;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.ModelledSignatureScheme;
+import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
@@ -70,9 +70,9 @@ class ReplayBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** With {@code -Dcirrane.leader=true}, the stage "execute" builds each block from its inputs. */
-private static final boolean IS_LEADER = Boolean.getBoolean("cirrane.leader");
+  private static final boolean IS_LEADER = Boolean.getBoolean("cirrane.leader");
 
-private record Pending(ExecutedBlock block, Head head) {}
+  private record Pending(ExecutedBlock block, Head head) {}
 
   /** By stage, the CPU time in nanoseconds and the allocated bytes. */
   private final Map<String, long[]> totals = new LinkedHashMap<>();
@@ -155,7 +155,10 @@ private record Pending(ExecutedBlock block, Head head) {}
       endStage("decode");
       assertTrue(BallotSet.verifyAll(ModelledSignatureScheme.INSTANCE, epoch, body.ballotSets()));
       endStage("hash_sets");
-      pending.add(new Pending(IS_LEADER ? rebuildBlock(ledger, parent, block) : ledger.execute(parent, block), head));
+      pending.add(
+          new Pending(
+              IS_LEADER ? rebuildBlock(ledger, parent, block) : ledger.execute(parent, block),
+              head));
       endStage("execute");
       if (pending.size() > PENDING_BLOCK_COUNT) {
         Pending oldest = pending.remove();
@@ -222,15 +225,16 @@ private record Pending(ExecutedBlock block, Head head) {}
   }
 
   private static ExecutedBlock rebuildBlock(Ledger ledger, LedgerState parent, Block block) {
-BlockHeader header = block.header();
-BlockBuilder builder = ledger.startBlock(parent, header.view(), header.leaderIndex(), header.timestampMs());
-var _ = builder.addInputs(block.getBody());
-ExecutedBlock built = builder.build();
-assertEquals(block, built.block());
-return built;
-}
+    BlockHeader header = block.header();
+    BlockBuilder builder =
+        ledger.startBlock(parent, header.view(), header.leaderIndex(), header.timestampMs());
+    var _ = builder.addInputs(block.getBody());
+    ExecutedBlock built = builder.build();
+    assertEquals(block, built.block());
+    return built;
+  }
 
-private void startStage() {
+  private void startStage() {
     stageStartNs = THREADS.getCurrentThreadCpuTime();
     stageStartByteCount = THREADS.getCurrentThreadAllocatedBytes();
   }
