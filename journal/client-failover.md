@@ -72,6 +72,11 @@ capacity until the refused backlog is gone, so new proposals stay slow long afte
 | One retry per receipt, less one per new proposal | Every retry earns its own receipt, so the rate grows until the cluster is saturated again |
 | **The larger of a tenth of the accepted proposals, and twice the receipts less three times the accepted** | Chosen. Over a second. The second term counts only when most receipts are not those of a steady load |
 
+That rule alone failed a fault test. After an outage of 30 s under 100 proposals/s, 4,000 refused proposals drained at 13/s from an idle
+cluster. Refunding every accepted retry would saturate the cluster again, since a node accepts until its queue is 1.5 s long. So latency is the
+signal: a retry whose receipt comes within 1.5 times the client's least latency plus 100 ms pays for two more. The rate doubles per round trip
+while the cluster has spare capacity, and stops growing when half of the receipts are slower.
+
 The limit of this: a client that has only a backlog still uses all spare capacity. In a run of five nodes, such a client kept another
 client of the same members slow for 13 s after its own load had ended, until its calls timed out.
 

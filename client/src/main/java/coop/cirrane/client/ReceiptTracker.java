@@ -338,9 +338,12 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (pending == null) {
       return;
     }
+    long latencyNs = System.nanoTime() - pending.sendTimeNs;
+    if (pending.refusalCause == ResendBudget.Cause.RETRY) {
+      budget.recordRetriedReceipt(latencyNs);
+    }
     budget.recordReceipt(
-        System.nanoTime() - pending.sendTimeNs,
-        pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
+        latencyNs, pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
     pending.holders.remove(connection);
     remove(pending);
     if (!pendingById.isEmpty()) {

@@ -21,6 +21,13 @@ final class ResendBudget {
   private static final double HEDGE_CAPACITY = 64;
   private static final double RETRY_WINDOW_SECONDS = 1;
   private static final double MIN_RETRY_COUNT = 8;
+
+  /** A receipt is prompt within this time plus one and a half times the least latency. */
+  private static final long PROMPT_MARGIN_NS = 100_000_000L;
+
+  /** The least latency is forgotten at this rate per second, since the network can change. */
+  private static final double LEAST_LATENCY_GROWTH = 0.02;
+
   private static final long FAILOVER_RECOVERY_NS = 10_000_000_000L;
   private static final long MAX_LATENCY_SAMPLE_NS = 10_000_000_000L;
 
@@ -36,6 +43,7 @@ final class ResendBudget {
   private double recentProposalCount;
 
   private long smoothedLatencyNs;
+  private double leastLatencyNs = MAX_LATENCY_SAMPLE_NS;
   private long timeNs;
   private long lastFailoverNs;
 
@@ -49,6 +57,8 @@ final class ResendBudget {
     double seconds = (nowNs - timeNs) / NS_PER_SECOND;
     timeNs = nowNs;
     recentProposalCount *= Math.exp(-seconds / RATE_WINDOW_SECONDS);
+    leastLatencyNs =
+        Math.min(MAX_LATENCY_SAMPLE_NS, leastLatencyNs * (1 + LEAST_LATENCY_GROWTH * seconds));
     double retryDecay = Math.exp(-seconds / RETRY_WINDOW_SECONDS);
     recentAcceptedCount *= retryDecay;
     recentReceiptCount *= retryDecay;
@@ -73,16 +83,24 @@ final class ResendBudget {
     smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS) - smoothedLatencyNs) / 16;
     addTokens(0, isFromHedge ? 1 : 0);
     recentReceiptCount++;
+    leastLatencyNs = Math.min(leastLatencyNs, latencyNs);
+  }
+
+  /** A prompt receipt shows spare capacity, so its retry pays for two more. */
+  void recordRetriedReceipt(long latencyNs) {
+    if (latencyNs <= 1.5 * leastLatencyNs + PROMPT_MARGIN_NS) {
+      recentRetryCount -= 2;
+    }
   }
 
   /** A permanent refusal is an answer too, so it pays for the retry that obtained it. */
   void recordRefusal() {
-    recentRetryCount = Math.max(0, recentRetryCount - 1);
+    recentRetryCount -= Math.clamp(recentRetryCount, 0, 1);
   }
 
   /**
-   * Beside a steady load, retries add a tenth. A backlog without such a load, like the rest of a
-   * large file, is retried at twice the rate of the receipts.
+   * Beside a steady load, retries without a prompt receipt add a tenth. A backlog without such a
+   * load, like the rest of a large file, is retried at twice the rate of the receipts.
    */
   private double getRetryLimit() {
     return MIN_RETRY_COUNT

@@ -66,4 +66,38 @@ class ResendBudgetTest {
     }
     assertTrue(retryCount > 1_000 && retryCount < 2_000, "retries: " + retryCount);
   }
+
+  /** Offers 100 proposals per second for 5 s, and returns how many of 4,000 retries it sent. */
+  private int drainBacklog(int latencyMs) {
+    budget.recordReceipt(200_000_000L, false);
+    long latencyNs = latencyMs * 1_000_000L;
+    int[] retryCounts = new int[500];
+    int sentCount = 0;
+    for (int step = 0; step < retryCounts.length; step++) {
+      nowNs += 10_000_000;
+      budget.advanceTime(nowNs);
+      budget.recordProposal();
+      budget.recordReceipt(latencyNs, false);
+      int sendStep = step - latencyMs / 10;
+      for (int count = 0; sendStep >= 0 && count < retryCounts[sendStep]; count++) {
+        budget.recordRetriedReceipt(latencyNs);
+        budget.recordReceipt(latencyNs, false);
+      }
+      for (; sentCount < 4_000 && budget.hasToken(Cause.RETRY); sentCount++) {
+        budget.spendToken(Cause.RETRY);
+        retryCounts[step]++;
+      }
+    }
+    return sentCount;
+  }
+
+  @Test
+  void aBacklogBesideASteadyLoadDrainsWithinSecondsIfItsReceiptsArePrompt() {
+    assertEquals(4_000, drainBacklog(300));
+  }
+
+  @Test
+  void aBacklogBesideASteadyLoadStaysWithinItsBudgetIfReceiptsAreSlow() {
+    assertTrue(drainBacklog(900) < 150);
+  }
 }

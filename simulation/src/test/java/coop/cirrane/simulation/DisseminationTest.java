@@ -8,11 +8,16 @@ import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Network;
 import coop.cirrane.simulation.scenario.Configs;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two paths of a block from its leader to a node. */
 class DisseminationTest extends ClusterTest {
@@ -85,5 +90,24 @@ class DisseminationTest extends ClusterTest {
 
     long worstMs = measureWorstLatencyMs(6);
     assertTrue(worstMs <= usualMs + 60, worstMs + " ms, against " + usualMs);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void thePathsReachEveryNodeOfAnyWeightsAndZones(long seed) {
+    Random random = new Random(seed);
+    List<Integer> weights =
+        IntStream.concat(IntStream.of(7, 7, 7, 7), random.ints(random.nextInt(30), 0, 8))
+            .mapToObj(exponent -> 1 << exponent)
+            .toList();
+    int[] regions = random.ints(weights.size(), 0, 8).map(draw -> Math.max(0, draw - 5)).toArray();
+    start(
+        new ClusterOptions(seed, weights)
+            .setRegionIndexes(index -> regions[index])
+            .setConfig(Configs.create(true)));
+    countMessages((_, _, _) -> true);
+    measureWorstLatencyMs(4);
+
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
   }
 }
