@@ -21,7 +21,10 @@ final class BlockPacer {
   private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
 
   private long lastBuiltMs = ReplicaContext.NEVER_MS;
-  private long lastSentMs = ReplicaContext.NEVER_MS;
+
+  /** A leader whose build took long first sends that block, and reads the inputs that arrived. */
+  private long readUntilMs = ReplicaContext.NEVER_MS;
+
   private boolean isLastBlockSmall;
 
   BlockPacer(EpochContext context, CertificateStore certificates) {
@@ -45,8 +48,7 @@ final class BlockPacer {
 
   /** Returns the earliest time of a block that has {@code unnotarizedCount} such ancestors. */
   long getAllowedMs(long unnotarizedCount) {
-    // A leader whose last block took long must first read the inputs that arrived meanwhile.
-    return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), lastSentMs + getSpacingMs(0) / 2);
+    return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), readUntilMs);
   }
 
   /** Each unnotarized block beyond the pipeline depth adds one interval. */
@@ -66,11 +68,12 @@ final class BlockPacer {
 
   void onBlockBuilt(Block block, long startMs) {
     lastBuiltMs = startMs;
+    readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
     isLastBlockSmall = block.getBodyByteCount() < Tuning.HALF_INTERVAL_BLOCK_BYTES;
   }
 
   void onBlockSent() {
-    lastSentMs = context.getNowMs();
+    readUntilMs = Math.max(readUntilMs, context.getNowMs() + 2);
   }
 }
