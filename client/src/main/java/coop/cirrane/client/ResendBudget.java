@@ -83,7 +83,7 @@ final class ResendBudget {
     smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS) - smoothedLatencyNs) / 16;
     addTokens(0, isFromHedge ? 1 : 0);
     recentReceiptCount++;
-    leastLatencyNs = Math.min(leastLatencyNs, latencyNs);
+    leastLatencyNs = Math.min(leastLatencyNs, (double) latencyNs);
   }
 
   /** A prompt receipt shows spare capacity, so its retry pays for two more. */
