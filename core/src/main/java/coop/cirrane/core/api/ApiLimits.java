@@ -39,7 +39,7 @@ public final class ApiLimits {
   public static final int MAX_GROUPS_PER_FRAME = 16;
 
   /** The shared blocks that a client holds for one stream, by their cost. */
-  public static final int MAX_SHARED_BALLOT_BYTES = 16 << 20;
+  public static final int MAX_SHARED_BALLOT_BYTES = 32 << 20;
 
   private ApiLimits() {}
 }

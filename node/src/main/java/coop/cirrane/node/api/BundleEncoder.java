@@ -32,6 +32,11 @@ public final class BundleEncoder {
 
   private static final int NEW_BLOCKS_PER_BUNDLE = 4;
 
+  /**
+   * Receipts keep using a block until its batches are decided. Then it is only a client's garbage.
+   */
+  private static final long MAX_IDLE_NS = 2_000_000_000L;
+
   private static final ScratchWriter BUNDLE_BUFFER = new ScratchWriter();
   private static final ScratchWriter PREFIX_BUFFER = new ScratchWriter();
 
@@ -39,8 +44,10 @@ public final class BundleEncoder {
   private final boolean allowsSharing;
   private final LongSupplier getTimeNs;
 
-  /** The cost of each block that the client holds, least recently used first. */
-  private final SequencedMap<Long, Integer> costsByHeight = new LinkedHashMap<>();
+  private record HeldBlock(int cost, long lastUseNs) {}
+
+  /** The blocks that the client holds, least recently used first. */
+  private final SequencedMap<Long, HeldBlock> heldBlocks = new LinkedHashMap<>();
 
   private long heldCost;
   private long intervalStartNs;
@@ -76,7 +83,7 @@ public final class BundleEncoder {
         isSharing() ? Optional.of(selection::tryShareBlocks) : Optional.empty(),
         bundle);
     ByteWriter prefix = PREFIX_BUFFER.take();
-    if (isSharing() || !costsByHeight.isEmpty()) {
+    if (isSharing() || !heldBlocks.isEmpty()) {
       StreamFrame.SharedReceipts.writePrefix(
           prefix,
           updateWindow(selection),
@@ -114,14 +121,17 @@ public final class BundleEncoder {
     intervalReceiptCount = 0;
   }
 
-  /** Adds the selected blocks, and returns the heights that make room for them. */
+  /** Adds the selected blocks, and returns the heights that the client must drop. */
   private List<Long> updateWindow(Selection selection) {
+    long nowNs = getTimeNs.getAsLong();
     selection.neededCosts.forEach(
-        (height, cost) -> heldCost += costsByHeight.putLast(height, cost) == null ? cost : 0);
+        (height, cost) ->
+            heldCost += heldBlocks.putLast(height, new HeldBlock(cost, nowNs)) == null ? cost : 0);
     List<Long> droppedHeights = new ArrayList<>();
-    while (heldCost > (isSharing() ? ApiLimits.MAX_SHARED_BALLOT_BYTES : 0)) {
-      Map.Entry<Long, Integer> oldest = costsByHeight.pollFirstEntry();
-      heldCost -= oldest.getValue();
+    while (heldCost > (isSharing() ? ApiLimits.MAX_SHARED_BALLOT_BYTES : 0)
+        || (heldCost > 0 && nowNs - heldBlocks.firstEntry().getValue().lastUseNs() > MAX_IDLE_NS)) {
+      Map.Entry<Long, HeldBlock> oldest = heldBlocks.pollFirstEntry();
+      heldCost -= oldest.getValue().cost();
       droppedHeights.add(oldest.getKey());
     }
     return droppedHeights;
@@ -142,8 +152,7 @@ public final class BundleEncoder {
     boolean tryShareBlocks(List<Long> heights) {
       List<Long> newHeights =
           heights.stream()
-              .filter(
-                  height -> !costsByHeight.containsKey(height) && !addedBlocks.containsKey(height))
+              .filter(height -> !heldBlocks.containsKey(height) && !addedBlocks.containsKey(height))
               .toList();
       boolean isShared =
           newHeights.size() <= freeBlockCount && heights.stream().allMatch(this::tryAddBlock);
@@ -156,12 +165,15 @@ public final class BundleEncoder {
       if (neededCosts.containsKey(height)) {
         return true;
       }
-      Integer cost = costsByHeight.get(height);
+      HeldBlock held = heldBlocks.get(height);
       StreamFrame.SharedBlock added = null;
-      if (cost == null) {
+      int cost;
+      if (held == null) {
         freeBlockCount--;
         added = new StreamFrame.SharedBlock(height, archive.readBodyWithoutProposals(height));
         cost = StreamFrame.SharedBlock.getCost(added.body().length);
+      } else {
+        cost = held.cost();
       }
       if (neededCost + cost > ApiLimits.MAX_SHARED_BALLOT_BYTES) {
         return false;
