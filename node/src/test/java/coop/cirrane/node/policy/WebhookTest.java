@@ -503,4 +503,26 @@ class WebhookTest {
     fixture.askAgain();
     assertEquals(0, serveRequests(5_000));
   }
+
+  @Test
+  void requestHoldsEveryKeyAndValueAsItWasSigned() throws Exception {
+    Random random = new Random(1);
+    int[] codePoints = "a\"\\/\n\t\0\u007f\u00e9\u2028\u0627\ud83d\ude00".codePoints().toArray();
+    List<KeyChange> changes = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      StringBuilder text = new StringBuilder();
+      random
+          .ints(random.nextInt(2_000), 0, codePoints.length)
+          .forEach(draw -> text.appendCodePoint(codePoints[draw]));
+      String value = "[\n\t" + Json.MAPPER.writeValueAsString(text.toString()) + "]";
+      changes.add(new KeyChange(PolicyFixture.TYPE, "\u00e9\"\\" + index, value));
+    }
+    List<SignedProposal> proposals = new ArrayList<>();
+    changes.subList(0, 35).forEach(change -> proposals.add(fixture.createProposal(change)));
+    proposals.add(fixture.createProposal(changes.subList(35, 40).toArray(KeyChange[]::new)));
+    fixture.commitBatch(proposals);
+    JsonNode body = takeRequest().body();
+    assertEquals(Lists.transform(changes, KeyChange::key), body.findValuesAsText("key"));
+    assertEquals(Lists.transform(changes, KeyChange::value), body.findValuesAsText("value"));
+  }
 }

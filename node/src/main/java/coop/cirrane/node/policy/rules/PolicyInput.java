@@ -4,6 +4,8 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.table.KeyValue;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,6 +84,17 @@ public final class PolicyInput {
       value = proposal.value();
     }
     return value;
+  }
+
+  /** Returns the value in UTF-8. */
+  byte[] copyValueBytes() {
+    if (value != null) {
+      return value.getBytes(StandardCharsets.UTF_8);
+    }
+    ByteBuffer source = proposal.firstValueBytes();
+    byte[] bytes = new byte[source.remaining()];
+    source.get(bytes);
+    return bytes;
   }
 
   long getExpectedVersion() {

@@ -3,19 +3,28 @@ package coop.cirrane.node.policy.rules;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.TokenBuffer;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.table.KeyValue;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** JSON handling for policies, samples, webhooks and manual votes. */
 public final class PolicyJson {
+  private static final SerializedString PROPOSAL_ID = new SerializedString("proposal_id");
+  private static final SerializedString PROPOSER = new SerializedString("proposer");
+  private static final SerializedString DEADLINE_MS = new SerializedString("deadline_ms");
+  private static final SerializedString TYPE = new SerializedString("type");
+  private static final SerializedString KEY = new SerializedString("key");
+  private static final SerializedString VALUE = new SerializedString("value");
+
   private PolicyJson() {}
 
   public static void checkFields(String description, JsonNode node, List<String> allowedFields) {
@@ -42,7 +51,8 @@ public final class PolicyJson {
   /** Describes a proposal for the operator. Several changes are listed under {@code changes}. */
   public static ObjectNode describeChanges(List<PolicyInput> inputs) {
     Proposal proposal = inputs.getFirst().getProposal();
-    try (TokenBuffer json = new TokenBuffer(Json.MAPPER, false)) {
+    var text = new ByteArrayOutputStream();
+    try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
       json.writeStartObject();
       writeProposal(json, inputs.getFirst().getProposalId(), proposal, proposal.rationale());
       if (inputs.size() == 1) {
@@ -57,7 +67,8 @@ public final class PolicyJson {
         json.writeEndArray();
       }
       json.writeEndObject();
-      return Json.MAPPER.readTree(json.asParser());
+      json.flush();
+      return (ObjectNode) Json.MAPPER.readTree(text.toByteArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -66,9 +77,13 @@ public final class PolicyJson {
   /** Writes the fields that all changes of a proposal share. */
   public static void writeProposal(
       JsonGenerator json, Digest id, Proposal proposal, String rationale) throws IOException {
-    json.writeStringField("proposal_id", id.toHex());
-    json.writeStringField("proposer", proposal.memberId());
-    json.writeNumberField("deadline_ms", proposal.deadlineMs());
+    json.writeFieldName(PROPOSAL_ID);
+    byte[] hex = id.toHex().getBytes(StandardCharsets.ISO_8859_1);
+    json.writeRawUTF8String(hex, 0, hex.length);
+    json.writeFieldName(PROPOSER);
+    json.writeString(proposal.memberId());
+    json.writeFieldName(DEADLINE_MS);
+    json.writeNumber(proposal.deadlineMs());
     if (proposal.effectiveMs().isPresent()) {
       json.writeNumberField("effective_ms", proposal.effectiveMs().getAsLong());
     }
@@ -83,9 +98,13 @@ public final class PolicyJson {
    */
   public static void writeChange(JsonGenerator json, PolicyInput input, boolean includesCurrent)
       throws IOException {
-    json.writeStringField("type", input.getType());
-    json.writeStringField("key", input.getKey());
-    json.writeStringField("value", input.getValue());
+    json.writeFieldName(TYPE);
+    json.writeString(input.getType());
+    json.writeFieldName(KEY);
+    json.writeString(input.getKey());
+    json.writeFieldName(VALUE);
+    byte[] value = input.copyValueBytes();
+    json.writeUTF8String(value, 0, value.length);
     if (input.getExpectedVersion() != Proposal.ANY_VERSION) {
       json.writeNumberField("expected_version", input.getExpectedVersion());
     }
