@@ -30,6 +30,7 @@ case by itself.
 | --- | --- |
 | An answer is on its way to the replica at a boundary, so the position looks blank and the webhook is asked again. The second answer arrives after the batch has closed. | The policy keeps the states of a batch that it knows. |
 | A delivered choice contradicts the journal, loses against it in the batch, and becomes a late record when the batch closes. | The replica drops it on arrival. |
+| A ledger of rules version 1 has just passed a boundary, which voids its batches, and the journal releases them. The upgrade then carries them over. The random seeds found this. | The journal releases nothing until the upgrade. What release 0.1.0 has dropped counts as lost. |
 | The operator votes late on a proposal on which the node's ballot was recorded only in an epoch before the deciding one. | The check for a late vote reads all those epochs. |
 
 Two cases remain, and neither puts two choices into the ledger. A ballot on a block that never becomes final binds nothing.

@@ -114,6 +114,9 @@ public final class OwnBallots {
   /** Returns the batches below {@code floor} whose ballots the journal no longer needs. */
   public List<Digest> takeReleasedBatches(EpochView floor, LedgerState finalized) {
     List<Digest> released = new ArrayList<>();
+    if (finalized.needsUpgrade()) {
+      return released; // The upgrade carries over batches that are void under rules version 1.
+    }
     releaseCandidates
         .entrySet()
         .removeIf(

@@ -17,6 +17,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
@@ -298,6 +299,11 @@ public final class Invariants {
         if (!isFaulty(nodeId)) {
           choices.addSheet(nodeId, batch.opening().computeHash(), batch.choices());
         }
+      }
+    } else if (request instanceof SigningRequest.RaiseFloor raise) {
+      // Rules version 1 voids all batches at a boundary, and its release forgets their choices.
+      if (node.getLatestRulesVersion() == RulesVersion.FIRST && raise.floor().epoch() > 0) {
+        choices.onJournalLost(nodeId);
       }
     } else if (request instanceof SigningRequest.SignLateBallots late) {
       late.items().forEach(item -> choices.addChoice(nodeId, item.proposalId(), item.choice()));

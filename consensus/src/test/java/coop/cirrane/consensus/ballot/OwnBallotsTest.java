@@ -1,0 +1,32 @@
+package coop.cirrane.consensus.ballot;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnBallotsTest {
+  @Test
+  void theJournalKeepsAVoidBatchThatTheUpgradeCarriesOver() {
+    TestChain chain = TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10));
+    Digest batch = chain.openBatch(chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+    chain.approveProposals(
+        chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"));
+    chain.commitEmptyBlock();
+    chain.installRelease(RulesVersion.LATEST);
+    OwnBallots ballots = new OwnBallots(List.of());
+    ballots.onJournaled(batch, EpochView.FIRST);
+
+    assertTrue(chain.getState().findBatch(batch).isEmpty());
+    assertEquals(List.of(), ballots.takeReleasedBatches(new EpochView(1, 0), chain.getState()));
+    chain.commitEmptyBlock();
+    assertTrue(chain.getState().findBatch(batch).isPresent());
+  }
+}
