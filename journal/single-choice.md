@@ -40,5 +40,5 @@ And once a batch has closed, the operator may vote late on a proposal whose auto
 
 The simulator's `CHANGED_CHOICE` invariant finds the fault in the random seeds with either half of the fix removed, after
 about a minute each. `PlantedFaultTest` uses two scripted scenarios, which take seconds. The history checker's
-`chosen_once` compares all ballots in the blocks. The devnet policy repeats its choices, so on real processes it shows
-only a choice that the node itself altered.
+`chosen_once` compares all ballots in the blocks. The devnet rules repeat their choices, so `--delayed-rate` adds proposals
+on which the webhook varies its answers.

@@ -18,6 +18,7 @@ import coop.cirrane.testbed.devnet.DevnetNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,12 @@ public final class FaultsCommand {
   static final class Load {
     @Option(names = "--rate", description = "Proposals per second (default: ${DEFAULT-VALUE}).")
     double rate = 200;
+
+    @Option(
+        names = "--delayed-rate",
+        description =
+            "Further proposals per second, which the nodes' webhooks answer (default: ${DEFAULT-VALUE}).")
+    double delayedRate = 0;
 
     @Option(
         names = "--seed",
@@ -99,6 +106,7 @@ public final class FaultsCommand {
         new ScenarioRunner(
             load.seed,
             load.rate,
+            load.delayedRate,
             weightsFile,
             basePort,
             javaOptions == null ? List.of() : javaOptions);
@@ -127,7 +135,7 @@ public final class FaultsCommand {
               names = "--history",
               required = true,
               paramLabel = "FILE",
-              description = "The file to create.")
+              description = "The file to create. A name that ends with .gz selects compression.")
           Path historyFile,
       @Option(
               names = "--duration",
@@ -195,6 +203,9 @@ public final class FaultsCommand {
         recorder.startWeightChanges(weightChangeInterval);
       }
       recorder.startProposals(load.rate);
+      if (load.delayedRate > 0) {
+        recorder.startDelayedProposals(load.delayedRate);
+      }
       HistoryWriter history = recorder.getHistory();
       long endNs = history.getTimeNs() + duration.toNanos();
       while (history.getTimeNs() < endNs) {
@@ -214,9 +225,19 @@ public final class FaultsCommand {
 
   @Command(name = "check", description = "Checks a history against each promise, offline.")
   int checkHistory(
-      @Parameters(paramLabel = "FILE", description = "From run or record.") Path historyFile)
+      @Parameters(paramLabel = "FILE", description = "From run or record.") Path historyFile,
+      @Option(
+              names = "--lost-journal",
+              split = ",",
+              paramLabel = "NODE_ID",
+              description = "The nodes whose disks were wiped or rolled back during record.")
+          @Nullable List<String> lostJournalIds)
       throws IOException {
-    HistoryChecker.Report report = HistoryChecker.checkHistory(History.read(historyFile));
+    List<Event> events = new ArrayList<>(History.read(historyFile).events());
+    if (lostJournalIds != null) {
+      lostJournalIds.forEach(nodeId -> events.add(new Event.LostJournal(nodeId)));
+    }
+    HistoryChecker.Report report = HistoryChecker.checkHistory(new History(events));
     System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
     return report.violations().isEmpty() ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
   }

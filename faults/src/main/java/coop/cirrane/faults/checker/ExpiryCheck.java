@@ -2,30 +2,41 @@ package coop.cirrane.faults.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Checks that no expiry hides a lost ballot. A node is known to vote in a second if a proposal was
  * submitted in it and decided with the node's ballot by the end of the next one. A node that votes
- * in every second from before a proposal's submission until its expiry must have a ballot on it.
+ * in every second from before a proposal's submission until its expiry must have a ballot on it. A
+ * boundary voids all ballots. If the deciding epoch is shorter than the margin, the ballot must
+ * therefore be in the chain in any epoch, provided that one of them was long enough.
  */
 final class ExpiryCheck {
   /** The margin that docs/ledger.md promises to a ballot while no leader is faulty. */
   private static final int MIN_LIFETIME_SECONDS = 5;
+
+  /** A webhook of the delayed pattern takes up to 5 s, and a response that is retried 10 s. */
+  private static final int MIN_DELAYED_LIFETIME_SECONDS = MIN_LIFETIME_SECONDS + 15;
+
+  private record Lifetime(long firstSecond, long lastSecond) {}
 
   private ExpiryCheck() {}
 
@@ -35,7 +46,6 @@ final class ExpiryCheck {
   }
 
   static void checkExpiries(History history, FinalLedger ledger, Violations violations) {
-    record Lifetime(long firstSecond, long lastSecond) {}
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     Map<Long, Set<String>> voterIdsBySecond = new HashMap<>();
     // A receipt that is read again later says nothing about the lifetime.
@@ -49,7 +59,8 @@ final class ExpiryCheck {
         (_, decided) -> {
           Long submitTimeNs = submitTimesNs.get(decided.proposalId());
           if (submitTimeNs == null
-              || !ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())) {
+              || !ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())
+              || ledger.getItem(decided.ledgerIndex()).proposal() == null) {
             return;
           }
           var lifetime =
@@ -58,22 +69,46 @@ final class ExpiryCheck {
                   TimeUnit.NANOSECONDS.toSeconds(
                       requireNonNull(receiptTimesNs.get(decided.proposalId()))));
           if (isExpired(ledger.getItem(decided.ledgerIndex()))) {
-            long tallyStartSecond =
-                Math.max(lifetime.firstSecond, getEpochStartSecond(history, ledger, decided));
-            if (lifetime.lastSecond - tallyStartSecond >= MIN_LIFETIME_SECONDS) {
-              expiries.putIfAbsent(decided, lifetime);
-            }
+            expiries.putIfAbsent(decided, lifetime);
           } else if (lifetime.lastSecond <= lifetime.firstSecond + 1) {
             voterIdsBySecond
                 .computeIfAbsent(lifetime.firstSecond, _ -> new HashSet<>())
-                .addAll(selectNodeIds(decided, ledger, true));
+                .addAll(selectNodeIds(decided, ledger, (_, hasBallot) -> hasBallot));
           }
         });
     Set<String> faultyIds = history.computeFaultyIds();
+    var expectedChoices = new ExpectedChoices(ledger.genesis);
+    Map<Digest, List<String>> recordedIdsByProposal = new HashMap<>();
+    history
+        .listEvents(Event.RecordedVoters.class)
+        .forEach(voters -> recordedIdsByProposal.put(voters.proposalId(), voters.nodeIds()));
     expiries.forEach(
         (decided, lifetime) -> {
-          Set<String> missingIds = selectNodeIds(decided, ledger, false);
+          Proposal proposal = getProposal(decided, ledger);
+          int marginSeconds =
+              ExpectedChoices.isDelayed(proposal)
+                  ? MIN_DELAYED_LIFETIME_SECONDS
+                  : MIN_LIFETIME_SECONDS;
+          List<Long> durations =
+              splitLifetime(
+                  lifetime, ledger.getItem(decided.ledgerIndex()).entry().epoch(), history, ledger);
+          if (durations.stream().allMatch(seconds -> seconds < marginSeconds)) {
+            return;
+          }
+          Set<String> missingIds =
+              selectNodeIds(
+                  decided,
+                  ledger,
+                  (node, hasBallot) ->
+                      !hasBallot
+                          && expectedChoices.getChoice(node, decided.proposalId(), proposal)
+                              != Choice.BLANK);
           missingIds.removeAll(faultyIds);
+          if (durations.getFirst() < marginSeconds) {
+            recordedIdsByProposal
+                .getOrDefault(decided.proposalId(), List.of())
+                .forEach(missingIds::remove);
+          }
           for (long second = lifetime.firstSecond - 2;
               second <= lifetime.lastSecond && !missingIds.isEmpty();
               second++) {
@@ -88,27 +123,39 @@ final class ExpiryCheck {
         });
   }
 
-  /** A boundary voids the ballots so far, so the margin starts again there. */
-  private static long getEpochStartSecond(
-      History history, FinalLedger ledger, Answer.Decided decided) {
-    long epoch = ledger.getItem(decided.ledgerIndex()).entry().epoch();
-    long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
-    return ledger.contains(boundaryIndex)
-        ? TimeUnit.MILLISECONDS.toSeconds(
-            ledger.getItem(boundaryIndex).entry().timestampMs()
-                - ((Event.Start) history.events().getFirst()).wallTimeMs())
-        : 0;
+  private static Proposal getProposal(Answer.Decided decided, FinalLedger ledger) {
+    return requireNonNull(ledger.getItem(decided.ledgerIndex()).proposal());
   }
 
+  /** Returns the part of the lifetime that lies in each epoch, from the deciding one backward. */
+  private static List<Long> splitLifetime(
+      Lifetime lifetime, long lastEpoch, History history, FinalLedger ledger) {
+    long originMs = ((Event.Start) history.events().getFirst()).wallTimeMs();
+    List<Long> durations = new ArrayList<>();
+    long endSecond = lifetime.lastSecond;
+    for (long epoch = lastEpoch; epoch >= 0 && endSecond > lifetime.firstSecond; epoch--) {
+      long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
+      long startSecond =
+          ledger.contains(boundaryIndex)
+              ? TimeUnit.MILLISECONDS.toSeconds(
+                  ledger.getItem(boundaryIndex).entry().timestampMs() - originMs)
+              : 0;
+      durations.add(endSecond - Math.max(startSecond, lifetime.firstSecond));
+      endSecond = startSecond;
+    }
+    return durations;
+  }
+
+  /** {@code isSelected} gets each node, and whether the receipt has its ballot. */
   private static Set<String> selectNodeIds(
-      Answer.Decided decided, FinalLedger ledger, boolean hasBallot) {
+      Answer.Decided decided, FinalLedger ledger, BiPredicate<NodeInfo, Boolean> isSelected) {
     List<NodeInfo> nodes =
         ledger
             .findEpoch(ledger.getItem(decided.ledgerIndex()).entry().epoch())
             .map(epoch -> epoch.snapshot().nodes())
             .orElse(List.of());
     return IntStream.range(0, Math.min(nodes.size(), decided.choices().length()))
-        .filter(index -> (decided.choices().charAt(index) != '-') == hasBallot)
+        .filter(index -> isSelected.test(nodes.get(index), decided.choices().charAt(index) != '-'))
         .mapToObj(index -> nodes.get(index).nodeId())
         .collect(Collectors.toCollection(HashSet::new));
   }

@@ -2,6 +2,7 @@ package coop.cirrane.faults.checker;
 
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
@@ -43,19 +44,29 @@ public final class HistoryChecker {
       new WeightCheck(history, ledger, violations).checkAll(heads);
       ExpiryCheck.checkExpiries(history, ledger, violations);
       EvidenceCheck.checkOffenses(history, ledger, violations);
-      checkChoices(history, violations);
+      checkChoices(history, ledger, violations);
       checkRecovery(history, violations);
     }
     return new Report(
         violations.getCounts(), violations.getExamples(), counts, computeMaxCommitGapMs(history));
   }
 
-  /** The devnet policy repeats its choices, so a lost journal excuses nothing here. */
-  private static void checkChoices(History history, Violations violations) {
+  /** A lost journal excuses a second choice only where the webhook varies its answers. */
+  private static void checkChoices(History history, FinalLedger ledger, Violations violations) {
     Set<String> faultyIds = history.computeFaultyIds();
+    List<Event.LostJournal> lostJournals = history.listEvents(Event.LostJournal.class);
     for (Event.ChangedChoice change : history.listEvents(Event.ChangedChoice.class)) {
+      long index = ledger.getDecisionIndex(change.proposalId());
+      Proposal proposal = ledger.contains(index) ? ledger.getItem(index).proposal() : null;
+      boolean isExcused =
+          proposal != null
+              && ExpectedChoices.isVarying(proposal)
+              && lostJournals.contains(new Event.LostJournal(change.nodeId()));
       violations.check(
-          faultyIds.contains(change.nodeId()), Promise.CHOSEN_ONCE, "an honest node: %s", change);
+          isExcused || faultyIds.contains(change.nodeId()),
+          Promise.CHOSEN_ONCE,
+          "an honest node: %s",
+          change);
     }
   }
 

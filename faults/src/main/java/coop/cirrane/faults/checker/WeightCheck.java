@@ -17,7 +17,6 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
-import coop.cirrane.testbed.votes.VotePattern;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -37,14 +36,14 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
     Set<String> faultyIds = history.computeFaultyIds();
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     List<Event.Outage> outages = history.listEvents(Event.Outage.class);
-    Map<NodeInfo, VotePattern.Voter> voters = new HashMap<>();
+    var expectedChoices = new ExpectedChoices(ledger.genesis);
     history.forEachAnswer(
         Answer.Decided.class,
         (reply, decided) -> {
           if (!ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())) {
             return; // ChainCheck reports it.
           }
-          checkBallots(decided, faultyIds, voters);
+          checkBallots(decided, faultyIds, expectedChoices);
           long submitTimeNs = submitTimesNs.getOrDefault(decided.proposalId(), Long.MIN_VALUE);
           for (Event.Outage outage : outages) {
             if (outage.startNs() < submitTimeNs && reply.endNs() < outage.endNs()) {
@@ -184,7 +183,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   }
 
   private void checkBallots(
-      Answer.Decided decided, Set<String> faultyIds, Map<NodeInfo, VotePattern.Voter> voters) {
+      Answer.Decided decided, Set<String> faultyIds, ExpectedChoices expectedChoices) {
     Event.FinalEntry item = ledger.getItem(decided.ledgerIndex());
     Snapshot snapshot = ledger.findEpoch(item.entry().epoch()).map(Epoch::snapshot).orElse(null);
     if (!(item.entry().content() instanceof Entry.Decision decision)
@@ -192,7 +191,6 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
         || snapshot == null) {
       return;
     }
-    VotePattern pattern = VotePattern.fromKey(item.proposal().changes().getFirst().key());
     long yesWeight = 0;
     long noWeight = 0;
     for (int index = 0;
@@ -202,13 +200,9 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
       char choice = decided.choices().charAt(index);
       yesWeight += choice == 'y' ? node.weight() : 0;
       noWeight += choice == 'n' ? node.weight() : 0;
-      boolean isYes =
-          pattern.isYes(
-              decided.proposalId().word0(),
-              voters.computeIfAbsent(
-                  node, _ -> VotePattern.Voter.create(node.nodeId(), node.memberId())));
       violations.check(
-          choice == '-' || choice == (isYes ? 'y' : 'n') || faultyIds.contains(node.nodeId()),
+          expectedChoices.isPossible(choice, node, decided.proposalId(), item.proposal())
+              || faultyIds.contains(node.nodeId()),
           Promise.THRESHOLDS_MET,
           "%s counts a ballot that %s did not cast",
           decided,

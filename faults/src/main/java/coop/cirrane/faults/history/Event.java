@@ -47,6 +47,9 @@ public sealed interface Event {
   /** An interval throughout which a node was stopped or paused. */
   record Outage(long startNs, long endNs, String nodeId) implements Event {}
 
+  /** The node's disk was wiped or rolled back at some time, so it may have chosen twice. */
+  record LostJournal(String nodeId) implements Event {}
+
   /** Whether a node served a head and the requested entries after the faults had ended. */
   record FinalRead(String nodeId, boolean isComplete) implements Event {}
 
@@ -80,6 +83,12 @@ public sealed interface Event {
    */
   record ChangedChoice(String nodeId, Digest proposalId, long epoch, Choice first, Choice later)
       implements Event {}
+
+  /**
+   * The nodes that have a ballot in the chain, in any epoch, on a proposal that expired after a
+   * boundary.
+   */
+  record RecordedVoters(Digest proposalId, List<String> nodeIds) implements Event {}
 
   /** How many ballots of the chain repeated an earlier one of their node, as epochs make them. */
   record ComparedBallots(long count) implements Event {}

@@ -1,11 +1,15 @@
 package coop.cirrane.faults.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** The events of one run. */
 public record History(List<Event> events) {
@@ -26,10 +30,15 @@ public record History(List<Event> events) {
     MAPPER.registerSubtypes(Answer.class.getPermittedSubclasses());
   }
 
-  /** Reads a file of JSON lines. */
+  /** Reads a file of JSON lines, which is compressed if its name ends with .gz. */
   public static History read(Path file) throws IOException {
-    try (Stream<String> lines = Files.lines(file)) {
-      History history = new History(lines.parallel().map(line -> parseEvent(line)).toList());
+    try (InputStream input = Files.newInputStream(file);
+        BufferedReader reader =
+            new BufferedReader(
+                new InputStreamReader(
+                    isCompressed(file) ? new GZIPInputStream(input, 1 << 16) : input, UTF_8))) {
+      History history =
+          new History(reader.lines().parallel().map(line -> parseEvent(line)).toList());
       checkArgument(
           !history.events.isEmpty()
               && history.events.getFirst() instanceof Event.Start start
@@ -39,6 +48,10 @@ public record History(List<Event> events) {
           Event.FORMAT_VERSION);
       return history;
     }
+  }
+
+  static boolean isCompressed(Path file) {
+    return file.toString().endsWith(".gz");
   }
 
   private static Event parseEvent(String line) {

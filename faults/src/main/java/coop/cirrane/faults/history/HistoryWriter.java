@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.GZIPOutputStream;
 
 /** Appends events to a file, and holds the one clock that orders them. Thread-safe. */
 public final class HistoryWriter implements AutoCloseable {
@@ -22,9 +23,10 @@ public final class HistoryWriter implements AutoCloseable {
   private boolean isClosed;
 
   public HistoryWriter(Path file, Genesis genesis) throws IOException {
+    OutputStream stream = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW);
     output =
         new BufferedOutputStream(
-            Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), 1 << 16);
+            History.isCompressed(file) ? new GZIPOutputStream(stream, 1 << 16) : stream, 1 << 16);
     append(new Event.Start(Event.FORMAT_VERSION, System.currentTimeMillis(), genesis));
   }
 

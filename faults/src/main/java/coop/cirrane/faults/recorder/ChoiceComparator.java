@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Compares each ballot of a chain with its node's first one on the same proposal, across epochs and
@@ -24,7 +25,8 @@ import java.util.Map;
 final class ChoiceComparator {
   private static final int MAX_CHANGE_COUNT = 100_000;
 
-  private record Batch(List<Digest> proposalIds, Map<String, ChoiceVector> choicesByNode) {}
+  private record Batch(
+      long epoch, List<Digest> proposalIds, Map<String, ChoiceVector> choicesByNode) {}
 
   private record Position(Batch batch, int index) {}
 
@@ -72,7 +74,10 @@ final class ChoiceComparator {
     // Only rules version 1 copies proposals into a later batch, whose ballots are left out.
     if (body.carryOverCount() == 0 && !body.proposals().isEmpty()) {
       var batch =
-          new Batch(body.proposals().stream().map(SignedProposal::id).toList(), new HashMap<>());
+          new Batch(
+              snapshot.epoch(),
+              body.proposals().stream().map(SignedProposal::id).toList(),
+              new HashMap<>());
       batches.put(blockHash, batch);
       for (int index = 0; index < batch.proposalIds.size(); index++) {
         positions.put(batch.proposalIds.get(index), new Position(batch, index));
@@ -103,6 +108,21 @@ final class ChoiceComparator {
         }
       }
     }
+  }
+
+  /** Returns empty unless a block before {@code epoch} opened the proposal. */
+  Optional<Event.RecordedVoters> findCarriedVoters(Digest proposalId, long epoch) {
+    return Optional.ofNullable(positions.get(proposalId))
+        .filter(position -> position.batch.epoch < epoch)
+        .map(
+            position ->
+                new Event.RecordedVoters(
+                    proposalId,
+                    position.batch.choicesByNode.entrySet().stream()
+                        .filter(node -> node.getValue().get(position.index) != Choice.BLANK)
+                        .map(Map.Entry::getKey)
+                        .sorted()
+                        .toList()));
   }
 
   List<Event> listEvents() {

@@ -7,6 +7,7 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -22,6 +23,7 @@ import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.votes.DelayedPattern;
 import coop.cirrane.testbed.votes.DevnetTypes;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Puts a network under load, and records every request and reply in one history. */
@@ -45,6 +48,9 @@ public final class Recorder implements AutoCloseable {
 
   /** A contested proposal can hinge on the ballot of a silent node, and must then expire. */
   private static final Duration CONTESTED_DEADLINE = Duration.ofSeconds(10);
+
+  /** Long enough for the slowest answer of a webhook, and to cross a boundary. */
+  private static final Duration DELAYED_DEADLINE = Duration.ofSeconds(25);
 
   private static final Duration DEADLINE_RACE_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_RACE_DEADLINE_MS = 300;
@@ -102,44 +108,78 @@ public final class Recorder implements AutoCloseable {
   }
 
   /**
-   * Starts open-loop Poisson arrivals of all three thresholds. Some draw dissent or are rejected.
+   * Starts arrivals of proposals that the nodes' webhooks answer by the delayed pattern. On half of
+   * them the answers vary between requests.
    */
-  public void startProposals(double proposalsPerSecond) {
-    startDeadlineRaces(new SplittableRandom(seed + 1));
-    RandomGenerator source = random.split();
+  public void startDelayedProposals(double proposalsPerSecond) {
+    startArrivals(
+        proposalsPerSecond,
+        new SplittableRandom(seed + 2),
+        source -> {
+          String prefix =
+              source.nextBoolean()
+                  ? DelayedPattern.VARYING_KEY_PREFIX
+                  : VotePattern.DELAYED.getKeyPrefix();
+          submitter.submitProposal(
+              submitter.signProposal(
+                  drawType(source).name(),
+                  prefix + Submitter.drawSkewed(KEY_COUNT, source),
+                  Long.toString(source.nextLong()),
+                  DELAYED_DEADLINE,
+                  source));
+        });
+  }
+
+  /** Calls {@code submitProposal} open loop, at the times of a Poisson process. */
+  private void startArrivals(
+      double proposalsPerSecond, RandomGenerator source, Consumer<RandomGenerator> submitProposal) {
     startGenerator(
         () -> {
           for (long dueNs = System.nanoTime();
               ;
               dueNs += (long) (source.nextExponential() * 1e9 / proposalsPerSecond)) {
             Thread.sleep(Duration.ofNanos(Math.max(0, dueNs - System.nanoTime())));
-            int typeDraw = source.nextInt(10);
-            int patternDraw = source.nextInt(20);
-            ProposalType type =
-                DevnetTypes.WORKLOAD_TYPES.get(typeDraw < 7 ? 0 : typeDraw < 9 ? 1 : 2);
-            VotePattern pattern =
-                patternDraw == 0
-                    ? VotePattern.REJECT
-                    : patternDraw < 3 ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS;
-            List<KeyChange> changes = new ArrayList<>();
+            submitProposal.accept(source);
+          }
+        });
+  }
+
+  private static ProposalType drawType(RandomGenerator source) {
+    int typeDraw = source.nextInt(10);
+    return DevnetTypes.WORKLOAD_TYPES.get(typeDraw < 7 ? 0 : typeDraw < 9 ? 1 : 2);
+  }
+
+  /** Starts arrivals of proposals that rules decide. Some draw dissent or are rejected. */
+  public void startProposals(double proposalsPerSecond) {
+    startDeadlineRaces(new SplittableRandom(seed + 1));
+    startArrivals(
+        proposalsPerSecond,
+        random.split(),
+        source -> {
+          ProposalType type = drawType(source);
+          int patternDraw = source.nextInt(20);
+          VotePattern pattern =
+              patternDraw == 0
+                  ? VotePattern.REJECT
+                  : patternDraw < 3 ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS;
+          List<KeyChange> changes = new ArrayList<>();
+          changes.add(
+              new KeyChange(
+                  type.name(),
+                  pattern.getKeyPrefix() + Submitter.drawSkewed(KEY_COUNT, source),
+                  Long.toString(source.nextLong())));
+          if (patternDraw == 3 && !getLatestEpoch().isVersion1()) {
             changes.add(
                 new KeyChange(
-                    type.name(),
-                    pattern.getKeyPrefix() + Submitter.drawSkewed(KEY_COUNT, source),
+                    ProposalType.DISPATCH_RULE,
+                    "second/" + Submitter.drawSkewed(KEY_COUNT, source),
                     Long.toString(source.nextLong())));
-            if (patternDraw == 3 && !getLatestEpoch().isVersion1()) {
-              changes.add(
-                  new KeyChange(
-                      ProposalType.DISPATCH_RULE,
-                      "second/" + Submitter.drawSkewed(KEY_COUNT, source),
-                      Long.toString(source.nextLong())));
-            }
-            submitter.submitProposal(
-                submitter.signProposal(
-                    changes,
-                    pattern == VotePattern.INDEPENDENT ? CONTESTED_DEADLINE : Submitter.DEADLINE,
-                    source));
           }
+          submitter.submitProposal(
+              submitter.signProposal(
+                  changes,
+                  pattern == VotePattern.INDEPENDENT ? CONTESTED_DEADLINE : Submitter.DEADLINE,
+                  source));
         });
   }
 
@@ -298,9 +338,10 @@ public final class Recorder implements AutoCloseable {
         });
     nodes.forEach(
         node -> history.append(new Event.FinalRead(node.nodeId(), !remaining.contains(node))));
+    List<Event.FinalEntry> scannedItems = new ArrayList<>();
     nodes.stream()
         .filter(node -> !remaining.contains(node))
-        .flatMap(node -> scanLedger(node).stream())
+        .flatMap(node -> continueScan(node, scannedItems).stream())
         .findFirst()
         .ifPresent(
             items -> {
@@ -309,13 +350,27 @@ public final class Recorder implements AutoCloseable {
                   items.stream()
                       .filter(item -> item.entry().content() instanceof Entry.EpochChange)
                       .count();
-              compareChoices(timeout).forEach(history::append);
+              ChoiceComparator comparator = compareChoices(timeout);
+              comparator.listEvents().forEach(history::append);
+              appendVoters(items, comparator);
               history.append(new Event.End(client.getTransitions(epoch, timeout).join()));
             });
   }
 
+  /** A receipt shows the ballots of one epoch, so this adds the others of expired proposals. */
+  private void appendVoters(List<Event.FinalEntry> items, ChoiceComparator comparator) {
+    for (Event.FinalEntry item : items) {
+      if (item.entry().content() instanceof Entry.Decision decision
+          && decision.outcome() == Outcome.EXPIRED) {
+        comparator
+            .findCarriedVoters(decision.proposalId(), item.entry().epoch())
+            .ifPresent(history::append);
+      }
+    }
+  }
+
   /** Reads all blocks up to the latest head. */
-  private List<Event> compareChoices(Duration timeout) {
+  private ChoiceComparator compareChoices(Duration timeout) {
     Head head = client.getHead(timeout).join().head();
     ChoiceComparator comparator = new ChoiceComparator();
     Epoch epoch = Epoch.createFirst(context.getVerifier().genesis());
@@ -329,12 +384,17 @@ public final class Recorder implements AutoCloseable {
         epoch = client.getEpoch(epoch.number() + 1, timeout).join();
       }
     }
-    return comparator.listEvents();
+    return comparator;
   }
 
   /** Reads all entries from {@code node}, and returns empty if it refuses a page. */
   public Optional<List<Event.FinalEntry>> scanLedger(DevnetNode node) {
-    List<Event.FinalEntry> items = new ArrayList<>();
+    return continueScan(node, new ArrayList<>());
+  }
+
+  /** Appends to {@code items} the entries that follow them. */
+  private Optional<List<Event.FinalEntry>> continueScan(
+      DevnetNode node, List<Event.FinalEntry> items) {
     while (reader.readPage(node, items.size(), ApiLimits.MAX_PAGE_SIZE, items::addAll)
         instanceof Answer.Page page) {
       if (page.isLedgerEnd()) {

@@ -132,7 +132,7 @@ final class DiskScenarios {
   }
 
   static void tearNodeFiles(Run run, String nodeId) throws Exception {
-    run.lostJournalIds.add(nodeId);
+    run.addLostJournal(nodeId);
     long activeSinceMs = System.currentTimeMillis() - 500;
     run.killNodes(List.of(nodeId));
     for (Path file : Disks.listFiles(run.network.getDataDirectory(nodeId))) {
@@ -153,7 +153,7 @@ final class DiskScenarios {
             .toList();
     for (int round = 0; round <= kinds.size(); round++) {
       String nodeId = run.drawNodeId();
-      run.lostJournalIds.add(nodeId);
+      run.addLostJournal(nodeId);
       boolean isRunning = round == kinds.size();
       if (isRunning) {
         run.pauseNodes(List.of(nodeId));

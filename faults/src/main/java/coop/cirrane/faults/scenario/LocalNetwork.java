@@ -11,6 +11,8 @@ import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.NodeInitializer;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
+import coop.cirrane.testbed.devnet.WebhookPlan;
+import coop.cirrane.testbed.votes.WebhookServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -107,6 +109,11 @@ final class LocalNetwork implements AutoCloseable {
             null));
     Json.writeFile(directory.resolve("nodes.json"), nodes);
     return node;
+  }
+
+  /** Listens on the port below the base port. */
+  WebhookServer startWebhook() throws IOException {
+    return WebhookPlan.startServer(devnet, HOST).orElseThrow();
   }
 
   List<DevnetNode> getNodes() {

@@ -120,11 +120,16 @@ final class Run implements AutoCloseable {
     }
   }
 
+  void addLostJournal(String nodeId) {
+    lostJournalIds.add(nodeId);
+    history.append(new Event.LostJournal(nodeId));
+  }
+
   void wipeNodes(List<String> targetIds) throws IOException {
     killNodes(targetIds);
     for (String nodeId : targetIds) {
       history.appendNote("wipe " + nodeId);
-      lostJournalIds.add(nodeId);
+      addLostJournal(nodeId);
       Disks.deleteDirectory(network.getDataDirectory(nodeId));
     }
   }
@@ -140,7 +145,7 @@ final class Run implements AutoCloseable {
     awaitCommits();
     killNodes(List.of(nodeId));
     history.appendNote("roll back " + nodeId);
-    lostJournalIds.add(nodeId);
+    addLostJournal(nodeId);
     Disks.deleteDirectory(dataDirectory);
     Files.move(backup, dataDirectory);
   }

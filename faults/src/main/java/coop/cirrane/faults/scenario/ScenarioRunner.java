@@ -10,6 +10,7 @@ import coop.cirrane.faults.recorder.Recorder;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.PortReservation;
+import coop.cirrane.testbed.votes.WebhookServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Runs a scenario on a new local network under load, and checks its history.
  *
  * @param weightsFile replaces the scenario's own weights
- * @param basePort null to pick a free range
+ * @param basePort the webhook's port, which those of the nodes follow, or null to pick a free range
  */
 public record ScenarioRunner(
     long seed,
     double proposalsPerSecond,
+    double delayedProposalsPerSecond,
     @Nullable Path weightsFile,
     @Nullable Integer basePort,
     List<String> javaOptions) {
@@ -47,14 +49,15 @@ public record ScenarioRunner(
     String failure;
     try (PortReservation ports =
             basePort == null
-                ? PortReservation.reserveFreeRange(Files.readAllLines(weights).size() + 1)
+                ? PortReservation.reserveFreeRange(Files.readAllLines(weights).size() + 2)
                 : null;
         LocalNetwork network =
             new LocalNetwork(
                 directory,
                 weights,
-                ports != null ? ports.getPort(0) : requireNonNull(basePort),
-                javaOptions)) {
+                1 + (ports != null ? ports.getPort(0) : requireNonNull(basePort)),
+                javaOptions);
+        WebhookServer _ = delayedProposalsPerSecond > 0 ? network.startWebhook() : null) {
       Thread killOnExit = new Thread(() -> network.runDevnet("kill", List.of("all")));
       Runtime.getRuntime().addShutdownHook(killOnExit);
       failure = recordHistory(scenario, network, historyFile);
@@ -105,6 +108,9 @@ public record ScenarioRunner(
         Run run = new Run(network, nodeIds, recorder, seed)) {
       run.history.appendNote("scenario " + Json.toName(scenario) + ", seed " + seed);
       recorder.startProposals(proposalsPerSecond);
+      if (delayedProposalsPerSecond > 0) {
+        recorder.startDelayedProposals(delayedProposalsPerSecond);
+      }
       try {
         run.awaitBallots(nodeIds);
         scenario.schedule.injectFaults(run);

@@ -17,11 +17,13 @@ import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.history.HistoryWriter;
+import coop.cirrane.testbed.votes.DelayedPattern;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,42 @@ class HistoryCheckerTest {
     assertBroken();
     fixture.events.add(new Event.ChangedChoice("node-2", OTHER_HASH, 1, Choice.YES, Choice.NO));
     assertBroken(Promise.CHOSEN_ONCE);
+  }
+
+  @ParameterizedTest(name = "key={0}")
+  @ValueSource(strings = {"constant", "delayed/varying/1"})
+  void excusesASecondChoiceOnlyAfterALostJournalAndAVaryingAnswer(String key) {
+    Proposal proposal = fixture.createProposal(TYPE, key, "1");
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    Digest id = fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0).proposalId();
+    fixture.events.add(new Event.ChangedChoice("node-2", id, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.LostJournal("node-1"));
+    assertBroken(Promise.CHOSEN_ONCE);
+    fixture.events.add(new Event.LostJournal("node-2"));
+    if (key.equals("constant")) {
+      assertBroken(Promise.CHOSEN_ONCE);
+    } else {
+      assertBroken();
+    }
+  }
+
+  @Test
+  void catchesABallotOfANodeWhoseWebhookDoesNotAnswer() {
+    // Under half of the weight answers an expiring proposal, so node-2 does not.
+    Proposal proposal =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> fixture.createProposal(TYPE, "delayed/varying/" + index, "1"))
+            .filter(
+                candidate ->
+                    DelayedPattern.classify(candidate.computeId().word0())
+                        == DelayedPattern.Kind.EXPIRING)
+            .findFirst()
+            .orElseThrow();
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(proposal, Outcome.EXPIRED, "--y-", 25);
+    assertBroken(Promise.THRESHOLDS_MET);
   }
 
   @Test
@@ -301,8 +339,8 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest(name = "boundarySecond={0}")
-  @ValueSource(ints = {5, 6})
-  void expectsABallotFiveSecondsAfterABoundary(int boundarySecond) {
+  @ValueSource(ints = {5, 6, 8})
+  void expectsABallotInAnEpochThatLastsFiveSeconds(int boundarySecond) {
     Proposal proposal = fixture.createProposal(TYPE, "expiring", "1");
     for (int second = 1; second <= 10; second++) {
       fixture.advanceSecond();
@@ -322,6 +360,12 @@ class HistoryCheckerTest {
       fixture.passProposal(TYPE, "other", "1");
     }
     fixture.decideProposal(proposal, Outcome.EXPIRED, "-yy-", 50);
+    if (boundarySecond == 6) {
+      assertBroken();
+      return;
+    }
+    assertBroken(Promise.NO_LOST_BALLOTS);
+    fixture.events.add(new Event.RecordedVoters(proposal.computeId(), List.of("node-0", "node-3")));
     if (boundarySecond == 5) {
       assertBroken(Promise.NO_LOST_BALLOTS);
     } else {

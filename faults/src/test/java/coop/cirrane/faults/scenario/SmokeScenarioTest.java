@@ -18,7 +18,7 @@ class SmokeScenarioTest {
       throws Exception {
     // The quick compiler alone halves the start-up cost on a small machine.
     ScenarioRunner runner =
-        new ScenarioRunner(1, 40, null, null, List.of("-XX:TieredStopAtLevel=1"));
+        new ScenarioRunner(1, 40, 0, null, null, List.of("-XX:TieredStopAtLevel=1"));
     ScenarioRunner.Result result = runner.runScenario(Scenario.SMOKE, directory);
     assertTrue(result.passed(), result + " in " + directory);
     assertTrue(

@@ -25,6 +25,12 @@ public final class DelayedPattern {
 
   public static final int EXPIRING_PERCENT = 3;
 
+  /**
+   * The keys on which a webhook inverts one answer in ten at random. A node that asks twice can
+   * thus get two choices, of which it must sign only one.
+   */
+  public static final String VARYING_KEY_PREFIX = VotePattern.DELAYED.getKeyPrefix() + "varying/";
+
   private static final int SILENT_PERCENT = 5;
   private static final int EXPIRING_ANSWER_PERCENT = 50;
   private static final int MIN_LATE_DELAY_MS = 1_000;

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -86,6 +87,9 @@ final class NodeWebhook {
               : node.getChoice(item.proposalIdPrefix(), thresholdPercent);
       if (thresholdPercent == null || choice == Choice.BLANK) {
         continue;
+      }
+      if (item.isVarying() && ThreadLocalRandom.current().nextInt(10) == 0) {
+        choice = choice == Choice.YES ? Choice.NO : Choice.YES;
       }
       int delayMs = node.getAnswerDelayMs(item.proposalIdPrefix(), thresholdPercent);
       if (delayMs == 0) {

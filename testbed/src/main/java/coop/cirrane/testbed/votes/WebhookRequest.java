@@ -16,7 +16,7 @@ import java.util.List;
 record WebhookRequest(String nodeId, long waitMs, List<Item> items) {
   private static final JsonFactory JSON = new JsonFactory();
 
-  record Item(String proposalId, long proposalIdPrefix, String type) {}
+  record Item(String proposalId, long proposalIdPrefix, String type, boolean isVarying) {}
 
   /** Throws {@link IOException} or {@link IllegalArgumentException} for a malformed request. */
   static WebhookRequest parse(InputStream body) throws IOException {
@@ -45,15 +45,18 @@ record WebhookRequest(String nodeId, long waitMs, List<Item> items) {
   private static Item parseItem(JsonParser parser) throws IOException {
     String proposalId = "";
     String type = "";
+    boolean isVarying = false;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       switch (name) {
         case "proposal_id" -> proposalId = parser.getText();
         case "type" -> type = parser.getText();
+        case "key" -> isVarying = parser.getText().startsWith(DelayedPattern.VARYING_KEY_PREFIX);
         default -> parser.skipChildren();
       }
     }
     checkArgument(proposalId.length() == 2 * Digest.LENGTH, "proposal_id must have 64 hex digits");
-    return new Item(proposalId, HexFormat.fromHexDigitsToLong(proposalId, 0, 2 * Long.BYTES), type);
+    return new Item(
+        proposalId, HexFormat.fromHexDigitsToLong(proposalId, 0, 2 * Long.BYTES), type, isVarying);
   }
 }

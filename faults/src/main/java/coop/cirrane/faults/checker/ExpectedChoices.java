@@ -1,0 +1,69 @@
+package coop.cirrane.faults.checker;
+
+import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.DevnetTypes;
+import coop.cirrane.testbed.votes.VotePattern;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The choices that the devnet policy and its webhook give an honest node. */
+final class ExpectedChoices {
+  private final DelayedPattern delayedPattern;
+  private final Map<String, Integer> thresholdsByType = new HashMap<>();
+  private final Map<NodeInfo, VotePattern.Voter> voters = new HashMap<>();
+
+  ExpectedChoices(Genesis genesis) {
+    delayedPattern = new DelayedPattern(WeightTable.fromSnapshot(genesis.snapshot()));
+    DevnetTypes.WORKLOAD_TYPES.forEach(
+        type -> thresholdsByType.put(type.name(), type.thresholdPercent()));
+  }
+
+  static boolean isDelayed(Proposal proposal) {
+    return VotePattern.fromKey(getKey(proposal)) == VotePattern.DELAYED;
+  }
+
+  /** Returns whether a webhook that answers may answer either way. */
+  static boolean isVarying(Proposal proposal) {
+    return getKey(proposal).startsWith(DelayedPattern.VARYING_KEY_PREFIX);
+  }
+
+  private static String getKey(Proposal proposal) {
+    return proposal.changes().getFirst().key();
+  }
+
+  /** Returns {@link Choice#BLANK} if the webhook of {@code node} never answers. */
+  Choice getChoice(NodeInfo node, Digest proposalId, Proposal proposal) {
+    if (isDelayed(proposal)) {
+      Integer thresholdPercent = thresholdsByType.get(proposal.firstType());
+      return thresholdPercent == null
+          ? Choice.BLANK
+          : delayedPattern
+              .findNode(node.nodeId())
+              .map(webhook -> webhook.getChoice(proposalId.word0(), thresholdPercent))
+              .orElse(Choice.BLANK);
+    }
+    VotePattern.Voter voter =
+        voters.computeIfAbsent(node, _ -> VotePattern.Voter.create(node.nodeId(), node.memberId()));
+    return VotePattern.fromKey(getKey(proposal)).isYes(proposalId.word0(), voter)
+        ? Choice.YES
+        : Choice.NO;
+  }
+
+  /** {@code symbol} is a character of {@code Answer.Decided#choices}. */
+  boolean isPossible(char symbol, NodeInfo node, Digest proposalId, Proposal proposal) {
+    if (symbol == '-') {
+      return true;
+    }
+    Choice expected = getChoice(node, proposalId, proposal);
+    return expected != Choice.BLANK
+        && (isVarying(proposal)
+            ? symbol == 'y' || symbol == 'n'
+            : symbol == (expected == Choice.YES ? 'y' : 'n'));
+  }
+}
