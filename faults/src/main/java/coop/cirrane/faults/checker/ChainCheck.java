@@ -139,6 +139,8 @@ record ChainCheck(History history, FinalLedger ledger, Violations violations) {
                   path);
       case Answer.DeadlinePassed(Digest proposalId) ->
           ledger.getDecisionIndex(proposalId) == FinalLedger.ABSENT;
+      case Answer.Overloaded(Digest proposalId, boolean isFinal) ->
+          !isFinal || ledger.getDecisionIndex(proposalId) == FinalLedger.ABSENT;
       case Answer.Undecided _,
           Answer.OpenProposals _,
           Answer.SizeNotReached _,

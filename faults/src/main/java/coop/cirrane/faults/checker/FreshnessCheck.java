@@ -67,6 +67,7 @@ record FreshnessCheck(FinalLedger ledger, Map<Digest, Head> heads) {
       case Answer.Undecided _,
           Answer.OpenProposals _,
           Answer.DeadlinePassed _,
+          Answer.Overloaded _,
           Answer.SizeNotReached _,
           Answer.Received _,
           Answer.Invalid _,
@@ -89,6 +90,7 @@ record FreshnessCheck(FinalLedger ledger, Map<Digest, Head> heads) {
       case Answer.SizeNotReached(long size) -> size - 1;
       case Answer.Decided _,
           Answer.DeadlinePassed _,
+          Answer.Overloaded _,
           Answer.Accusation _,
           Answer.Inclusion _,
           Answer.Consistency _,

@@ -27,6 +27,13 @@ public sealed interface Answer {
   /** A final refusal: no block has opened the proposal by its deadline, so none ever will. */
   record DeadlinePassed(Digest proposalId) implements Answer {}
 
+  /**
+   * The client stopped retrying in overload, after half of the time to the deadline.
+   *
+   * @param isFinal whether no node can have accepted the proposal, which then gets no outcome
+   */
+  record Overloaded(Digest proposalId, boolean isFinal) implements Answer {}
+
   /** The newest head. {@code headId} is null before the first block. */
   record LatestHead(long ledgerSize, Digest ledgerRoot, @Nullable Digest headId)
       implements Answer {}

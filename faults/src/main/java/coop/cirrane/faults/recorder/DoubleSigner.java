@@ -32,6 +32,7 @@ import coop.cirrane.node.NodeHost;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.transport.PeerTransport;
 import java.io.IOException;
@@ -112,6 +113,7 @@ public final class DoubleSigner implements AutoCloseable {
             TlsKey.read(configDirectory.resolve(NodeConfig.TLS_KEY_FILE_NAME)),
             Throwable::printStackTrace);
     // Nodes also use the ledger and storage channels, which this peer ignores.
+    transport.registerChannel(PeerHealth.CHANNEL, (_, _) -> {});
     transport.registerChannel(
         NodeHost.CONSENSUS_CHANNEL,
         (_, payload) -> onMessage(ByteReader.decode(payload, Message::read)));

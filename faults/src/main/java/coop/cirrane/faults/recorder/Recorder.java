@@ -194,7 +194,8 @@ public final class Recorder implements AutoCloseable {
             Thread.sleep(DEADLINE_RACE_INTERVAL);
             Duration deadline = Duration.ofMillis(source.nextInt(MAX_RACE_DEADLINE_MS));
             SignedProposal signed =
-                submitter.signProposal(ProposalType.DISPATCH_RULE, "race", "0", deadline, source);
+                submitter.signProposal(
+                    ProposalType.DISPATCH_RULE, Submitter.RACE_KEY, "0", deadline, source);
             submitter.submitProposal(signed);
             Thread.sleep(deadline.plusMillis(1));
             reads.startResubmission(signed);

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -41,6 +42,9 @@ import java.util.random.RandomGenerator;
 public final class Submitter implements AutoCloseable {
   /** Longer than any run, so that each proposal must be decided by its ballots. */
   static final Duration DEADLINE = Duration.ofHours(6);
+
+  /** Marks the proposals that a node also gets directly, unknown to their client. */
+  static final String RACE_KEY = "race";
 
   /** A refusal for a deadline rests on block time, which may be this far ahead. */
   private static final long MAX_BLOCK_TIME_LEAD_MS = 5_000;
@@ -135,7 +139,7 @@ public final class Submitter implements AutoCloseable {
                       "",
                       failure == null
                           ? NodeReader.describeReceipt(receipt, history)
-                          : describeFailure(signed, failure)));
+                          : describeFailure(signed, endNs - startNs, failure)));
               pendingIds.remove(signed.id());
               if (failure == null) {
                 listeners.forEach(listener -> listener.accept(startNs, receipt));
@@ -143,12 +147,20 @@ public final class Submitter implements AutoCloseable {
             });
   }
 
-  private static Answer describeFailure(SignedProposal signed, Throwable failure) {
-    return failure instanceof ApiException refusal
-            && refusal.getError().code() == ErrorCode.DEADLINE_PASSED
-            && System.currentTimeMillis() + MAX_BLOCK_TIME_LEAD_MS > signed.proposal().deadlineMs()
-        ? new Answer.DeadlinePassed(signed.id())
-        : new Answer.Unavailable("propose " + signed.id(), failure.toString());
+  private static Answer describeFailure(SignedProposal signed, long waitedNs, Throwable failure) {
+    long remainingMs = signed.proposal().deadlineMs() - System.currentTimeMillis();
+    ErrorCode code = failure instanceof ApiException refusal ? refusal.getError().code() : null;
+    if (code == ErrorCode.DEADLINE_PASSED && remainingMs < MAX_BLOCK_TIME_LEAD_MS) {
+      return new Answer.DeadlinePassed(signed.id());
+    }
+    boolean isUnsettled = String.valueOf(failure.getMessage()).startsWith("the result is unknown");
+    if ((code == ErrorCode.OVERLOADED || isUnsettled)
+        && remainingMs <= TimeUnit.NANOSECONDS.toMillis(waitedNs)) {
+      return new Answer.Overloaded(
+          signed.id(),
+          !isUnsettled && !signed.proposal().changes().getFirst().key().equals(RACE_KEY));
+    }
+    return new Answer.Unavailable("propose " + signed.id(), failure.toString());
   }
 
   public long getPendingCount() {

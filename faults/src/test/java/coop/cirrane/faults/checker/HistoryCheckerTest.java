@@ -149,6 +149,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void catchesAnOutcomeAfterAFinalRefusalForOverload() {
+    Digest id = fixture.passProposal(TYPE, "refused", "1").proposalId();
+    fixture.addReply(new Answer.Overloaded(id, false));
+    assertBroken();
+    fixture.addReply(new Answer.Overloaded(id, true));
+    assertBroken(Promise.ONE_CHAIN);
+  }
+
+  @Test
   void catchesEachKindOfStaleAnswer() {
     for (Answer answer : listOutdatedAnswers()) {
       fixture.addReply(answer);
