@@ -25,7 +25,7 @@ import org.pcollections.TreePMap;
 public final class InMemoryLedgerStore implements LedgerStore {
   /** Small, so that tests reach the index rows, and hundreds of simulated nodes fit one heap. */
   public static final MemoryLimits DEFAULT_LIMITS =
-      new MemoryLimits(1 << 17, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
+      new MemoryLimits(1 << 17, 256 << 10, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
 
   private final MemoryLimits limits;
   private Contents contents = Contents.EMPTY;

@@ -27,7 +27,7 @@ class PackedBatchTest {
   private final Random random = new Random(1);
   private final InMemoryLedgerStore store =
       new InMemoryLedgerStore(
-          new MemoryLimits(16, PROPOSAL_BYTE_LIMIT, 4_000, 0, 8, UNINDEXED_POSITION_COUNT));
+          new MemoryLimits(16, 0, PROPOSAL_BYTE_LIMIT, 4_000, 0, 8, UNINDEXED_POSITION_COUNT));
   private final TestChain chain = new TestChain(TestNetwork.createModelled(1, 1, 1, 1), store);
 
   private SignedProposal[] createProposals(int count) {

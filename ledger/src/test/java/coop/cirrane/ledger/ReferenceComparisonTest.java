@@ -37,7 +37,7 @@ class ReferenceComparisonTest {
     Random random = new Random(seed);
     RandomInputs inputs = new RandomInputs(seed);
     // With these limits, every block evicts and spills. They must not change a result.
-    MemoryLimits tinyLimits = new MemoryLimits(16, 8 << 10, 2 << 10, 4 << 10, 6, 20);
+    MemoryLimits tinyLimits = new MemoryLimits(16, 8 << 10, 8 << 10, 2 << 10, 4 << 10, 6, 20);
     InMemoryLedgerStore followerStore =
         seed % 2 == 0 ? new InMemoryLedgerStore(tinyLimits) : new InMemoryLedgerStore();
     TestChain leader =

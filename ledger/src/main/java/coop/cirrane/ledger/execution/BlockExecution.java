@@ -276,12 +276,10 @@ final class BlockExecution {
               StateKeys.forOpenedId(OpenedId.createFirst(parent.root.idFloorMs())),
               StateKeys.forOpenedId(OpenedId.createFirst(root.idFloorMs()))));
     }
-    for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {
-      if (Overlay.isDeleted(row.getValue())) {
-        changes.add(table.createDelete(row.getKey()));
-      } else {
-        changes.add(table.createPut(row.getKey(), row.getValue()));
-      }
+    for (Map.Entry<byte[], Overlay.Row> row : overlay.getRows().entrySet()) {
+      byte[] value = row.getValue().getValue();
+      changes.add(
+          value == null ? table.createDelete(row.getKey()) : table.createPut(row.getKey(), value));
     }
     for (OpenedId id : overlay.getOpenedIds()) {
       if (!OpenedList.isNear(id.deadlineMs(), timestampMs)) {

@@ -8,6 +8,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +31,37 @@ import org.jspecify.annotations.Nullable;
  * executes. Once the block is final, reads go straight to the store.
  */
 public final class Overlay implements StateReader {
-  /** Marks a deletion. No committed row is empty. */
-  static final byte[] DELETED = new byte[0];
+  /** A new value, or a deletion. */
+  public static final class Row {
+    private static final Row DELETED = new Row(null);
+
+    private final byte @Nullable [] value;
+    private byte @Nullable [] summary;
+
+    private Row(byte @Nullable [] value) {
+      this.value = value;
+    }
+
+    /** Returns null for a deletion. */
+    public byte @Nullable [] getValue() {
+      return value;
+    }
+
+    /** Returns the {@link RowSummary}, or null for a deletion. */
+    byte @Nullable [] getSummary() {
+      if (summary == null && value != null) {
+        summary = RowSummary.create(value);
+      }
+      return summary;
+    }
+  }
 
   private final StateContext context;
   private final long height;
   private final Epoch epoch;
   private @Nullable Overlay parent;
   private Digest parentHash = Digest.ZERO;
-  private NavigableMap<byte[], byte[]> rows = createRowMap();
+  private NavigableMap<byte[], Row> rows = createRowMap();
   private Set<OpenedId> openedIds = new LinkedHashSet<>();
   private Map<Digest, KeyVersion> versionsByKeyHash = new HashMap<>();
   private int insertedRowCount;
@@ -48,26 +73,22 @@ public final class Overlay implements StateReader {
     this.parent = parent;
   }
 
-  public static boolean isDeleted(byte[] value) {
-    return value.length == 0;
-  }
-
-  public static NavigableMap<byte[], byte[]> createRowMap() {
+  public static <V> NavigableMap<byte[], V> createRowMap() {
     return new TreeMap<>(Arrays::compareUnsigned);
   }
 
   /** Writes a row that does not exist yet. */
   public void insertRow(byte[] key, byte[] value) {
     insertedRowCount++;
-    rows.put(key, value);
+    rows.put(key, new Row(value));
   }
 
   public void updateRow(byte[] key, byte[] value) {
-    rows.put(key, value);
+    rows.put(key, new Row(value));
   }
 
   public void deleteRow(byte[] key) {
-    rows.put(key, DELETED);
+    rows.put(key, Row.DELETED);
   }
 
   /** Returns false if this block already opens the proposal. */
@@ -97,7 +118,7 @@ public final class Overlay implements StateReader {
     if (cached != null) {
       return cached;
     }
-    byte[] row = context.table.getState(key);
+    byte[] row = context.summaryIndex.isKnownAbsent(key) ? null : context.table.getState(key);
     return row == null ? KeyVersion.UNSET : KeyValue.readVersion(row);
   }
 
@@ -105,7 +126,7 @@ public final class Overlay implements StateReader {
     parentHash = hash;
   }
 
-  public NavigableMap<byte[], byte[]> getRows() {
+  public NavigableMap<byte[], Row> getRows() {
     return rows;
   }
 
@@ -117,6 +138,15 @@ public final class Overlay implements StateReader {
   public void release(long timestampMs) {
     context.openedIndex.addBlock(openedIds, timestampMs);
     versionsByKeyHash.forEach(context.versionCache::putVersion);
+    rows.forEach(
+        (key, row) -> {
+          byte[] summary = row.getSummary();
+          if (summary == null) {
+            context.summaryIndex.removeRow(key);
+          } else {
+            context.summaryIndex.putRow(key, summary);
+          }
+        });
     versionsByKeyHash = Map.of();
     parent = null;
 
@@ -136,9 +166,9 @@ public final class Overlay implements StateReader {
   @Override
   public byte @Nullable [] getState(byte[] key) {
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
-      byte[] value = layer.rows.get(key);
-      if (value != null) {
-        return isDeleted(value) ? null : value;
+      Row row = layer.rows.get(key);
+      if (row != null) {
+        return row.value;
       }
     }
     return context.table.getState(key);
@@ -146,14 +176,41 @@ public final class Overlay implements StateReader {
 
   @Override
   public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanLayers(
+        fromKey,
+        toKey,
+        Row::getValue,
+        lowest -> context.table.scanState(fromKey, toKey, lowest),
+        visitor);
+  }
+
+  /**
+   * Like {@link #scanState} to the end of the hashed rows, with each value's {@link RowSummary}.
+   */
+  void scanSummaries(byte[] fromKey, BiPredicate<byte[], byte[]> visitor) {
+    scanLayers(
+        fromKey,
+        StateKeys.forCommittedEnd(),
+        Row::getSummary,
+        lowest -> context.summaryIndex.scanSummaries(fromKey, lowest),
+        visitor);
+  }
+
+  private void scanLayers(
+      byte[] fromKey,
+      byte[] toKey,
+      Function<Row, byte @Nullable []> getContent,
+      Consumer<BiPredicate<byte[], byte[]>> scanFinalized,
+      BiPredicate<byte[], byte[]> visitor) {
     List<RowMerger> mergers = new ArrayList<>();
     BiPredicate<byte[], byte[]> lowestVisitor = visitor;
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
-      RowMerger merger = new RowMerger(layer.rows.subMap(fromKey, toKey), lowestVisitor);
+      RowMerger merger =
+          new RowMerger(layer.rows.subMap(fromKey, toKey), getContent, lowestVisitor);
       mergers.add(merger);
       lowestVisitor = merger;
     }
-    context.table.scanState(fromKey, toKey, lowestVisitor);
+    scanFinalized.accept(lowestVisitor);
     mergers.reversed().forEach(merger -> merger.visitRowsBefore(toKey));
   }
 
@@ -187,13 +244,18 @@ public final class Overlay implements StateReader {
 
   /** Merges one overlay's rows into the ordered rows of the layers below it. */
   private static final class RowMerger implements BiPredicate<byte[], byte[]> {
-    private final Iterator<Map.Entry<byte[], byte[]>> rows;
+    private final Iterator<Map.Entry<byte[], Row>> rows;
+    private final Function<Row, byte @Nullable []> getContent;
     private final BiPredicate<byte[], byte[]> visitor;
-    private Map.@Nullable Entry<byte[], byte[]> nextRow;
+    private Map.@Nullable Entry<byte[], Row> nextRow;
     private boolean isActive = true;
 
-    RowMerger(Map<byte[], byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
+    RowMerger(
+        Map<byte[], Row> rows,
+        Function<Row, byte @Nullable []> getContent,
+        BiPredicate<byte[], byte[]> visitor) {
       this.rows = rows.entrySet().iterator();
+      this.getContent = getContent;
       this.visitor = visitor;
       nextRow = Iterators.getNext(this.rows, null);
     }
@@ -215,13 +277,13 @@ public final class Overlay implements StateReader {
       }
     }
 
-    private void visitOwnRow(Map.Entry<byte[], byte[]> row) {
-      visitRow(row.getKey(), row.getValue());
+    private void visitOwnRow(Map.Entry<byte[], Row> row) {
+      visitRow(row.getKey(), getContent.apply(row.getValue()));
       nextRow = Iterators.getNext(rows, null);
     }
 
-    private void visitRow(byte[] key, byte[] value) {
-      if (isActive && !isDeleted(value)) {
+    private void visitRow(byte[] key, byte @Nullable [] value) {
+      if (isActive && value != null) {
         isActive = visitor.test(key, value);
       }
     }

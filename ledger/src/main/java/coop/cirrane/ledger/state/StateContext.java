@@ -29,6 +29,7 @@ public final class StateContext {
   public final EpochHistory epochs;
   public final OpenedIndex openedIndex;
   final VersionCache versionCache;
+  final SummaryIndex summaryIndex;
   final Offenders offenders = new Offenders();
   public final MemoryLimits limits;
   public final BatchCache batchCache;
@@ -62,6 +63,7 @@ public final class StateContext {
     openedIndex = new OpenedIndex(table);
     limits = store.getMemoryLimits();
     versionCache = new VersionCache(limits.versionKeyCount());
+    summaryIndex = new SummaryIndex(table, limits.summaryByteCount());
     batchCache = new BatchCache(limits);
     tallyCache = new TallyCache(table, limits.tallyByteCount());
     epochs = new EpochHistory(genesis, store);

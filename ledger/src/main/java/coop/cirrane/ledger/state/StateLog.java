@@ -77,9 +77,10 @@ public record StateLog(
             + 1;
     ByteWriter segment = new ByteWriter(128 * (changedRowCount + 1)).write(hash);
     long changedByteCount = 0;
-    for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {
-      writeItem(segment, row.getKey(), row.getValue());
-      changedByteCount += row.getValue().length;
+    for (Map.Entry<byte[], Overlay.Row> row : overlay.getRows().entrySet()) {
+      byte[] summary = row.getValue().getSummary();
+      writeItem(segment, row.getKey(), summary);
+      changedByteCount += summary == null ? 0 : RowSummary.getValueLength(summary);
     }
     long nextBaseHeight = baseHeight;
     long nextCycleHeight = cycleHeight;
@@ -91,7 +92,7 @@ public record StateLog(
               timestampMs,
               Math.min(credit, MAX_SWEPT_ROWS),
               MIN_SWEPT_BYTES + 2 * changedByteCount);
-      overlay.scanState(cursor, StateKeys.forCommittedEnd(), sweep);
+      overlay.scanSummaries(cursor, sweep);
       sweep.obsoleteKeys.forEach(overlay::deleteRow);
       if (sweep.nextKey == null) {
         nextBaseHeight = cycleHeight;
@@ -123,12 +124,13 @@ public record StateLog(
     return previousHash;
   }
 
-  private static void writeItem(ByteWriter segment, byte[] key, byte[] value) {
+  /** {@code summary} is null for a deletion. */
+  private static void writeItem(ByteWriter segment, byte[] key, byte @Nullable [] summary) {
     segment.writeBytes(key);
-    if (Overlay.isDeleted(value)) {
+    if (summary == null) {
       segment.writeDigest(Digest.ZERO);
     } else {
-      segment.writeHashOf(value);
+      segment.writeFixed(summary, 0, Digest.LENGTH);
     }
   }
 
@@ -150,7 +152,7 @@ public record StateLog(
     }
 
     @Override
-    public boolean test(byte[] key, byte[] value) {
+    public boolean test(byte[] key, byte[] summary) {
       if (rowCount >= maxRowCount || byteCount >= maxByteCount) {
         nextKey = key;
         return false;
@@ -159,9 +161,9 @@ public record StateLog(
       if (isObsolete) {
         obsoleteKeys.add(key);
       }
-      writeItem(segment, key, isObsolete ? Overlay.DELETED : value);
+      writeItem(segment, key, isObsolete ? null : summary);
       rowCount++;
-      byteCount += value.length;
+      byteCount += RowSummary.getValueLength(summary);
       return true;
     }
   }
