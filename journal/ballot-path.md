@@ -29,7 +29,7 @@ On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous v
 | Relays | Drawn per window from the schedule. A relay adds the next leader by its own view of the handoff. | The window in the message: two more messages and checks per set during each handoff |
 | Shares at relays | Passed on | Summed. Sums from two relays overlap, and a straggler makes each of them useless. Adding 600 shares costs the leader 0.5 ms. |
 | A backlog at a change of leader | Signed again as one set | All sets again: five late sets have 400 leaves on 100 batches. |
-| Evidence | A set stays as it is for a second, and leaves when a final block holds it or aggregates of all its leaves | Dropping it when the tally covers it, which reads a tally per leaf |
+| Evidence | A set stays as it is for a second, or 3 s in a busy cluster, and leaves when a final block holds it or aggregates of all its leaves | Dropping it when the tally covers it, which reads a tally per leaf |
 | Small aggregates on large batches | Two per block below 48 signers | All from 16 signers on. That limit dated from 52 us per Ed25519 signature; a further aggregate costs 430 us, and a set in a list about 15. |
 
 Only late answers make sets with many leaves. A rule that sends a light node's follow-up leaf only when its proposal nears the threshold

@@ -37,8 +37,6 @@ import java.util.TreeSet;
 public final class BallotCaster {
   private static final int MAX_BATCHES_PER_STEP = 128;
   private static final int MAX_ASKED_LOAD_PER_STEP = 4_096;
-  private static final int MAX_BACKLOG_LOAD_PER_TICK = 1_024;
-  private static final int MAX_BACKLOG_BATCHES_PER_TICK = 32;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -168,6 +166,7 @@ public final class BallotCaster {
     lateSender.signIfDue();
   }
 
+  /** Fills at most a quarter of a step, so that new batches do not wait. */
   private void visitBacklog() {
     if (!backlog.hasNext()
         || context.getNowMs() < nextBacklogMs
@@ -177,9 +176,7 @@ public final class BallotCaster {
     nextBacklogMs = context.getNowMs() + Tuning.TICK_INTERVAL_MS / 2;
     int load = 0;
     for (int count = 0;
-        backlog.hasNext()
-            && count < MAX_BACKLOG_BATCHES_PER_TICK
-            && load < MAX_BACKLOG_LOAD_PER_TICK;
+        backlog.hasNext() && count < MAX_BATCHES_PER_STEP / 4 && load < MAX_ASKED_LOAD_PER_STEP / 4;
         count++) {
       Batch batch = getFinalizedState().findBatch(backlog.next().openingHash()).orElse(null);
       if (batch != null) {

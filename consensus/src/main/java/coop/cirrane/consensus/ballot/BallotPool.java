@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.ballot.PooledSet.State;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BallotPool {
   private static final long RETENTION_MS = 5_000;
-
-  /** The wait of a signer whose set a block refused, for lack of a token or of space. */
-  private static final long RETRY_MS = 40;
 
   private static final int MAX_SETS_PER_BLOCK = 1_024;
 
@@ -320,7 +318,8 @@ public final class BallotPool {
       return false;
     }
     if (!builder.addBallotSet(pooled.getSet())) {
-      signer.retryMs = nowMs + RETRY_MS;
+      signer.retryMs =
+          nowMs + Tuning.TICK_INTERVAL_MS; // It lacks a token, or the block lacks space.
       return false;
     }
     backlogBallotCounts[pooled.signerIndex] += effect.backlogBallotCount();

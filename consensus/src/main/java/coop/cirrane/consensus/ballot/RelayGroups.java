@@ -19,11 +19,7 @@ final class RelayGroups {
   /** A relay then spends a few percent of its core, and a leader hears about 12 pairs of relays. */
   private static final int MAX_GROUP_SIZE = 50;
 
-  /** A node with this fraction of the weight sends directly, since most decisions wait for it. */
-  private static final int DIRECT_WEIGHT_DIVISOR = 50;
-
   private static final int MAX_DRAW_COUNT = 16;
-  private static final int MAX_CACHED_WINDOW_COUNT = 8;
 
   private final EpochContext context;
   private final Schedule.Zone zone;
@@ -44,14 +40,8 @@ final class RelayGroups {
         .streamNodesByWeight()
         .limit(context.replica.config().directSendLimit())
         .forEach(directNodes::set);
-    long totalWeight = context.epoch.snapshot().totalWeight();
     int[] members =
-        Arrays.stream(zone.nodesByWeight())
-            .filter(
-                index ->
-                    !directNodes.get(index)
-                        && (long) context.getWeight(index) * DIRECT_WEIGHT_DIVISOR < totalWeight)
-            .toArray();
+        Arrays.stream(zone.nodesByWeight()).filter(index -> !directNodes.get(index)).toArray();
     memberCount = members.length;
     groupCount = Math.ceilDiv(memberCount, MAX_GROUP_SIZE);
     groupIndexes = new int[context.getNodeCount()];
@@ -71,15 +61,10 @@ final class RelayGroups {
     if (groupIndexes[nodeIndex] < 0 || window < 0) {
       return -1;
     }
-    int[] relays = relaysByWindow.get(window);
-    if (relays == null) {
-      relays = drawRelays(window);
-      relaysByWindow.put(window, relays);
-      if (relaysByWindow.size() > MAX_CACHED_WINDOW_COUNT) {
-        relaysByWindow.pollFirstEntry();
-      }
-    }
-    return relays[PATH_COUNT * groupIndexes[nodeIndex] + pathIndex];
+    relaysByWindow.headMap(window - 2).clear();
+    return relaysByWindow
+        .computeIfAbsent(window, this::drawRelays)[
+        PATH_COUNT * groupIndexes[nodeIndex] + pathIndex];
   }
 
   private int[] drawRelays(long window) {

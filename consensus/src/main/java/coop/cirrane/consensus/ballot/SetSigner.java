@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -35,9 +36,6 @@ final class SetSigner {
 
   /** Blocks are usually final within this part of the view timeout. Later ones mean busy cores. */
   private static final double USUAL_FINALITY_FRACTION = 0.4;
-
-  /** Choices that arrive one by one would otherwise cost several sets and syncs per block. */
-  private static final long MIN_DEFERRED_INTERVAL_MS = 40;
 
   private final EpochContext context;
   private final BlockTree tree;
@@ -165,9 +163,10 @@ final class SetSigner {
             slowdown
                 * LEAF_INTERVAL_FACTOR_MS
                 * Math.sqrt(context.getNodeCount() * Math.max(0, unsignedBatches.size() - 2.0)));
+    // Choices that arrive one by one would otherwise cost several sets and syncs per block.
     return Math.max(
         Math.max(leafIntervalMs, sender.getLagMs() / 2),
-        unsignedBatches.first().hasDeferredChoices ? MIN_DEFERRED_INTERVAL_MS : 0);
+        unsignedBatches.first().hasDeferredChoices ? Tuning.TICK_INTERVAL_MS : 0);
   }
 
   private void signSet(boolean hasShares) {

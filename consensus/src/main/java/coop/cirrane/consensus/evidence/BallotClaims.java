@@ -2,6 +2,7 @@ package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -11,7 +12,6 @@ import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
@@ -110,7 +110,7 @@ final class BallotClaims {
   }
 
   /** The signature is checked only when something depends on it. */
-  void addBallots(SharedSet shared, int senderIndex, Source source) {
+  void addBallots(SharedSet shared, int senderIndex, Source source, long receivedMs) {
     BallotSet ballots = shared.set();
     int signerIndex = ballots.signerIndex();
     if (signerIndex >= context.getNodeCount()) {
@@ -125,10 +125,16 @@ final class BallotClaims {
     for (Part part : held.parts) {
       for (Part earlier : listParts(part.openingHash, signerIndex)) {
         if (earlier.getOwner().ballots.equals(ballots)) {
-          onCopyReceived(earlier.getOwner(), senderIndex, source);
+          // Ballots with two senders are verified, so that they do not share the fate of the first.
+          HeldBallots copy = earlier.getOwner();
+          if (senderIndex != copy.senderIndex && copy.mayBeForged() && !copy.verify(context)) {
+            release(copy);
+          } else {
+            scheduleForwarding(copy, source, receivedMs);
+          }
           return;
         }
-        if (earlier.getSheet().conflictsWith(part.getSheet())) {
+        if (earlier.toVector().conflictsWith(part.toVector())) {
           Optional<SignedClaim> claim =
               isProven(signerIndex) ? Optional.empty() : findVerifiedClaim(part);
           if (claim.isEmpty() || reportConflict(earlier, claim::get)) {
@@ -148,16 +154,7 @@ final class BallotClaims {
                 part.openingHash, _ -> MultimapBuilder.linkedHashKeys().arrayListValues(1).build())
             .put(signerIndex, part);
       }
-      scheduleForwarding(held, source);
-    }
-  }
-
-  /** Ballots with two senders are verified, so that they do not share the fate of the first. */
-  private void onCopyReceived(HeldBallots held, int senderIndex, Source source) {
-    if (senderIndex != held.senderIndex && held.mayBeForged() && !held.verify(context)) {
-      release(held);
-    } else {
-      scheduleForwarding(held, source);
+      scheduleForwarding(held, source, receivedMs);
     }
   }
 
@@ -189,23 +186,16 @@ final class BallotClaims {
   /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
   private boolean isCountable(Part part) {
     Digest openingHash = part.openingHash;
-    if (findBatchSize.apply(openingHash).isEmpty() && !isKnownBatch(openingHash)) {
-      return false;
-    }
-    int signerIndex = part.getOwner().ballots.signerIndex();
-    ChoiceVector choices = part.getSheet().choices();
-    return choices.countBallots() > 0
-        && findBatch(openingHash)
-            .filter(
-                batch ->
-                    choices.size() > batch.size()
-                        || covers(batch.getRecordedChoices(signerIndex), choices))
-            .isEmpty()
-        && listParts(openingHash, signerIndex).stream()
+    SparseChoices choices = part.getChoices();
+    Batch batch = findBatch(openingHash).orElse(null);
+    return (findBatchSize.apply(openingHash).isPresent() || isKnownBatch(openingHash))
+        && (batch == null
+            || (choices.getEndPosition() <= batch.size()
+                && !choices.isPartOf(batch.getRecordedChoices(part.getSignerIndex()))))
+        && listParts(openingHash, part.getSignerIndex()).stream()
             .noneMatch(
                 earlier ->
-                    covers(earlier.getSheet().choices(), choices)
-                        && earlier.getOwner().verify(context));
+                    choices.isPartOf(earlier.toVector()) && earlier.getOwner().verify(context));
   }
 
   /** Forged ballots give way first, since anyone can send them in the signer's name. */
@@ -226,15 +216,15 @@ final class BallotClaims {
     return true;
   }
 
-  private void scheduleForwarding(HeldBallots held, Source source) {
+  private void scheduleForwarding(HeldBallots held, Source source, long receivedMs) {
     if (source != Source.OTHER_HOLDER && held.forwardDueMs == Long.MAX_VALUE) {
-      held.forwardDueMs = context.getNowMs() + Tuning.CLAIM_FORWARD_DELAY_MS;
+      held.forwardDueMs = receivedMs + Tuning.CLAIM_FORWARD_DELAY_MS;
     }
   }
 
   /** Requires a verified rival. Returns false, and drops {@code part}, if that is forged. */
   private boolean reportConflict(Part part, Supplier<SignedClaim> getRival) {
-    if (isProven(part.getOwner().ballots.signerIndex())) {
+    if (isProven(part.getSignerIndex())) {
       return true;
     }
     Optional<SignedClaim> claim = findVerifiedClaim(part);
@@ -268,7 +258,16 @@ final class BallotClaims {
         .closedBatches()
         .forEach(openingHash -> closedTimesMs.put(openingHash, clock.getTimeMs()));
     for (BatchBallots ballots : block.getBody().ballots()) {
-      compareWithRecords(ballots.openingHash(), ballots.records());
+      if (partsByBatch.containsKey(ballots.openingHash())) {
+        for (BallotRecord record : ballots.records()) {
+          SignedClaim.OfBallots recorded =
+              SignedClaim.OfBallots.create(ballots.openingHash(), record);
+          record
+              .attestation()
+              .streamSigners()
+              .forEach(signer -> compareWithRecord(signer, recorded.sheet(), () -> recorded));
+        }
+      }
     }
     for (BallotSet set : block.getBody().ballotSets()) {
       if (budgetsBySigner.containsKey(set.signerIndex())) {
@@ -278,7 +277,7 @@ final class BallotClaims {
           if (!listParts(leaf.openingHash(), set.signerIndex()).isEmpty()) {
             compareWithRecord(
                 set.signerIndex(),
-                HeldBallots.toSheet(leaf),
+                leaf.toSheet(leaf.choices().getEndPosition()),
                 () -> SignedClaim.OfLeaf.fromSet(set, leafIndex));
           }
         }
@@ -286,26 +285,13 @@ final class BallotClaims {
     }
   }
 
-  private void compareWithRecords(Digest openingHash, List<BallotRecord> records) {
-    if (!partsByBatch.containsKey(openingHash)) {
-      return;
-    }
-    for (BallotRecord record : records) {
-      SignedClaim.OfBallots recorded = SignedClaim.OfBallots.create(openingHash, record);
-      record
-          .attestation()
-          .streamSigners()
-          .forEach(signerIndex -> compareWithRecord(signerIndex, recorded.sheet(), () -> recorded));
-    }
-  }
-
   /** Drops the parts that final ballots cover or contradict, and reports the latter. */
   private void compareWithRecord(int signerIndex, Sheet recorded, Supplier<SignedClaim> getProof) {
     for (Part part : listParts(recorded.openingHash(), signerIndex)) {
-      if (part.getSheet().conflictsWith(recorded)) {
+      if (part.toVector().conflictsWith(recorded.choices())) {
         reportConflict(part, getProof);
         release(part.getOwner());
-      } else if (covers(recorded.choices(), part.getSheet().choices())
+      } else if (part.getChoices().isPartOf(recorded.choices())
           // A block can record a set or sheet that contradicts an earlier one, and counts the rest.
           && (part.isCompared || compareWithState(part))) {
         releasePart(part);
@@ -318,15 +304,7 @@ final class BallotClaims {
     listHeld().stream()
         .filter(held -> clock.hasExpired(held.retentionStartMs))
         .forEach(this::release);
-    List<List<Part>> partsBySigner = new ArrayList<>();
-    for (SignerBudgets budgets : budgetsBySigner.values()) {
-      partsBySigner.add(
-          budgets.streamItems().toList().stream()
-              .flatMap(held -> held.parts.stream())
-              .filter(part -> !part.isCompared && !compareWithState(part))
-              .toList());
-    }
-    queueReads(partsBySigner);
+    queueReads(budgetsBySigner.values().stream().map(this::compareWithTallies).toList());
     logBallots();
     budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
     while (!closedTimesMs.isEmpty() && clock.hasExpired(closedTimesMs.firstEntry().getValue())) {
@@ -356,7 +334,7 @@ final class BallotClaims {
       return;
     }
     isReading = true;
-    int signerIndex = part.getOwner().ballots.signerIndex();
+    int signerIndex = part.getSignerIndex();
     BitSet positions = selectPositions(part);
     long startMs = context.getNowMs();
     Host host = context.replica.host();
@@ -383,33 +361,33 @@ final class BallotClaims {
 
   /** Compares all parts with the tallies, before a boundary block resets those. */
   void compareWithFinalTallies() {
-    listHeld()
-        .forEach(
-            held ->
-                held.parts.stream()
-                    .filter(part -> !part.isCompared)
-                    .forEach(this::compareWithState));
+    budgetsBySigner.values().forEach(this::compareWithTallies);
+  }
+
+  /** Returns the parts that need a comparison with the stored blocks. */
+  @CanIgnoreReturnValue
+  private List<Part> compareWithTallies(SignerBudgets budgets) {
+    return budgets.streamItems().toList().stream()
+        .flatMap(held -> held.parts.stream())
+        .filter(part -> !part.isCompared && !compareWithState(part))
+        .toList();
   }
 
   /**
    * Returns one position at which the part contradicts the tally, or all of them if there is none.
    */
   private BitSet selectPositions(Part part) {
-    ChoiceVector choices = part.getSheet().choices();
-    BitSet positions = SparseChoices.of(choices).listPositions();
-    return findBatch(part.openingHash)
-        .map(batch -> batch.getRecordedChoices(part.getOwner().ballots.signerIndex()))
-        .map(
-            recorded ->
-                positions.stream()
-                    .filter(
-                        position ->
-                            position < recorded.size()
-                                && recorded.get(position) != Choice.BLANK
-                                && recorded.get(position) != choices.get(position))
-                    .limit(1)
-                    .collect(BitSet::new, BitSet::set, BitSet::or))
-        .orElse(positions);
+    BitSet positions = part.getChoices().listPositions();
+    Batch batch = findBatch(part.openingHash).orElse(null);
+    int position =
+        batch == null
+            ? -1
+            : part.toVector().findConflict(batch.getRecordedChoices(part.getSignerIndex()));
+    if (position >= 0) {
+      positions.clear();
+      positions.set(position);
+    }
+    return positions;
   }
 
   private boolean isKnownBatch(Digest openingHash) {
@@ -433,9 +411,9 @@ final class BallotClaims {
     if (batch == null) {
       part.isCompared = context.isOpen() && !isKnownBatch(openingHash);
     } else {
-      ChoiceVector recorded = batch.getRecordedChoices(part.getOwner().ballots.signerIndex());
-      part.isCompared = !recorded.conflictsWith(part.getSheet().choices());
-      if (covers(recorded, part.getSheet().choices())) {
+      ChoiceVector recorded = batch.getRecordedChoices(part.getSignerIndex());
+      part.isCompared = !recorded.conflictsWith(part.toVector());
+      if (part.getChoices().isPartOf(recorded)) {
         releasePart(part);
       }
     }
@@ -523,19 +501,5 @@ final class BallotClaims {
       budgets.countable.remove(held);
       budgets.other.remove(held);
     }
-  }
-
-  /** Returns whether {@code known} has every ballot of {@code choices}, with the same choice. */
-  private static boolean covers(ChoiceVector known, ChoiceVector choices) {
-    if (known.size() >= choices.size()) {
-      return !choices.fillsBlankOf(known) && !choices.conflictsWith(known);
-    }
-    for (int position = 0; position < choices.size(); position++) {
-      Choice choice = choices.get(position);
-      if (choice != Choice.BLANK && (position >= known.size() || known.get(position) != choice)) {
-        return false;
-      }
-    }
-    return true;
   }
 }

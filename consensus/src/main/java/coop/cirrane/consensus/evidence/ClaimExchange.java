@@ -116,11 +116,7 @@ public final class ClaimExchange {
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
     chainConflicts = new ChainConflicts(context, reporter);
-    recentSets =
-        new RecentSets(
-            context,
-            (shared, senderIndex) ->
-                ballotClaims.addBallots(shared, senderIndex, Source.SIGNER_OR_RELAY));
+    recentSets = new RecentSets(context, ballotClaims);
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
@@ -144,7 +140,10 @@ public final class ClaimExchange {
         case ClaimRecord.Commit commit -> detector.onCommitted(commit);
         case ClaimRecord.Ballots held ->
             ballotClaims.addBallots(
-                new SharedSet(held.ballots()), HeldBallots.UNKNOWN_SENDER, Source.CLAIM_LOG);
+                new SharedSet(held.ballots()),
+                HeldBallots.UNKNOWN_SENDER,
+                Source.CLAIM_LOG,
+                context.getNowMs());
         case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
       }
     }
@@ -229,7 +228,8 @@ public final class ClaimExchange {
     ballotClaims.onCommitted(executed);
     chainConflicts.onCommitted(executed);
     for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
-      ballotClaims.addBallots(new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER);
+      ballotClaims.addBallots(
+          new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER, context.getNowMs());
     }
   }
 
@@ -248,7 +248,8 @@ public final class ClaimExchange {
       ballotClaims.addBallots(
           new SharedSet(set),
           senderIndex,
-          senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER);
+          senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER,
+          context.getNowMs());
     }
     onForwardedVotes(senderIndex, claims.claims());
   }

@@ -4,7 +4,8 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.crypto.BlsSignature;
@@ -12,7 +13,6 @@ import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Signed ballots that {@link BallotClaims} holds. Their signature is verified at most once. */
 final class HeldBallots {
@@ -21,9 +21,6 @@ final class HeldBallots {
 
   private static final int PART_OVERHEAD_BYTES = 192;
 
-  /** A part keeps its sheet if that exceeds twice its encoded choices by at most this much. */
-  private static final int MAX_SHEET_EXCESS_BYTES = 32;
-
   static final int UNKNOWN_SENDER = -1;
 
   /** The ballots on one batch. */
@@ -31,26 +28,28 @@ final class HeldBallots {
     final Digest openingHash;
     private final int index;
 
-    /** Absent for a few ballots at high positions, whose sheet is 300 times their encoding. */
-    private final @Nullable Sheet keptSheet;
-
     /** Whether it has been compared with the records that were final when it arrived. */
     boolean isCompared;
 
     private Part(int index) {
       this.index = index;
-      BallotLeaf leaf = ballots.leaves().get(index);
-      openingHash = leaf.openingHash();
-      int maxSheetBytes = MAX_SHEET_EXCESS_BYTES + 2 * leaf.choices().getByteCount();
-      keptSheet = leaf.choices().getEndPosition() / 4 <= maxSheetBytes ? toSheet(leaf) : null;
+      openingHash = ballots.getOpeningHash(index);
     }
 
-    Sheet getSheet() {
-      return keptSheet != null ? keptSheet : toSheet(ballots.leaves().get(index));
+    int getSignerIndex() {
+      return ballots.signerIndex();
     }
 
-    private int countBytes() {
-      return PART_OVERHEAD_BYTES + (keptSheet == null ? 0 : keptSheet.choices().size() / 4);
+    SparseChoices getChoices() {
+      return ballots.getChoices(index);
+    }
+
+    /**
+     * Returns the ballots up to the last one. That can take 300 times their encoding, so none is
+     * kept.
+     */
+    ChoiceVector toVector() {
+      return HeldBallots.toVector(getChoices());
     }
 
     HeldBallots getOwner() {
@@ -109,7 +108,7 @@ final class HeldBallots {
         OVERHEAD_BYTES
             + ballots.getByteCount()
             + BlsSignature.UNCOMPRESSED_LENGTH * shares.size()
-            + parts.stream().mapToInt(Part::countBytes).sum();
+            + PART_OVERHEAD_BYTES * parts.size();
   }
 
   /** Returns the encoded size, plus a fixed cost for the receiver's work on a set. */
@@ -122,9 +121,8 @@ final class HeldBallots {
     return senderIndex != ballots.signerIndex() && !isValid;
   }
 
-  /** Returns a sheet that ends at the leaf's last ballot. */
-  static Sheet toSheet(BallotLeaf leaf) {
-    return leaf.toSheet(leaf.choices().getEndPosition());
+  static ChoiceVector toVector(SparseChoices choices) {
+    return choices.toVector(choices.getEndPosition());
   }
 
   boolean verify(EpochContext context) {

@@ -1,6 +1,8 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
@@ -10,7 +12,6 @@ import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockBody;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -19,12 +20,14 @@ import java.util.stream.Stream;
  * others need the index and the log of {@link BallotClaims}, which cost microseconds for each leaf.
  */
 final class RecentSets {
-  private static final long MAX_AGE_MS = 1_000;
+  /** The wait in an idle cluster. In a busy one it is longer, so that late blocks add no work. */
+  private static final long IDLE_AGE_MS = 1_000;
+
   private static final int MAX_BYTES_PER_SIGNER = 32 << 10;
 
   private static final class Arrival {
     final SharedSet shared;
-    final int senderIndex;
+    final List<Integer> senderIndexes = new ArrayList<>(2);
     final int byteCount;
     final long timeMs;
 
@@ -33,7 +36,7 @@ final class RecentSets {
 
     Arrival(SharedSet shared, int senderIndex, long timeMs) {
       this.shared = shared;
-      this.senderIndex = senderIndex;
+      senderIndexes.add(senderIndex);
       this.timeMs = timeMs;
       byteCount = shared.estimateByteCount();
     }
@@ -51,16 +54,17 @@ final class RecentSets {
   }
 
   private final EpochContext context;
-  private final ObjIntConsumer<SharedSet> holdSet;
+  private final BallotClaims claims;
   private final List<List<Arrival>> arrivalsBySigner;
+
+  private long lastCommitMs = ReplicaContext.NEVER_MS;
 
   /** Most nodes receive no set for minutes. */
   private boolean isEmpty = true;
 
-  /** {@code holdSet} takes, with its sender, each set that no block has recorded in time. */
-  RecentSets(EpochContext context, ObjIntConsumer<SharedSet> holdSet) {
+  RecentSets(EpochContext context, BallotClaims claims) {
     this.context = context;
-    this.holdSet = holdSet;
+    this.claims = claims;
     arrivalsBySigner =
         Stream.<List<Arrival>>generate(ArrayList::new).limit(context.getNodeCount()).toList();
   }
@@ -70,28 +74,24 @@ final class RecentSets {
       return;
     }
     List<Arrival> arrivals = arrivalsBySigner.get(received.set().signerIndex());
-    SharedSet shared = received;
-    int byteCount = 0;
+    Arrival arrival = new Arrival(received, senderIndex, context.getNowMs());
+    int byteCount = arrival.byteCount;
     boolean hasRival = false;
     for (Arrival earlier : arrivals) {
-      if (earlier.shared.hasSameSet(received)
+      if (earlier.senderIndexes.size() == 1
+          && earlier.shared.hasSameSet(received)
           && earlier.shared.shares().equals(received.shares())) {
-        if (earlier.senderIndex == senderIndex) {
-          return;
-        }
-        shared = earlier.shared; // The second relay's copy need not survive a collection.
-      } else {
-        hasRival |= mayConflict(earlier.shared.set(), received.set());
+        earlier.senderIndexes.add(senderIndex); // Usually the second relay.
+        return;
       }
+      hasRival |= mayConflict(earlier.shared.set(), received.set());
       byteCount += earlier.byteCount;
     }
-    arrivals.add(new Arrival(shared, senderIndex, context.getNowMs()));
+    arrivals.add(arrival);
     isEmpty = false;
-    for (byteCount += arrivals.getLast().byteCount;
-        byteCount > (hasRival ? 0 : MAX_BYTES_PER_SIGNER); ) {
-      Arrival oldest = arrivals.removeFirst();
-      byteCount -= oldest.byteCount;
-      holdSet.accept(oldest.shared, oldest.senderIndex);
+    while (byteCount > (hasRival ? 0 : MAX_BYTES_PER_SIGNER)) {
+      byteCount -= arrivals.getFirst().byteCount;
+      passOnSet(arrivals.removeFirst());
     }
   }
 
@@ -106,8 +106,8 @@ final class RecentSets {
     for (BallotLeaf leaf : later.leaves()) {
       int leafIndex = earlier.findLeafIndex(leaf.openingHash());
       if (leafIndex >= 0
-          && HeldBallots.toSheet(leaf)
-              .conflictsWith(HeldBallots.toSheet(earlier.leaves().get(leafIndex)))) {
+          && HeldBallots.toVector(leaf.choices())
+              .conflictsWith(HeldBallots.toVector(earlier.getChoices(leafIndex)))) {
         return true;
       }
     }
@@ -115,6 +115,7 @@ final class RecentSets {
   }
 
   void onCommitted(BlockBody body) {
+    lastCommitMs = context.getNowMs();
     if (isEmpty) {
       return;
     }
@@ -142,7 +143,10 @@ final class RecentSets {
   }
 
   void passOnOldSets() {
-    passOnSets(context.getNowMs() - MAX_AGE_MS);
+    long busyAgeMs = Tuning.CLAIM_FORWARD_DELAY_MS;
+    passOnSets(
+        context.getNowMs()
+            - (context.getNowMs() - lastCommitMs < busyAgeMs ? busyAgeMs : IDLE_AGE_MS));
   }
 
   void passOnAllSets() {
@@ -156,6 +160,13 @@ final class RecentSets {
     }
   }
 
+  private void passOnSet(Arrival arrival) {
+    arrival.senderIndexes.forEach(
+        sender ->
+            claims.addBallots(
+                arrival.shared, sender, BallotClaims.Source.SIGNER_OR_RELAY, arrival.timeMs));
+  }
+
   void passOnSetsOf(int signerIndex) {
     if (signerIndex >= 0 && signerIndex < arrivalsBySigner.size()) {
       passOnSets(arrivalsBySigner.get(signerIndex), Long.MAX_VALUE);
@@ -164,8 +175,7 @@ final class RecentSets {
 
   private void passOnSets(List<Arrival> arrivals, long cutoffMs) {
     while (!arrivals.isEmpty() && arrivals.getFirst().timeMs <= cutoffMs) {
-      Arrival oldest = arrivals.removeFirst();
-      holdSet.accept(oldest.shared, oldest.senderIndex);
+      passOnSet(arrivals.removeFirst());
     }
   }
 }

@@ -240,6 +240,16 @@ public final class ChoiceVector implements Encodable {
     return weights[4 * index + choice.ordinal()];
   }
 
+  /** Returns the first position that holds two different choices, neither of them blank, or -1. */
+  public int findConflict(ChoiceVector other) {
+    int position = conflictsWith(other) ? findNextBallot(0) : -1;
+    while (position >= 0
+        && (other.get(position) == Choice.BLANK || other.get(position) == get(position))) {
+      position = findNextBallot(position + 1);
+    }
+    return position;
+  }
+
   /** Returns whether some position holds two different choices, neither of them blank. */
   public boolean conflictsWith(ChoiceVector other) {
     for (int index = 0; index < Math.min(packed.length, other.packed.length); index++) {
