@@ -363,7 +363,8 @@ final class EpochInstance {
         shared.forkDetector.onPastCertificate(
             context.getNodeId(senderIndex), context.getEpochNumber(), certificate);
       } else if (certificates.isNeeded(statement)
-          && !CatchUpRules.isInBulkRange(certificates, statement.view())) {
+          && !CatchUpRules.isInBulkRange(certificates, statement.view())
+          && !(context.isReplaying() && statement.kind() == VoteKind.NOTARIZE)) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
           return;
@@ -410,8 +411,7 @@ final class EpochInstance {
 
   void signDueVotes() {
     voter.signDueVotes();
-    // Most proposals that are open in the middle of a replay turn out to be decided.
-    if (isSigningEnabled() && !shared.chainSync.isReplaying(certificates)) {
+    if (isSigningEnabled()) {
       ballotCaster.castBallots();
     }
   }

@@ -28,9 +28,9 @@ final class MessageRouter {
   }
 
   void routeMessage(EpochInstance instance, String peerId, Message message) {
+    shared.chainSync.updateReplaying(instance.context, instance.certificates);
     if (shared.findFork().isPresent()
-        || (shared.chainSync.isReplaying(instance.certificates)
-            && !isUsefulDuringReplay(instance, message))) {
+        || (instance.context.isReplaying() && !isUsefulDuringReplay(instance, message))) {
       return;
     }
     if (message instanceof Message.HeadAnnouncement announcement) {

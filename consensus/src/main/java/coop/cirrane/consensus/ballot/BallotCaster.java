@@ -148,9 +148,14 @@ public final class BallotCaster {
     }
     visitBacklog();
     int askedLoad = 0;
-    Iterator<OwnBatch> due = dueBatches.iterator();
+    Iterator<OwnBatch> due =
+        context.isReplaying() ? dueBatches.descendingIterator() : dueBatches.iterator();
     for (int count = 0; due.hasNext() && count < MAX_BATCHES_PER_STEP; count++) {
       OwnBatch own = due.next();
+      // In a replay, the next blocks close most batches. An old one may be waiting for this node.
+      if (context.isReplaying() && !BallotTuning.isBacklog(own.header, getFinalizedState())) {
+        break;
+      }
       LedgerState state = findOpeningState(own.openingHash);
       Batch batch = state.findBatch(own.openingHash).orElse(null);
       if (batch != null
@@ -321,8 +326,10 @@ public final class BallotCaster {
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
   public void resendBallots(LeaderTargets targets) {
-    sender.resendSets(targets).forEach(signer::signAgain);
-    lateSender.resendIfDue(targets);
+    if (!context.isReplaying()) {
+      sender.resendSets(targets).forEach(signer::signAgain);
+      lateSender.resendIfDue(targets);
+    }
   }
 
   public void runMaintenance() {

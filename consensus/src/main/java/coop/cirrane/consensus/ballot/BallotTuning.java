@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
@@ -42,10 +43,12 @@ final class BallotTuning {
 
   private BallotTuning() {}
 
+  static boolean isBacklog(BlockHeader opening, LedgerState tip) {
+    return opening.timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS;
+  }
+
   static int countBacklogBallots(Batch batch, SparseChoices choices, LedgerState tip) {
-    return batch.openingHeader().timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS
-        ? batch.countOpenBallots(choices)
-        : 0;
+    return isBacklog(batch.openingHeader(), tip) ? batch.countOpenBallots(choices) : 0;
   }
 
   /**

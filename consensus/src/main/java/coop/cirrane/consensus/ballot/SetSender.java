@@ -237,7 +237,7 @@ final class SetSender {
    * longer.
    */
   private boolean isOverdue(SentSet sent, long overdueMs) {
-    if (overdueMs < 0) {
+    if (overdueMs < 0 || context.isReplaying()) {
       return false;
     }
     LedgerState tip = getTipState();

@@ -35,6 +35,7 @@ public final class EpochContext {
   private LeaderTargets targets = new LeaderTargets(0, 0);
   private boolean isOpen = true;
   private boolean isAdvanceRequested;
+  private boolean isReplaying;
 
   public EpochContext(
       ReplicaContext replica, Epoch epoch, StepDelays delays, Consumer<Message> deliverToSelf) {
@@ -95,6 +96,18 @@ public final class EpochContext {
   /** Returns whether this node leads the first window that can still get a block. */
   public boolean isNextBlockOwn() {
     return isLeader(targets.currentWindow());
+  }
+
+  /**
+   * Returns whether this node is working through a backlog of final blocks. Its state is then too
+   * old to help in ordering new ones, or to show what they have recorded.
+   */
+  public boolean isReplaying() {
+    return isReplaying;
+  }
+
+  public void setReplaying(boolean isReplaying) {
+    this.isReplaying = isReplaying;
   }
 
   public boolean isOpen() {

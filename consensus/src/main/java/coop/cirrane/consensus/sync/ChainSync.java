@@ -70,19 +70,23 @@ public final class ChainSync {
     this.forkDetector = forkDetector;
   }
 
-  /**
-   * Returns whether this node is working through a backlog of final blocks. It then has no use for
-   * the messages that help to order new ones. A transfer that stalls ends this state.
-   */
-  public boolean isReplaying(CertificateStore certificates) {
+  /** Sets {@link EpochContext#isReplaying}. A transfer that stalls ends that state. */
+  public void updateReplaying(EpochContext context, CertificateStore certificates) {
     boolean wasBehind = isBehind;
+    // A few skipped windows also put many views between two blocks.
     isBehind =
         CatchUpRules.isFarBehind(certificates)
-            || (isBehind && CatchUpRules.isLagging(certificates));
+            ? wasBehind || getLedgerAgeMs() > Tuning.MAX_CLOCK_SKEW_MS
+            : wasBehind && CatchUpRules.isLagging(certificates);
     if (isBehind && !wasBehind) {
       progressMs = replica.getNowMs();
     }
-    return isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS;
+    context.setReplaying(
+        isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS);
+  }
+
+  private long getLedgerAgeMs() {
+    return replica.host().getWallTimeMs() - replica.getFinalizedState().timestampMs();
   }
 
   public void onHeightClaimed(String peerId, long height) {
@@ -109,6 +113,7 @@ public final class ChainSync {
 
   /** {@code isPolling} is for a node that may get no message that would show it to be behind. */
   public void tick(EpochContext context, CertificateStore certificates, boolean isPolling) {
+    updateReplaying(context, certificates);
     long nowMs = replica.getNowMs();
     leaderIndex = context.schedule.getLeader(certificates.getCurrentWindow());
     recentSigners =

@@ -1,0 +1,108 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 (22%) returns after it has missed several segments, and 80% proposals wait for it. */
+class ReplayTest extends ClusterTest {
+  private static final List<Integer> WEIGHTS = List.of(22, 13, 13, 13, 13, 13, 13);
+  private static final String LARGE_VALUE = '"' + "x".repeat(15_000) + '"';
+
+  private final List<SignedProposal> waitingProposals = new ArrayList<>();
+  private SimulatedNode node;
+
+  private void missBlocks(ClusterOptions options) {
+    start(options);
+    node = cluster.getNode(0);
+    cluster.getNetwork().partition(List.of(node));
+    node.pause();
+    for (int count = 0; count < 200; count++) {
+      for (int index = 0; index < 3; index++) {
+        client.submit(ProposalType.DISPATCH_RULE, count + "/" + index, LARGE_VALUE, LIFETIME);
+      }
+      if (count % 10 == 0) {
+        waitingProposals.add(client.submit(SimulatedCluster.SUPERMAJORITY_TYPE, LIFETIME));
+      }
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    advanceSeconds(2);
+    cluster.getNetwork().heal();
+  }
+
+  @Test
+  void fetchesFromSeveralPeersAtOnceAndVotesOnOldProposalsMeanwhile() {
+    missBlocks(new ClusterOptions(1, WEIGHTS));
+    long missedHeight = getCommittedHeight();
+    Set<SimulatedNode> awaitedPeers = new HashSet<>();
+    List<Integer> awaitedCounts = new ArrayList<>();
+    List<Long> ballotHeights = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (message instanceof Message.ChainResponse && receiver.equals(node)) {
+                awaitedPeers.remove(sender);
+              } else if (message instanceof Message.ChainRequest && sender.equals(node)) {
+                awaitedPeers.add(receiver);
+                awaitedCounts.add(awaitedPeers.size());
+              } else if (message instanceof Message.Ballots && sender.equals(node)) {
+                ballotHeights.add(node.getHeadHeight());
+              }
+              return true;
+            });
+    node.start();
+    waitingProposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+
+    assertTrue(Collections.max(awaitedCounts) >= 3, "concurrent requests: " + awaitedCounts);
+    assertTrue(
+        ballotHeights.getFirst() < missedHeight * 3 / 4,
+        "first ballots at height " + ballotHeights.getFirst() + " of " + missedHeight);
+  }
+
+  @ParameterizedTest(name = "servesOneBlock={0}")
+  @ValueSource(booleans = {false, true})
+  void peersThatWithholdOrShortenSegmentsOnlyDelayIt(boolean servesOneBlock) {
+    ClusterOptions options = new ClusterOptions(2, WEIGHTS);
+    for (int index = 1; index <= 2; index++) {
+      options.setBehavior(index, new PoorServer(servesOneBlock));
+    }
+    missBlocks(options);
+    long missedHeight = getCommittedHeight();
+    node.start();
+
+    cluster.runUntil(
+        "the node catches up", Duration.ofSeconds(6), () -> node.getHeadHeight() >= missedHeight);
+    waitingProposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+  }
+
+  private record PoorServer(boolean servesOneBlock) implements Behavior {
+    @Override
+    public void receive(NodeProcess process, String peerId, Message message) {
+      if (!(message instanceof Message.ChainRequest request)) {
+        process.deliver(peerId, message);
+      } else if (servesOneBlock) {
+        process.transmit(
+            List.of(peerId),
+            new Message.ChainResponse(0, process.getLedger().readChain(request.fromHeight(), 0)));
+      }
+    }
+  }
+}
