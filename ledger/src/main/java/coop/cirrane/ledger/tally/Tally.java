@@ -243,31 +243,48 @@ public final class Tally {
   /** Counts the choices at positions that the node has left blank. They must fit the batch. */
   public int countNewBallots(int nodeIndex, SparseChoices choices) {
     TallyTable last = table;
-    if (last == null || last.current != this || choices.isRange()) {
-      long[] row = readRow(nodeIndex); // First, because loading a table uses the buffers.
-      return countNewBallots(row, toBufferedWords(choices));
+    if (last != null && last.current == this) {
+      return countNewBallots(last.cells, nodeIndex * wordCount, choices);
+    }
+    if (isEmpty()) {
+      return choices.countBallots();
+    }
+    // A leader asks its block's parent. What a descendant lacks, this tally lacks too.
+    TallyTable loaded = getTable();
+    if (isAncestorOf(requireNonNull(loaded.current))
+        && countNewBallots(loaded.cells, nodeIndex * wordCount, choices)
+            == choices.countBallots()) {
+      return choices.countBallots();
+    }
+    return countNewBallots(readRow(nodeIndex), 0, choices);
+  }
+
+  private int countNewBallots(long[] cells, int offset, SparseChoices choices) {
+    if (choices.isRange()) {
+      return countNewBallots(cells, offset, toBufferedWords(choices));
     }
     int[] ballots = cache.ballotBuffer;
     choices.copyBallots(ballots);
     int count = choices.countBallots();
     int recordedCount = 0;
-    for (int index = 0, offset = nodeIndex * wordCount; index < count; index++) {
-      long bits = last.cells[offset + (ballots[index] >> 7)] >>> (ballots[index] >> 2 << 1);
+    for (int index = 0; index < count; index++) {
+      long bits = cells[offset + (ballots[index] >> 7)] >>> (ballots[index] >> 2 << 1);
       recordedCount += (int) (bits | bits >>> 1) & 1;
     }
     return count - recordedCount;
   }
 
   public int countNewBallots(int nodeIndex, long[] words) {
-    return countNewBallots(readRow(nodeIndex), words);
+    return countNewBallots(readRow(nodeIndex), 0, words);
   }
 
-  private int countNewBallots(long[] row, long[] words) {
+  private int countNewBallots(long[] cells, int offset, long[] words) {
     int count = 0;
     for (int index = 0; index < wordCount; index++) {
       count +=
           Long.bitCount(
-              ChoiceVector.markBallots(words[index]) & ~ChoiceVector.markBallots(row[index]));
+              ChoiceVector.markBallots(words[index])
+                  & ~ChoiceVector.markBallots(cells[offset + index]));
     }
     return count;
   }

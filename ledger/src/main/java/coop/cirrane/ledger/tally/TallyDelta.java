@@ -30,6 +30,15 @@ final class TallyDelta {
   private int ballotCount;
 
   /**
+   * Each node's single ballots as a list of indexes plus one, ended by 0. Only a read of an
+   * ancestor extends it, so that counting does not pay for it.
+   */
+  private int[] lastLinks = {};
+
+  private int[] previousLinks = {};
+  private int linkedCount;
+
+  /**
    * Runs of nodes with equal ballots: the first word's index, the word count, the end of the run's
    * {@link #runNodes}, then the words.
    */
@@ -46,6 +55,10 @@ final class TallyDelta {
       positions = new long[Math.ceilDiv(wordCount, 2)];
     }
     Arrays.fill(positions, 0);
+    if (linkedCount > 0) {
+      Arrays.fill(lastLinks, 0);
+      linkedCount = 0;
+    }
     signers.clear();
     row.clear();
     ballotCount = 0;
@@ -115,36 +128,57 @@ final class TallyDelta {
 
   /** Applies or undoes all ballots in a table with {@code wordCount} words per node. */
   void toggleTable(long[] cells, int wordCount) {
-    toggleRows(cells, wordCount, 0, Integer.MAX_VALUE);
+    for (int index = 0; index < ballotCount; index++) {
+      toggleBallot(index, cells, (ballots[index] >> BALLOT_BITS) * wordCount);
+    }
+    for (int run = 0, index = 0; run < runsEnd; run += 3 + (int) runs[run + 1]) {
+      for (; index < runs[run + 2]; index++) {
+        toggleRun(run, cells, runNodes[index] * wordCount);
+      }
+    }
+  }
+
+  private void toggleBallot(int index, long[] cells, int offset) {
+    int ballot = ballots[index] & ((1 << BALLOT_BITS) - 1);
+    cells[offset + (ballot >> 7)] ^= toBits(ballot);
   }
 
   /** Applies or undoes the ballots of one node in a copy of its row. */
   void toggleRow(long[] words, int nodeIndex) {
-    if (signers.get(nodeIndex)) {
-      toggleRows(words, 0, nodeIndex, nodeIndex);
+    if (!signers.get(nodeIndex)) {
+      return;
     }
-  }
-
-  private void toggleRows(long[] cells, int wordCount, int firstNode, int lastNode) {
-    for (int index = 0; index < ballotCount; index++) {
-      int node = ballots[index] >> BALLOT_BITS;
-      if (node >= firstNode && node <= lastNode) {
-        int ballot = ballots[index] & ((1 << BALLOT_BITS) - 1);
-        cells[node * wordCount + (ballot >> 7)] ^= toBits(ballot);
-      }
+    linkBallots();
+    for (int link = lastLinks[nodeIndex]; link != 0; link = previousLinks[link - 1]) {
+      toggleBallot(link - 1, words, 0);
     }
     for (int run = 0, index = 0; run < runsEnd; run += 3 + (int) runs[run + 1]) {
-      for (; index < runs[run + 2]; index++) {
-        if (runNodes[index] >= firstNode && runNodes[index] <= lastNode) {
-          toggleRun(run, cells, runNodes[index] * wordCount);
+      for (int end = (int) runs[run + 2]; index < end; index++) {
+        if (runNodes[index] == nodeIndex) {
+          toggleRun(run, words, 0);
         }
       }
     }
   }
 
+  private void linkBallots() {
+    if (lastLinks.length < signers.length()) {
+      lastLinks = Arrays.copyOf(lastLinks, signers.size());
+    }
+    if (previousLinks.length < ballots.length) {
+      previousLinks = Arrays.copyOf(previousLinks, ballots.length);
+    }
+    for (; linkedCount < ballotCount; linkedCount++) {
+      int nodeIndex = ballots[linkedCount] >> BALLOT_BITS;
+      previousLinks[linkedCount] = lastLinks[nodeIndex];
+      lastLinks[nodeIndex] = linkedCount + 1;
+    }
+  }
+
   int estimateByteCount() {
     return 2 * row.size()
-        + Integer.BYTES * (weights.length + ballots.length)
+        + Integer.BYTES
+            * (weights.length + ballots.length + lastLinks.length + previousLinks.length)
         + Long.BYTES * runs.length
         + Character.BYTES * runNodes.length;
   }

@@ -165,6 +165,9 @@ class TallyTest {
       for (int signer : signers) {
         ChoiceVector earlier = expected[signer];
         assertEquals(
+            choices.subtract(parent.expected[signer]).countBallots(),
+            parent.tally.countNewBallots(signer, sparse));
+        assertEquals(
             choices.subtract(earlier).countBallots(), tally.countNewBallots(signer, sparse));
         assertEquals(
             IntStream.range(0, size)
