@@ -63,3 +63,15 @@ modelled here. A real client also checks each set once, about 50 us each.
 
 A stream switches by its measured bytes. A group that needs more than two new blocks per receipt keeps its proofs, so the switch
 sends no burst of history, and a reader of old receipts cannot make a node send a hundred blocks for one.
+
+## The client after a pause
+
+At 600 nodes the load generators fell behind for 50 s after three paused nodes had returned, with half of their samples in Ed25519.
+The verifier remembered 32,768 to 65,536 checks, which is 6 to 13 s of sets. The receipts that were due at once were up to 30 s old, and
+came from many streams in no common order, so each cost 500 checks again, and every newer receipt queued behind them. Each remembered check was also
+seven objects, which the generator's collector copied.
+
+It now keeps salted 128-bit fingerprints of at least 524,288 valid checks in flat tables. The salt is secret, because a signer
+could otherwise search 2^64 pairs for a valid and an invalid check with one fingerprint. A direct-mapped table was rejected: at a
+useful load it loses a third of its entries, and a miss costs a hundred times a hit. Verifying with the node's comb tables would make a
+miss four times cheaper, but offline verifiers use only libraries.

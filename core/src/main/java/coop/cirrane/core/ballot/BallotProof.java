@@ -1,6 +1,7 @@
 package coop.cirrane.core.ballot;
 
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Attestation;
@@ -19,6 +20,12 @@ public sealed interface BallotProof extends Encodable permits BallotRecord, Leaf
 
   /** Returns the message that the attestation signs. */
   byte[] toSignedBytes(EpochId epochId, Digest openingHash);
+
+  /**
+   * Writes what, with the epoch, determines {@link #toSignedBytes}. No such encoding is a prefix of
+   * another.
+   */
+  void writeSignedContent(Digest openingHash, ByteWriter writer);
 
   /** Returns this proof in a form that a receipt file holds. */
   default BallotProof toStandalone() {

@@ -28,6 +28,12 @@ public record BallotRecord(ChoiceVector choices, Attestation attestation) implem
   }
 
   @Override
+  public void writeSignedContent(Digest openingHash, ByteWriter writer) {
+    // No set has a leaf count of 0.
+    writer.writeCount(0).write(openingHash).write(choices);
+  }
+
+  @Override
   public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
     return new Sheet(openingHash, choices).toSignedBytes(epochId);
   }

@@ -2,6 +2,7 @@ package coop.cirrane.core.ballot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -31,7 +32,7 @@ public record LeafProof(
         "set_path must have %s hashes, got %s",
         MerkleProofs.getPathLength(setIndex, setSize),
         setPath.size());
-    setPath = List.copyOf(setPath);
+    setPath = ImmutableList.copyOf(setPath);
   }
 
   public static LeafProof read(ByteReader reader) {
@@ -73,10 +74,16 @@ public record LeafProof(
 
   @Override
   public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
+    return BallotSet.toSignedBytes(epochId, setSize, computeRoot(openingHash));
+  }
+
+  @Override
+  public void writeSignedContent(Digest openingHash, ByteWriter writer) {
+    writer.writeCount(setSize).writeDigest(computeRoot(openingHash));
+  }
+
+  private Digest computeRoot(Digest openingHash) {
     Digest leafHash = new BallotLeaf(openingHash, choices).computeHash();
-    return BallotSet.toSignedBytes(
-        epochId,
-        setSize,
-        MerkleProofs.computeRoot(leafHash, setIndex, setSize, setPath).orElseThrow());
+    return MerkleProofs.computeRoot(leafHash, setIndex, setSize, setPath).orElseThrow();
   }
 }

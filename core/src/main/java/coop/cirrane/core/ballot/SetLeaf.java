@@ -61,7 +61,7 @@ public final class SetLeaf implements BallotProof {
     source.verifiedEpochId = epochId;
   }
 
-  private boolean isForBatch(Digest openingHash) {
+  public boolean isForBatch(Digest openingHash) {
     return source.set.getOpeningHash(leafIndex).equals(openingHash);
   }
 
@@ -91,6 +91,15 @@ public final class SetLeaf implements BallotProof {
     return isForBatch(openingHash)
         ? BallotSet.toSignedBytes(epochId, source.set.getLeafCount(), source.getRoot())
         : toStandalone().toSignedBytes(epochId, openingHash);
+  }
+
+  @Override
+  public void writeSignedContent(Digest openingHash, ByteWriter writer) {
+    if (isForBatch(openingHash)) {
+      writer.writeCount(source.set.getLeafCount()).writeDigest(source.getRoot());
+    } else {
+      toStandalone().writeSignedContent(openingHash, writer);
+    }
   }
 
   @Override
