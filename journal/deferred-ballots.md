@@ -24,9 +24,8 @@ a RocksDB instance that the first vote creates. A slow scan casts a stored vote 
 which happens when a node stops between the acknowledgement and the block.
 
 The replica thread evaluates the rules once, on a new block, and passes the blank positions on when that block is final. For a
-block that is final already, as all are after a restart, it reads nothing. The policy thread evaluates a deferred proposal
-again, and a third time for the webhook's request. That costs about a microsecond each, and saves keeping verdicts for blocks
-that may be abandoned, and values that may have changed.
+block that is final already, as all are after a restart, it reads nothing. The policy thread first evaluated a deferred proposal
+again, and a third time for the webhook's request. We expected that to be negligible; [it was not](webhook-path.md).
 
 ## Answering later
 
