@@ -14,8 +14,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class HeapTrimmer {
   private static final long INTERVAL_MS = 500;
 
-  /** With the young generation and native memory, this keeps a node of 600 under 512 MB. */
-  private static final long MEAN_THRESHOLD_BYTES = 96 << 20;
+  /** The old generation's growth between two full collections, each a pause of about 200 ms. */
+  private static final long MEAN_GROWTH_BYTES = 112 << 20;
 
   private static final long NEXT_LEADER_EXCESS_BYTES = 32 << 20;
 
@@ -37,15 +37,21 @@ final class HeapTrimmer {
   /** The random factor keeps nodes, which all allocate at one rate, from pausing together. */
   private long computeThreshold() {
     long usedBytes = oldGeneration.getUsage().getUsed();
-    return (long)
-        (Math.max(MEAN_THRESHOLD_BYTES, usedBytes * 3 / 2)
-            * ThreadLocalRandom.current().nextDouble(0.8, 1.2));
+    return usedBytes
+        + (long)
+            (Math.max(MEAN_GROWTH_BYTES, usedBytes / 2)
+                * ThreadLocalRandom.current().nextDouble(0.6, 1.4));
   }
 
   /** Tenures the objects of the start, which the first 15 young collections would each copy. */
   void start() {
     collectGarbage();
     scheduleCheck();
+  }
+
+  /** Collects at the next check, for a caller that has dropped many old objects. Thread-safe. */
+  void requestCollection() {
+    node.runOnReplica(_ -> thresholdBytes = 0);
   }
 
   private void collectGarbage() {

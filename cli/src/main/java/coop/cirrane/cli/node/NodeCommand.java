@@ -56,12 +56,20 @@ public final class NodeCommand implements Callable<Integer> {
                 : config.withDataDirectory(dataDirectory.toAbsolutePath()));
 
     node.startTableVerifier();
-    new HeapTrimmer(node).start();
+    var heapTrimmer = new HeapTrimmer(node);
+    heapTrimmer.start();
     Resources resources = new Resources();
     if (!"false".equals(System.getenv(WARM_UP_VARIABLE))) {
       Path scratchDirectory = node.getConfig().dataDirectory().resolve("warm-up");
       for (WarmUpLoad load : ServiceLoader.load(WarmUpLoad.class)) {
-        resources.add(new WarmUp(scratchDirectory, load, new ActivitySampler(node))).start();
+        resources
+            .add(
+                new WarmUp(
+                    scratchDirectory,
+                    load,
+                    new ActivitySampler(node),
+                    heapTrimmer::requestCollection))
+            .start();
       }
     }
     resources.add(node);

@@ -35,11 +35,17 @@ final class WarmUp implements AutoCloseable {
   private final Path scratchDirectory;
   private final WarmUpLoad load;
   private final Supplier<Activity> getActivity;
+  private final Runnable onComplete;
   private final Thread supervisor =
       Thread.ofPlatform().daemon().name("warm-up-supervisor").unstarted(this::superviseLoad);
 
-  /** {@code getActivity} is called once per {@link #POLL_INTERVAL}. */
-  WarmUp(Path scratchDirectory, WarmUpLoad load, Supplier<Activity> getActivity) {
+  /**
+   * {@code getActivity} is called once per {@link #POLL_INTERVAL}, and {@code onComplete} if the
+   * load ends while the node is idle.
+   */
+  WarmUp(
+      Path scratchDirectory, WarmUpLoad load, Supplier<Activity> getActivity, Runnable onComplete) {
+    this.onComplete = onComplete;
     this.scratchDirectory = scratchDirectory;
     this.load = load;
     this.getActivity = getActivity;
@@ -61,6 +67,9 @@ final class WarmUp implements AutoCloseable {
           isComplete = worker.join(POLL_INTERVAL);
         }
         LOG.info("the warm-up {}", isComplete ? "has ended" : "stops, because the node has work");
+        if (isComplete) {
+          onComplete.run();
+        }
       }
     } catch (InterruptedException e) {
       LOG.debug("the warm-up stops with the node");

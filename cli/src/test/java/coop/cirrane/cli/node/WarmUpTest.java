@@ -35,7 +35,7 @@ class WarmUpTest {
             hasStopped.countDown();
           }
         };
-    try (var warmUp = new WarmUp(scratchDirectory, load, activity::get)) {
+    try (var warmUp = new WarmUp(scratchDirectory, load, activity::get, () -> {})) {
       warmUp.start();
       assertEquals(Thread.MIN_PRIORITY, childPriority.join());
       activity.set(WarmUp.Activity.BUSY);
@@ -56,7 +56,8 @@ class WarmUpTest {
             () -> {
               hasPolled.countDown();
               return WarmUp.Activity.BUSY;
-            })) {
+            },
+            () -> {})) {
       warmUp.start();
       hasPolled.await();
     }
