@@ -23,7 +23,7 @@ import java.util.TreeMap;
  * each source once per view.
  */
 final class BlockPuller {
-  /** The wait for the primary relay's copy, or for a source's answer, if blocks are small. */
+  /** The wait for a relay's copy, or for a source's answer, if blocks are small. */
   private static final long MIN_DELAY_MS = 25;
 
   /** The wait grows with the blocks, of which a relay sends many copies before the last arrives. */

@@ -20,9 +20,6 @@ public final class Disseminator {
   private static final int TURN_COUNT = 3;
   private static final int MAX_DRAW_COUNT = 16;
 
-  /** Most quorums wait for a node with this multiple of the mean weight, so it is no gateway. */
-  private static final int EXEMPT_WEIGHT_FACTOR = 8;
-
   private static final class Gateway {
     final int nodeIndex;
     long lastSentView;
@@ -65,20 +62,29 @@ public final class Disseminator {
       return;
     }
     long view = signed.block().view();
-    for (int path : new int[] {RelayGroups.PRIMARY_PATH, RelayGroups.BACKUP_PATH}) {
-      IntStream.Builder recipients = IntStream.builder();
-      for (int zoneIndex = 0; zoneIndex < context.schedule.getZones().size(); zoneIndex++) {
+    // The copies leave one after another, so those with the longer way go first.
+    for (boolean isOwnZone : new boolean[] {false, true}) {
+      for (int path : new int[] {RelayGroups.PRIMARY_PATH, RelayGroups.BACKUP_PATH}) {
+        context.send(
+            selectGateways(view, path, isOwnZone),
+            new Message.BlockProposal(epochNumber, signed, justification, path));
+      }
+    }
+    relay.onOwnBlock(signed);
+  }
+
+  private IntStream selectGateways(long view, int path, boolean isOwnZone) {
+    IntStream.Builder recipients = IntStream.builder();
+    List<Schedule.Zone> zones = context.schedule.getZones();
+    for (int zoneIndex = 0; zoneIndex < zones.size(); zoneIndex++) {
+      if (zones.get(zoneIndex).equals(context.schedule.getZone(context.selfIndex)) == isOwnZone) {
         Gateway gateway = selectGateway(new Slot(zoneIndex, path, view % TURN_COUNT));
         gateway.lastSentView = view;
         gateway.unacknowledgedSinceMs = Math.min(gateway.unacknowledgedSinceMs, context.getNowMs());
-        if (gateway.nodeIndex != context.selfIndex) {
-          recipients.add(gateway.nodeIndex);
-        }
+        recipients.add(gateway.nodeIndex);
       }
-      context.send(
-          recipients.build(), new Message.BlockProposal(epochNumber, signed, justification, path));
     }
-    relay.onOwnBlock(signed);
+    return recipients.build().filter(nodeIndex -> nodeIndex != context.selfIndex);
   }
 
   private Gateway selectGateway(Slot slot) {
@@ -98,8 +104,7 @@ public final class Disseminator {
       int nodeIndex = zone.roleSampler().sample(context.nextRandomLong());
       if (nodeIndex != context.selfIndex
           && !context.isIgnored(nodeIndex)
-          && (long) context.getWeight(nodeIndex) * context.getNodeCount()
-              < EXEMPT_WEIGHT_FACTOR * context.epoch.snapshot().totalWeight()
+          && !RelayGroups.isExempt(context, nodeIndex)
           && gateways.values().stream().noneMatch(other -> other.nodeIndex == nodeIndex)) {
         return nodeIndex;
       }

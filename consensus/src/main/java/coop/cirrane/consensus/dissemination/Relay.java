@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.dissemination;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
@@ -9,6 +10,7 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -16,10 +18,11 @@ import java.util.stream.IntStream;
 
 /**
  * A follower's part in spreading blocks. As a gateway it passes a block to one path's relays in its
- * zone, and as a relay it sends or announces the block to its group, each once per view.
+ * zone, and as a relay it sends or announces the block to each member of its group, each once per
+ * view.
  */
 public final class Relay {
-  /** An announcement costs about as much as a smaller block, so the backup relay sends that. */
+  /** An announcement costs about as much as a smaller block, so both relays send that to all. */
   private static final int MIN_ANNOUNCED_BYTES = 8 << 10;
 
   private record ViewPath(long view, int path) {}
@@ -117,22 +120,27 @@ public final class Relay {
     }
   }
 
-  /** The group may have pulled a block that its primary relay had to pull, so that is announced. */
+  /**
+   * Sends the block to this relay's half of the group, and announces it to the other half. A block
+   * that this relay had to pull is only announced, since its half has pulled it too.
+   */
   private void forwardAsRelay(SignedBlock signed, boolean isPulled) {
     BlockHeader header = signed.block().header();
     long view = header.view();
     if (!groups.get().isOwnRelay(context.selfIndex, view) || !relayedViews.add(view)) {
       return;
     }
-    boolean isPrimary =
-        groups.get().getOwnRelay(view, RelayGroups.PRIMARY_PATH) == context.selfIndex;
-    if ((isPrimary && !isPulled) || signed.block().getBodyByteCount() < MIN_ANNOUNCED_BYTES) {
-      sendBlock(groups.get().streamOwnGroup(), signed);
+    int[] recipients;
+    if (signed.block().getBodyByteCount() < MIN_ANNOUNCED_BYTES) {
+      recipients = groups.get().streamOwnGroup().toArray();
     } else {
-      context.send(
-          selectFollowers(groups.get().streamOwnGroup(), header),
-          gossip.createAnnouncement(signed.block()));
+      recipients = isPulled ? new int[0] : groups.get().listOwnHalf(context.selfIndex, view);
     }
+    sendBlock(Arrays.stream(recipients), signed);
+    context.send(
+        selectFollowers(groups.get().streamOwnGroup(), header)
+            .filter(index -> !Ints.contains(recipients, index)),
+        gossip.createAnnouncement(signed.block()));
   }
 
   private void sendBlock(IntStream nodeIndexes, SignedBlock signed) {

@@ -17,13 +17,16 @@ import java.util.stream.IntStream;
  * leader can give a node more work than its group. See journal/block-dissemination.md.
  */
 final class RelayGroups {
-  /** Its relay sends the block. The members take turns, which spreads the bytes evenly. */
+  /** The members take turns as its relay, which spreads the bytes evenly. */
   static final int PRIMARY_PATH = 0;
 
-  /** Its relay announces the block. It is drawn by weight, since most members may be faulty. */
+  /** Its relay is drawn by weight, since most members may be faulty. */
   static final int BACKUP_PATH = 1;
 
   private static final int MAX_DRAW_COUNT = 16;
+
+  /** Most quorums wait for a node with this multiple of the mean weight, so it rarely forwards. */
+  private static final int EXEMPT_WEIGHT_FACTOR = 8;
 
   private record Group(int[] nodesByWeight, WeightedSampler sampler) {}
 
@@ -47,9 +50,19 @@ final class RelayGroups {
       groups.add(
           new Group(
               nodes,
-              new WeightedSampler(nodes, index -> Math.min(context.getWeight(index), maxWeight))));
+              new WeightedSampler(
+                  nodes,
+                  index ->
+                      isExempt(context, index)
+                          ? 1
+                          : Math.min(context.getWeight(index), maxWeight))));
     }
     ownGroupIndex = Ints.indexOf(zoneNodes, context.selfIndex) % groupCount;
+  }
+
+  static boolean isExempt(EpochContext context, int nodeIndex) {
+    return (long) context.getWeight(nodeIndex) * context.getNodeCount()
+        >= EXEMPT_WEIGHT_FACTOR * context.epoch.snapshot().totalWeight();
   }
 
   /** Returns the relay of each group of the zone. */
@@ -69,6 +82,20 @@ final class RelayGroups {
   /** Returns this node's group, heaviest first. */
   IntStream streamOwnGroup() {
     return Arrays.stream(groups.get(ownGroupIndex).nodesByWeight());
+  }
+
+  /** Returns the members to which one of this node's relays sends a block, heaviest first. */
+  int[] listOwnHalf(int relayIndex, long view) {
+    int primaryIndex = getOwnRelay(view, PRIMARY_PATH);
+    int backupIndex = getOwnRelay(view, BACKUP_PATH);
+    int[] others =
+        streamOwnGroup().filter(index -> index != primaryIndex && index != backupIndex).toArray();
+    return primaryIndex == backupIndex
+        ? others
+        : IntStream.iterate(
+                relayIndex == primaryIndex ? 0 : 1, rank -> rank < others.length, rank -> rank + 2)
+            .map(rank -> others[rank])
+            .toArray();
   }
 
   /** A group of one or two nodes may get the leader, or one relay for both paths. */
