@@ -149,7 +149,7 @@ public final class NodeHost implements Host, AutoCloseable {
         () -> {
           try {
             T result = work.get();
-            replicaThread.execute(() -> onResult.accept(result));
+            replicaThread.executeCompletion(() -> onResult.accept(result));
           } catch (Throwable failure) {
             onFailure.accept(failure);
           }
@@ -172,7 +172,7 @@ public final class NodeHost implements Host, AutoCloseable {
   private void signAll(SigningService signer, List<SigningTask> tasks) throws IOException {
     List<SigningResult> results = signer.process(Lists.transform(tasks, SigningTask::request));
     // One task for all results lets votes for the same peer share a TLS record and a system call.
-    replicaThread.execute(
+    replicaThread.executeCompletion(
         () -> {
           for (int index = 0; index < tasks.size(); index++) {
             tasks.get(index).onResult().accept(results.get(index));
@@ -200,7 +200,7 @@ public final class NodeHost implements Host, AutoCloseable {
     }
     if (!stores.isEmpty()) {
       blockLog.append(Lists.transform(stores, StoreTask::block));
-      replicaThread.execute(() -> stores.forEach(store -> store.onDurable().run()));
+      replicaThread.executeCompletion(() -> stores.forEach(store -> store.onDurable().run()));
     }
   }
 

@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ public final class ReplicaThread implements Executor, AutoCloseable {
   private final EventLoop eventLoop = group.next();
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> deferredActions = new ArrayDeque<>();
+  private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private volatile boolean isStopped;
 
   public ReplicaThread(Consumer<Throwable> onFailure) {
@@ -63,16 +65,38 @@ public final class ReplicaThread implements Executor, AutoCloseable {
     }
     try {
       task.run();
-      while (!deferredActions.isEmpty()) {
-        deferredActions.remove().run();
-      }
+      runDeferredActions();
     } catch (Throwable failure) {
       stop();
       onFailure.accept(failure);
     }
   }
 
-  /** Runs {@code action} when the current task ends. */
+  /**
+   * Like {@link #execute}, for the result of signing, syncing or verifying. A block or a vote waits
+   * for it, so it goes before the frames that are ready. Completions keep their order.
+   */
+  public void executeCompletion(Runnable completion) {
+    completions.add(completion);
+    execute(this::runCompletions);
+  }
+
+  /** Runs the deferred actions and the completions. For a task that is between two frames. */
+  public void runCompletions() {
+    runDeferredActions();
+    while (!isStopped && !completions.isEmpty()) {
+      completions.remove().run();
+      runDeferredActions();
+    }
+  }
+
+  private void runDeferredActions() {
+    while (!deferredActions.isEmpty()) {
+      deferredActions.remove().run();
+    }
+  }
+
+  /** Runs {@code action} when the current task ends, or before its next frame. */
   public void defer(Runnable action) {
     deferredActions.add(action);
   }

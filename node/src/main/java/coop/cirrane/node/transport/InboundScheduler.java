@@ -54,6 +54,7 @@ final class InboundScheduler {
 
   /** Delivers the frame now or later, in order. Returns false if it was dropped instead. */
   boolean submit(Peer peer, FrameDecoder.Payload payload) {
+    thread.runCompletions();
     Account account = peer.inboundAccount;
     if (account.backlog.isEmpty()) {
       long nowNs = System.nanoTime();
@@ -104,7 +105,9 @@ final class InboundScheduler {
     while (!account.backlog.isEmpty() && nowNs - deadlineNs < 0) {
       FrameDecoder.Payload payload = account.backlog.remove();
       addBacklogBytes(account, -payload.bytes().length - FRAME_OVERHEAD_BYTES);
-      nowNs = deliverAndCharge(account, payload, nowNs);
+      deliverAndCharge(account, payload, nowNs);
+      thread.runCompletions();
+      nowNs = System.nanoTime();
     }
     if (!account.backlog.isEmpty()) {
       backloggedAccounts.add(account);
@@ -112,14 +115,11 @@ final class InboundScheduler {
     return nowNs;
   }
 
-  /**
-   * Returns the time after the delivery. The debt is capped, so that a past leader recovers soon.
-   */
-  private long deliverAndCharge(Account account, FrameDecoder.Payload payload, long startTimeNs) {
+  /** The debt is capped, so that a past leader recovers soon. */
+  private void deliverAndCharge(Account account, FrameDecoder.Payload payload, long startTimeNs) {
     deliver.accept(account.peer, payload);
     long endTimeNs = System.nanoTime();
     account.creditNs = Math.max(-4 * MAX_CREDIT_NS, account.creditNs - (endTimeNs - startTimeNs));
-    return endTimeNs;
   }
 
   private void addBacklogBytes(Account account, int delta) {
