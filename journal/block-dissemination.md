@@ -98,13 +98,13 @@ relays drawn by weight at random could serve several views in one second: the bu
 | --- | --- | --- | --- |
 | One path, gossip after a timeout | 1 block | 150 ms and a pull | The old design |
 | Two paths that both send the block | 2 blocks | None | Used under 8 KiB, where an announcement costs as much |
-| **Two paths between regions; in a group, one relay sends and one announces** | 1.1 blocks and an announcement | About 40 ms, for one group or zone | Chosen |
+| **Two paths between regions; in a group, each node gets the block from one relay and an announcement from the other** | 1.1 blocks and an announcement | About 40 ms, for one group or zone | Chosen |
 | Announce between regions too | 1.05 blocks | 40 ms and a wide-area round trip | Not built: it saves only the leader three copies |
 
 A needless pull costs one copy, so the chosen design degrades to the second one and no further.
 
-- **The primary relay is a turn, and the backup is a draw by weight.** Turns spread the bytes evenly: in a group of 25, a member relays
-  every 24th block. But most members by count may be faulty, so the path that must work is drawn by weight. It sends little.
+- **One relay is a turn, and the other is a draw by weight.** Turns spread the bytes evenly: in a group of 25, a member relays
+  every 24th block. But most members by count may be faulty, so the path that must work is drawn by weight.
 - **Gateways stay across windows.** With windows of 1.5 s, a new gateway per window would spend much of it in slow start. The
   assignment message and its timers are gone: a flag on the block names the path, and a gateway whose acknowledgment is 200 ms overdue is
   replaced at its next turn. The other path covers that block.
@@ -121,3 +121,19 @@ second, every second.
 | --- | --- | --- |
 | Two paths, blocks at 16/s | 348 / 508 | 366 / 598 |
 | Two paths, with the window clock and packed batches, 24/s | 323 / 442 | 327 / 486 |
+
+### The roofline at 600 nodes
+
+At first one relay sent the block to its whole group, and the other only announced it. On 600 one-core nodes the median node then received
+a block 39 ms after the leader had signed it under `unanimous`, and 60 ms under `independent`, whose blocks are about twice as large.
+The mean one-way delay between regions, about 17 ms, is the floor. The rest follows the size, so it is the time for copies that leave one after
+another: on average 2 at the leader, 4 at a gateway and 12 at a relay, at roughly 500 Mbit/s through these machines' tunnels.
+
+| Option | Serial copies to the median node | Verdict |
+| --- | --- | --- |
+| Groups of 14 | 2 + 7 + 7 | Quorums need the first third of each group, but every group, so they gain nothing |
+| Three levels of 6 | 2 + 3 + 3 + 3 | One more hop that can stall |
+| Stripes of a block through several relays | 2 + 4 + 3 | Every stripe is needed, and each needs its own proof |
+| **Each relay sends to half of the group** | 2 + 4 + 6 | Chosen. The second relay already had the block, so this costs no byte |
+
+The leader now also sends to the other regions first.

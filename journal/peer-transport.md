@@ -94,3 +94,13 @@ loaded machine; the three changes were measured together:
 | Receive 200 KB, ms | 0.27, 0.24, 0.27 | 0.14, 0.18 | 0.17 |
 
 Small frames varied between 10 and 16 ms per 599 peers with either code. Larger chunks again gained nothing.
+
+## Results before frames
+
+At 600 nodes a leader took 32 ms from a block's timestamp to sending it, of which its profile explains about 15 ms. The signature came back as an
+ordinary task, which Netty runs after it has served every ready socket, and a turn of the inbound backlog could last 30 ms. Signing requests and
+small frames likewise left only at the end of that turn. Results and deferred actions now run between any two frames.
+
+Bundling proposals at relays was estimated and not built. The leader gets about 2,400 proposal messages a second. A group of 25 nodes has only 110
+proposals a second, so its relay would bundle nothing within 10 ms. Two relays per region would leave 600 messages and save about 5% of the
+leader's core, for 8 ms more on every proposal.
