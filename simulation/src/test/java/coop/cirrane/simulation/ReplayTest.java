@@ -89,7 +89,7 @@ class ReplayTest extends ClusterTest {
     node.start();
 
     cluster.runUntil(
-        "the node catches up", Duration.ofSeconds(6), () -> node.getHeadHeight() >= missedHeight);
+        "the node catches up", Duration.ofSeconds(2), () -> node.getHeadHeight() >= missedHeight);
     waitingProposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
   }
 

@@ -37,6 +37,9 @@ public final class ChainSync {
   /** Consecutive requests overlap by this much, since a gap costs a round trip. */
   private static final int OVERLAP_PERCENT = 12;
 
+  /** Covers a segment from a near peer. */
+  private static final long MIN_HEDGE_DELAY_MS = 120;
+
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
   private record Request(long fromHeight, long sentMs) {}
@@ -62,6 +65,10 @@ public final class ChainSync {
 
   private boolean isBehind;
   private long timeoutMs = Tuning.MIN_SYNC_TIMEOUT_MS;
+
+  /** Follows the fastest recent replies, since this node's own backlog delays the others. */
+  private long hedgeDelayMs = MIN_HEDGE_DELAY_MS;
+
   private int failureCount;
   private boolean isCommitScheduled;
 
@@ -80,6 +87,7 @@ public final class ChainSync {
             : wasBehind && CatchUpRules.isLagging(certificates);
     if (isBehind && !wasBehind) {
       progressMs = replica.getNowMs();
+      request(samplePeerId(context), getHeight() + 1);
     }
     context.setReplaying(
         isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS);
@@ -131,7 +139,15 @@ public final class ChainSync {
       failureCount++;
       timeoutMs = Math.min(Tuning.MAX_SYNC_TIMEOUT_MS, timeoutMs * 5 / 4);
     }
-    if (findRequestedEnd(getHeight() + 1).isPresent() || isCommitScheduled) {
+    if (isCommitScheduled) {
+      return;
+    }
+    if (findRequestedEnd(getHeight() + 1).isPresent()) {
+      if (isBehind && nowMs - requestMs >= hedgeDelayMs) {
+        // The core is idle, so a second copy costs less than the wait for the timeout.
+        hedgeDelayMs = Math.min(Tuning.MAX_SYNC_TIMEOUT_MS, hedgeDelayMs * 3 / 2);
+        request(samplePeerId(context), getHeight() + 1);
+      }
       return;
     }
     if (hint != null && hint.height() > getHeight() && nowMs >= hint.dueMs()) {
@@ -173,6 +189,10 @@ public final class ChainSync {
     boolean isFull =
         countBytes(segment) > BlockServer.SEGMENT_BYTE_COUNT
             || segment.blocks().size() == ChainSegment.MAX_BLOCK_COUNT;
+    if (isFull) {
+      hedgeDelayMs =
+          Math.clamp(2 * (replica.getNowMs() - request.sentMs()), MIN_HEDGE_DELAY_MS, hedgeDelayMs);
+    }
     strideBlockCount =
         isFull ? Math.max(1, segment.blocks().size() * (100 - OVERLAP_PERCENT) / 100) : 0;
     // A peer that serves a few blocks at a time must not keep this node's attention.
@@ -244,7 +264,7 @@ public final class ChainSync {
 
   /** A peer gets one request at a time, since a reply does not name its request. */
   private void request(String peerId, long fromHeight) {
-    if (requestsByPeer.size() < MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
+    if (requestsByPeer.size() < 2 * MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
       requestMs = replica.getNowMs();
       requestsByPeer.put(peerId, new Request(fromHeight, requestMs));
       replica.send(
