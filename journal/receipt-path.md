@@ -75,3 +75,7 @@ It now keeps salted 128-bit fingerprints of at least 524,288 valid checks in fla
 could otherwise search 2^64 pairs for a valid and an invalid check with one fingerprint. A direct-mapped table was rejected: at a
 useful load it loses a third of its entries, and a miss costs a hundred times a hit. Verifying with the node's comb tables would make a
 miss four times cheaper, but offline verifiers use only libraries.
+
+Even with every signature remembered, such a backlog is seconds of hashing, in the node and in the client, and both queues were first in,
+first out. Newest first was rejected: it would put ordinary late proposals last, whose latency counts too, and could starve the oldest.
+A receipt whose proposal was open for over 6 s is now due a third of that time later, in both queues.

@@ -25,8 +25,6 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -39,7 +37,7 @@ public final class ClientContext implements AutoCloseable {
 
   private final ReceiptVerifier verifier;
   private final EventLoopGroup eventLoops;
-  private final ExecutorService verifierThreads;
+  private final VerifierThreads verifierThreads;
   private final Supplier<SslContext> tlsContext;
   private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
@@ -69,10 +67,7 @@ public final class ClientContext implements AutoCloseable {
             ioThreadCount,
             new DefaultThreadFactory("cirrane-client", true),
             NioIoHandler.newFactory());
-    verifierThreads =
-        Executors.newFixedThreadPool(
-            verifierThreadCount,
-            Thread.ofPlatform().name("cirrane-verifier-", 0).daemon().factory());
+    verifierThreads = new VerifierThreads(verifierThreadCount);
   }
 
   private static SslContext createTlsContext(@Nullable Path trustedCertificatesFile) {
@@ -110,7 +105,11 @@ public final class ClientContext implements AutoCloseable {
   }
 
   Executor getVerifierThreads() {
-    return verifierThreads;
+    return getVerifierThreads(0);
+  }
+
+  Executor getVerifierThreads(long deferralNs) {
+    return verifierThreads.withDeferral(deferralNs);
   }
 
   ChannelFuture connect(EventLoop eventLoop, URI node, ChannelHandler... handlers) {

@@ -2,6 +2,7 @@ package coop.cirrane.client;
 
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -166,6 +167,7 @@ final class StreamPool implements StreamConnection.Listener {
       case StreamFrame.Receipts receipts ->
           startVerification(
               connection,
+              receipts.bundleBytes(),
               receipts.bundleBytes().length,
               () ->
                   context
@@ -173,7 +175,10 @@ final class StreamPool implements StreamConnection.Listener {
                       .verify(ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read)));
       case StreamFrame.SharedReceipts shared ->
           startVerification(
-              connection, shared.getByteCount(), connection.getBallotWindow().applyFrame(shared));
+              connection,
+              shared.bundleBytes(),
+              shared.getByteCount(),
+              connection.getBallotWindow().applyFrame(shared));
       default -> connection.close("it sent a client's frame");
     }
   }
@@ -199,13 +204,17 @@ final class StreamPool implements StreamConnection.Listener {
   }
 
   private void startVerification(
-      StreamConnection connection, int byteCount, Supplier<List<VerifiedReceipt>> verification) {
+      StreamConnection connection,
+      byte[] bundleBytes,
+      int byteCount,
+      Supplier<List<VerifiedReceipt>> verification) {
     if (unverifiedByteCounts.getOrDefault(connection, 0) > ApiLimits.MAX_RESPONSE_BYTES) {
       connection.close("its receipts arrive faster than they are verified");
       return;
     }
     unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
-    CompletableFuture.supplyAsync(verification, context.getVerifierThreads())
+    long deferralNs = ReceiptPriority.getDeferralNs(ReceiptBundle.peekOpenTimeMs(bundleBytes));
+    CompletableFuture.supplyAsync(verification, context.getVerifierThreads(deferralNs))
         .whenCompleteAsync(
             (receipts, failure) -> {
               unverifiedByteCounts.merge(connection, -byteCount, Integer::sum);

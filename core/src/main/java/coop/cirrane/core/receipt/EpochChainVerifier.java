@@ -1,9 +1,11 @@
 package coop.cirrane.core.receipt;
 
 import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Futures;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -16,7 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
 /** Derives epochs from the genesis or a trusted epoch, and checks heads. Thread-safe. */
@@ -31,7 +33,7 @@ final class EpochChainVerifier {
   private final NavigableMap<Long, DerivedEpoch> derivedEpochs = new ConcurrentSkipListMap<>();
 
   /** A head names its snapshot, so the key holds all that the result depends on. */
-  private final Cache<Head, Boolean> headResults =
+  private final Cache<Head, FutureTask<Boolean>> headResults =
       CacheBuilder.newBuilder().maximumSize(MAX_HEAD_COUNT).build();
 
   private record DerivedEpoch(Epoch epoch, EpochTransition transition) {}
@@ -126,6 +128,14 @@ final class EpochChainVerifier {
 
   /** Checks a head that something is proved against. Retired keys cannot vouch for it. */
   void checkHead(Epoch epoch, Head head) {
+    startHeadCheck(epoch, head).run();
+  }
+
+  /**
+   * Like {@link #checkHead}. If another thread is checking the signature, it returns at once. The
+   * caller must run the result, which waits for that thread.
+   */
+  Runnable startHeadCheck(Epoch epoch, Head head) {
     check(
         epoch.number() >= trustedEpoch.number(),
         "the head's epoch %s is before the trusted epoch %s",
@@ -138,13 +148,20 @@ final class EpochChainVerifier {
         "the head at height %s does not name the snapshot of epoch %s",
         header.height(),
         epoch.number());
-    try {
-      check(
-          headResults.get(head, () -> head.verify(scheme, epoch)),
-          "the head at height %s lacks a valid finalization by a commit quorum",
-          header.height());
-    } catch (ExecutionException e) {
-      throw new AssertionError("Head.verify throws no checked exception", e);
+    FutureTask<Boolean> signatureCheck =
+        headResults
+            .asMap()
+            .computeIfAbsent(head, _ -> new FutureTask<>(() -> head.verify(scheme, epoch)));
+    Runnable awaitResult =
+        () ->
+            check(
+                requireNonNull(Futures.getUnchecked(signatureCheck)),
+                "the head at height %s lacks a valid finalization by a commit quorum",
+                header.height());
+    signatureCheck.run(); // Returns at once if some thread has started it.
+    if (signatureCheck.isDone()) {
+      awaitResult.run();
     }
+    return awaitResult;
   }
 }

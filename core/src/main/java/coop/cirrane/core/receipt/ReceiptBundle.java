@@ -53,6 +53,23 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
     groups.forEach(writer::write);
   }
 
+  /**
+   * Returns the unverified time from the first group's opening to the head, or 0 if the encoding is
+   * malformed.
+   */
+  public static long peekOpenTimeMs(byte[] encoding) {
+    ByteReader reader = new ByteReader(encoding);
+    try {
+      reader.skipFixed(1);
+      var _ = reader.readList(MAX_TRANSITION_COUNT, EpochTransition::read);
+      long headTimeMs = Head.read(reader).header().timestampMs();
+      var _ = reader.readCount(MAX_RECEIPT_COUNT);
+      return headTimeMs - BlockHeader.read(reader).timestampMs();
+    } catch (IllegalArgumentException e) {
+      return 0;
+    }
+  }
+
   /** Writes what precedes the groups. */
   public static void writePrefix(
       ByteWriter writer, List<EpochTransition> transitions, Head head, int groupCount) {

@@ -185,7 +185,7 @@ public final class ReceiptVerifier {
                 entryEpochs.put(epoch.number(), epoch);
               }
             });
-    epochChain.checkHead(headEpoch, bundle.head());
+    Runnable awaitHeadCheck = epochChain.startHeadCheck(headEpoch, bundle.head());
 
     List<VerifiedReceipt> receipts = new ArrayList<>();
     for (int index = 0; index < bundle.groups().size(); index++) {
@@ -200,6 +200,7 @@ public final class ReceiptVerifier {
         SignedProposal.verifyAll(
             scheme, genesis.ledgerId(), Lists.transform(receipts, VerifiedReceipt::proposal)),
         "a member signature is invalid");
+    awaitHeadCheck.run();
     return receipts;
   }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
-import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -15,11 +14,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -28,13 +25,12 @@ import java.util.function.BiConsumer;
  * and larger bundles. The state is confined to the event loop.
  */
 final class ReceiptSender {
-  private static final int MAX_RECEIPTS_PER_BUNDLE = 1_024;
 
   private final StreamSession.Services services;
   private final InetAddress clientAddress;
   private final Channel channel;
   private final BiConsumer<Digest, ApiError> refuse;
-  private final Deque<Entry> unsentDecisions = new ArrayDeque<>();
+  private final ReceiptQueue unsentDecisions = new ReceiptQueue();
 
   /** The halves of bundles whose ballots were too large. */
   private final Deque<Map<Long, Digest>> splitBundles = new ArrayDeque<>();
@@ -70,12 +66,8 @@ final class ReceiptSender {
   }
 
   /** Each decision keeps its subscription's share of the limit until it is in a bundle. */
-  void addDecisions(List<Entry> entries, long decisionTimeNs) {
-    if (unsentDecisions.isEmpty()) {
-      oldestDecisionTimeNs = decisionTimeNs;
-    }
-    unsentDecisions.addAll(entries);
-    sendNextBundle();
+  void addDecision(Entry entry, long subscriptionTimeNs, long decisionTimeNs) {
+    unsentDecisions.add(entry, subscriptionTimeNs, decisionTimeNs);
   }
 
   void discardDecisions() {
@@ -84,8 +76,9 @@ final class ReceiptSender {
     splitBundles.clear();
   }
 
-  private void sendNextBundle() {
-    if (isBundleInFlight || (unsentDecisions.isEmpty() && splitBundles.isEmpty())) {
+  /** Starts a bundle, unless one is in flight. */
+  void sendNextBundle() {
+    if (isBundleInFlight || (unsentDecisions.size() == 0 && splitBundles.isEmpty())) {
       return;
     }
     isBundleInFlight = true;
@@ -127,17 +120,12 @@ final class ReceiptSender {
 
   private Map<Long, Digest> takeDecisions() {
     Map<Long, Digest> proposalIdsByIndex = new LinkedHashMap<>();
-    Set<Map.Entry<Digest, Long>> groups = new HashSet<>();
-    int count = 0;
-    for (; count < MAX_RECEIPTS_PER_BUNDLE && !unsentDecisions.isEmpty(); count++) {
-      Entry.Decision decision = getDecision(unsentDecisions.getFirst());
-      if (groups.add(Map.entry(decision.openingHash(), unsentDecisions.getFirst().epoch()))
-          && groups.size() > ApiLimits.MAX_GROUPS_PER_FRAME) {
-        break;
-      }
-      proposalIdsByIndex.put(unsentDecisions.removeFirst().index(), decision.proposalId());
+    List<ReceiptQueue.Item> items = unsentDecisions.takeBundle();
+    oldestDecisionTimeNs = items.getFirst().decisionTimeNs();
+    for (ReceiptQueue.Item item : items) {
+      proposalIdsByIndex.put(item.entry().index(), getDecision(item.entry()).proposalId());
     }
-    services.subscriptionLimiter().release(clientAddress, count);
+    services.subscriptionLimiter().release(clientAddress, items.size());
     return proposalIdsByIndex;
   }
 

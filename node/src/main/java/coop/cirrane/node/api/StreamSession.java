@@ -14,11 +14,9 @@ import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -39,7 +37,7 @@ final class StreamSession implements Subscriptions.Subscriber {
   private final Services services;
   private final InetAddress clientAddress;
   private final Channel channel;
-  private final Set<Digest> subscribedIds = new HashSet<>();
+  private final Map<Digest, Long> subscriptionTimesNs = new HashMap<>();
   private final ReceiptSender receipts;
   private final Map<ApiError, List<Digest>> unsentRefusals = new HashMap<>();
   private final ProposalIntake.ResultListener resultListener = this::applyResult;
@@ -111,7 +109,7 @@ final class StreamSession implements Subscriptions.Subscriber {
   }
 
   private boolean subscribe(Digest proposalId) {
-    if (subscribedIds.contains(proposalId)) {
+    if (subscriptionTimesNs.containsKey(proposalId)) {
       return true;
     }
     if (!services.subscriptionLimiter().tryAcquire(clientAddress, 1)) {
@@ -120,13 +118,13 @@ final class StreamSession implements Subscriptions.Subscriber {
           new ApiError(ErrorCode.OVERLOADED, "this address waits for too many receipts"));
       return false;
     }
-    subscribedIds.add(proposalId);
+    subscriptionTimesNs.put(proposalId, System.nanoTime());
     services.subscriptions().add(proposalId, this);
     return true;
   }
 
   private boolean unsubscribe(Digest proposalId) {
-    if (!subscribedIds.remove(proposalId)) {
+    if (subscriptionTimesNs.remove(proposalId) == null) {
       return false;
     }
     services.subscriptions().remove(proposalId, this);
@@ -188,13 +186,14 @@ final class StreamSession implements Subscriptions.Subscriber {
         .eventLoop()
         .execute(
             () -> {
-              List<Entry> subscribed = new ArrayList<>();
               for (Entry entry : entries) {
-                if (subscribedIds.remove(ReceiptSender.getDecision(entry).proposalId())) {
-                  subscribed.add(entry);
+                Long timeNs =
+                    subscriptionTimesNs.remove(ReceiptSender.getDecision(entry).proposalId());
+                if (timeNs != null) {
+                  receipts.addDecision(entry, timeNs, decisionTimeNs);
                 }
               }
-              receipts.addDecisions(subscribed, decisionTimeNs);
+              receipts.sendNextBundle();
             });
   }
 
@@ -206,7 +205,7 @@ final class StreamSession implements Subscriptions.Subscriber {
   }
 
   void close() {
-    List.copyOf(subscribedIds).forEach(this::unsubscribe);
+    List.copyOf(subscriptionTimesNs.keySet()).forEach(this::unsubscribe);
     receipts.discardDecisions();
   }
 }

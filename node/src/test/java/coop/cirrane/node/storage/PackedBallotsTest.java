@@ -123,6 +123,9 @@ class PackedBallotsTest {
                 .toList();
         ReceiptBundle bundle = archive.createBundle(indexes, head, 0);
         assertEquals(indexes.size(), verifier.verify(bundle).size());
+        assertEquals(
+            head.header().timestampMs() - bundle.groups().getFirst().openingHeader().timestampMs(),
+            ReceiptBundle.peekOpenTimeMs(bundle.encode()));
         bundlesByIndexes.put(indexes, bundle);
       }
     }
