@@ -494,7 +494,8 @@ final class EpochInstance {
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
-            || context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT));
+            || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
+                && !heartbeats.isBusyLeader()));
     context.requestAdvance();
   }
 

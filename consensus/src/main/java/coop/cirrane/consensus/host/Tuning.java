@@ -35,8 +35,11 @@ public final class Tuning {
   /** A faulty leader can void one window of an honest successor in this many. */
   public static final int EARLY_START_PAUSE_WINDOW_COUNT = 64;
 
-  /** The longest silence of the current leader. Upcoming leaders send one per view timeout. */
+  /** The longest time in which a leader has neither a block notarized nor sent a heartbeat. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;
+
+  /** A heartbeat to 600 nodes takes its sender about 25 ms, so upcoming leaders send few. */
+  public static final long UPCOMING_HEARTBEAT_INTERVAL_MS = 1_000;
 
   /** The highest timeout, and so the longest message delay under which commits are certain. */
   public static final long MAX_TIMEOUT_MS = 5_000;

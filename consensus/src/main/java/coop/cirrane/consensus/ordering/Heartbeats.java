@@ -8,7 +8,6 @@ import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.vote.Views;
 
 /** Tells all nodes whether this node will lead its current and upcoming windows. */
 public final class Heartbeats {
@@ -46,17 +45,7 @@ public final class Heartbeats {
     if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT) {
       availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
     }
-    long intervalMs =
-        context.isLeader(window)
-            ? Tuning.HEARTBEAT_INTERVAL_MS
-            : context.replica.config().viewTimeoutMs();
-    // A notarization of this node's block serves as a heartbeat, since it reaches every node.
-    boolean isRecentlyNotarized =
-        context.isLeader(Views.getWindow(certificates.getNotarizedView()))
-            && pacemaker.getIdleMs() < intervalMs;
-    if (!CatchUpRules.isLagging(certificates)
-        && !isRecentlyNotarized
-        && context.getNowMs() - sentMs >= intervalMs) {
+    if (!CatchUpRules.isLagging(certificates) && isHeartbeatDue(window)) {
       sentMs = context.getNowMs();
       context.send(
           context.streamPeers(),
@@ -66,6 +55,26 @@ public final class Heartbeats {
               certificates.getHighestCertificates(),
               proposer.findOutstandingProposal()));
     }
+  }
+
+  /** Progress serves as the leader's heartbeat, and postpones one that would delay a handoff. */
+  private boolean isHeartbeatDue(long window) {
+    long silenceMs = context.getNowMs() - sentMs;
+    if (context.isLeader(window)) {
+      return silenceMs >= Tuning.HEARTBEAT_INTERVAL_MS && !pacemaker.hasRecentProgress();
+    }
+    // A slow node may learn too late of a window that it should decline, and is then absent.
+    return lastDeclinedWindow < window
+        && silenceMs
+            >= Tuning.UPCOMING_HEARTBEAT_INTERVAL_MS
+                + (isBusyLeader() ? Tuning.HEARTBEAT_INTERVAL_MS : 0);
+  }
+
+  /** Returns whether this node proposes blocks now, or is about to take over from one that does. */
+  public boolean isBusyLeader() {
+    long window = certificates.getCurrentWindow();
+    return pacemaker.getIdleMs() < pacemaker.getTimeoutMs()
+        && context.leadsWithin(window, context.getTargets().lastWindow() - window);
   }
 
   /** Covers further windows, since skipped ones pass faster than a slow node's next message. */

@@ -180,6 +180,14 @@ public final class Proposer {
   }
 
   private void proposeIfDue(LedgerState parent, long parentView, long view, long unnotarizedCount) {
+    long nowMs = context.getNowMs();
+    long blockIntervalMs = pacer.getBlockIntervalMs();
+    long allowedMs = pacer.getAllowedMs(unnotarizedCount);
+    if (nowMs < allowedMs) {
+      // A notarization can shorten the wait, and only one wake-up is scheduled at a time.
+      scheduleWakeUp(Math.clamp(blockIntervalMs / 4, 1, allowedMs - nowMs));
+      return;
+    }
     long timestampMs = context.replica.getBlockTimeMs(parent);
     boolean isRequired =
         parent.hasQueuedWork()
@@ -190,22 +198,14 @@ public final class Proposer {
             ? lastBatchMs + context.replica.config().batchIntervalMs()
             : Long.MAX_VALUE;
     long workDueMs =
-        isRequired || mempool.hasOtherItems()
+        isRequired || batchDueMs <= nowMs || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
             : Math.min(batchDueMs, ballotPool.getDueMs(parent));
-    if (workDueMs == Long.MAX_VALUE) {
-      return;
-    }
-    long nowMs = context.getNowMs();
-    long blockIntervalMs = pacer.getBlockIntervalMs();
-    long allowedMs = pacer.getAllowedMs(unnotarizedCount);
-    long dueMs = Math.max(allowedMs, workDueMs);
-    if (nowMs < dueMs) {
-      // After that time, a ballot or proposal that arrives can make a block due earlier.
-      scheduleWakeUp(
-          nowMs < allowedMs
-              ? Math.min(allowedMs - nowMs, Math.max(POLL_INTERVAL_MS, blockIntervalMs / 4))
-              : Math.min(dueMs - nowMs, POLL_INTERVAL_MS));
+    if (nowMs < workDueMs) {
+      if (workDueMs != Long.MAX_VALUE) {
+        // A ballot or proposal that arrives meanwhile can make a block due earlier.
+        scheduleWakeUp(Math.min(workDueMs - nowMs, POLL_INTERVAL_MS));
+      }
       return;
     }
     BlockBuilder builder =

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.pacing;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -11,31 +12,38 @@ import java.util.TreeMap;
 /** What this node has heard from the leaders of the current and the upcoming windows. */
 final class LeaderPresence {
   private final EpochContext context;
+  private final ViewTimeout timeout;
 
-  /** By window, the later of its leader's last heartbeat and the time when one became due. */
-  private final NavigableMap<Long, Long> heardMsByWindow = new TreeMap<>();
+  /** By window, when it became an upcoming one. */
+  private final NavigableMap<Long, Long> upcomingMsByWindow = new TreeMap<>();
+
+  private final long[] heardMsByNode;
+
+  /** The start of the current window, or the earlier time at which a heartbeat became overdue. */
+  private long silenceStartMs;
 
   /** By node, the last window that it has declined. It leads none up to that. */
   private final long[] lastDeclinedWindows;
 
-  LeaderPresence(EpochContext context) {
+  LeaderPresence(EpochContext context, ViewTimeout timeout) {
     this.context = context;
+    this.timeout = timeout;
+    heardMsByNode = new long[context.getNodeCount()];
+    Arrays.fill(heardMsByNode, ReplicaContext.NEVER_MS);
     lastDeclinedWindows = new long[context.getNodeCount()];
     Arrays.fill(lastDeclinedWindows, -1);
   }
 
   void onWindowStarted(long window) {
-    heardMsByWindow.headMap(window).clear();
-
+    upcomingMsByWindow.headMap(window).clear();
     for (int offset = 0; offset <= Tuning.UPCOMING_WINDOW_COUNT; offset++) {
-      heardMsByWindow.putIfAbsent(window + offset, context.getNowMs());
+      upcomingMsByWindow.putIfAbsent(window + offset, context.getNowMs());
     }
+    silenceStartMs = Math.min(context.getNowMs(), getHeartbeatDueMs(window));
   }
 
   void onHeartbeat(int nodeIndex) {
-    heardMsByWindow.replaceAll(
-        (window, heardMs) ->
-            context.schedule.getLeader(window) == nodeIndex ? context.getNowMs() : heardMs);
+    heardMsByNode[nodeIndex] = context.getNowMs();
   }
 
   void onDecline(int nodeIndex, long lastWindow) {
@@ -43,17 +51,31 @@ final class LeaderPresence {
   }
 
   void restartTimers() {
-    heardMsByWindow.replaceAll((_, _) -> context.getNowMs());
+    upcomingMsByWindow.replaceAll((_, _) -> context.getNowMs());
+    silenceStartMs = context.getNowMs();
   }
 
   boolean isDeclined(long window) {
     return lastDeclinedWindows[context.schedule.getLeader(window)] >= window;
   }
 
-  /** Requires the current window or an upcoming one. */
+  /** Returns whether the leader of an upcoming window has missed a heartbeat by a timeout. */
+  boolean isAbsent(long window) {
+    return !context.isLeader(window)
+        && context.getNowMs() - getHeartbeatDueMs(window) >= timeout.getTimeoutMs();
+  }
+
+  private long getHeartbeatDueMs(long window) {
+    return Math.max(
+        heardMsByNode[context.schedule.getLeader(window)] + Tuning.UPCOMING_HEARTBEAT_INTERVAL_MS,
+        requireNonNull(upcomingMsByWindow.get(window)) + Tuning.HEARTBEAT_INTERVAL_MS);
+  }
+
+  /** Requires the current window. */
   long getSilenceMs(long window) {
     return context.isLeader(window)
         ? 0
-        : context.getNowMs() - requireNonNull(heardMsByWindow.get(window));
+        : context.getNowMs()
+            - Math.max(silenceStartMs, heardMsByNode[context.schedule.getLeader(window)]);
   }
 }

@@ -31,7 +31,6 @@ public final class Pacemaker {
     boolean isMandatory;
 
     boolean hasNotarization;
-    boolean hasHeardLeader;
     boolean hasTimedOut;
     boolean hasLeaderNullified;
     long longestWaitMs;
@@ -65,7 +64,7 @@ public final class Pacemaker {
     this.certificates = certificates;
     this.tree = tree;
     this.timeout = timeout;
-    presence = new LeaderPresence(context);
+    presence = new LeaderPresence(context, timeout);
     clock = new WindowClock(context);
     window = new Window(-1, context.getNowMs(), new NullifyVotes(context, 0));
     nextVotes = new NullifyVotes(context, 0);
@@ -83,6 +82,12 @@ public final class Pacemaker {
   /** Returns the time since this node learned of a new notarization. */
   public long getIdleMs() {
     return context.getNowMs() - notarizedMs;
+  }
+
+  /** Returns whether a notarization or the window's start is recent enough to show progress. */
+  public boolean hasRecentProgress() {
+    return context.getNowMs() - Math.max(notarizedMs, window.startMs)
+        < Tuning.HEARTBEAT_INTERVAL_MS;
   }
 
   /** Returns the work time after which this node nullifies a window of another leader. */
@@ -133,7 +138,7 @@ public final class Pacemaker {
             || clock.getWorkMs() >= timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS;
     long lastWindow = window.number + (isNearEnd ? 1 : 0);
     while (lastWindow < window.number + Tuning.UPCOMING_WINDOW_COUNT
-        && (presence.isDeclined(lastWindow) || isSilent(lastWindow))) {
+        && (presence.isDeclined(lastWindow) || presence.isAbsent(lastWindow))) {
       lastWindow++;
     }
     return new LeaderTargets(window.number + (isComplete ? 1 : 0), lastWindow);
@@ -146,7 +151,6 @@ public final class Pacemaker {
 
   public void onHeartbeat(int nodeIndex) {
     presence.onHeartbeat(nodeIndex);
-    window.hasHeardLeader |= nodeIndex == context.schedule.getLeader(window.number);
   }
 
   public void onDecline(int nodeIndex, long lastWindow) {
@@ -302,7 +306,7 @@ public final class Pacemaker {
     if (!window.isMandatory && presence.isDeclined(window.number)) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
-    boolean isSilent = isSilent(window.number);
+    boolean isSilent = isSilent();
     if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
       window.hasTimedOut = true;
       return Optional.of(
@@ -319,10 +323,9 @@ public final class Pacemaker {
                 followedView == leaderView ? HANDOVER_REASON : "a third of the weight nullified"));
   }
 
-  /** An idle or upcoming leader gets one more heartbeat, since its silence delays nothing yet. */
-  private boolean isSilent(long number) {
-    boolean isActive = number == window.number && window.hasHeardLeader && clock.isRunning();
-    return presence.getSilenceMs(number)
-        >= getTimeoutMs() + (isActive ? 0 : Tuning.HEARTBEAT_INTERVAL_MS);
+  /** An idle leader gets one more heartbeat, since its silence delays nothing yet. */
+  private boolean isSilent() {
+    return presence.getSilenceMs(window.number)
+        >= getTimeoutMs() + (clock.isRunning() ? 0 : Tuning.HEARTBEAT_INTERVAL_MS);
   }
 }

@@ -115,6 +115,7 @@ public final class Schedule {
    */
   public IntStream streamCollectors(Statement statement) {
     int leader = getLeader(statement.window());
+    int nextLeader = getLeader(statement.window() + 1);
     return IntStream.range(0, zones.size())
         .flatMap(
             zoneIndex -> {
@@ -131,7 +132,11 @@ public final class Schedule {
                                       statement.kind(),
                                       statement.view(),
                                       zoneIndex * MAX_DRAW_COUNT + draw)))
-                  .filter(nodeIndex -> nodeIndex != leader)
+                  .filter(
+                      nodeIndex ->
+                          nodeIndex != leader
+                              && (nodeIndex != nextLeader
+                                  || zone.nodesByWeight().length <= 2 * COLLECTORS_PER_ZONE))
                   .distinct()
                   .limit(COLLECTORS_PER_ZONE);
             });
