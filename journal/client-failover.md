@@ -77,6 +77,10 @@ cluster. Refunding every accepted retry would saturate the cluster again, since 
 signal: a retry whose receipt comes within 1.5 times the client's least latency plus 100 ms pays for two more. The rate doubles per round trip
 while the cluster has spare capacity, and stops growing when half of the receipts are slower.
 
+Two more fault tests then failed. A first `unavailable` was charged only to the failover budget, 1 a second without new proposals, so the backlog
+of a restart of all nodes took minutes. It now falls back to the retry budget. And the latency signal applies only to proposals that were refused as
+`overloaded` while receipts were arriving: the backlog of an outage is no sign of a lack of capacity.
+
 The limit of this: a client that has only a backlog still uses all spare capacity. In a run of five nodes, such a client kept another
 client of the same members slow for 13 s after its own load had ended, until its calls timed out.
 

@@ -36,8 +36,8 @@ final class PendingProposal {
   /** The index of the node at which the search for a connection starts. */
   int firstNodeIndex;
 
-  /** What pays for the next attempt, if the last one was refused for now. */
-  ResendBudget.@Nullable Cause refusalCause;
+  /** Whether the last refusal was an overload of a cluster that delivered receipts. */
+  boolean isExcessLoad;
 
   int retryCount;
   long retryTimeNs;

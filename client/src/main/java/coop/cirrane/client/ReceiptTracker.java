@@ -234,8 +234,17 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
-  private static ResendBudget.@Nullable Cause findResendCause(PendingProposal pending, long nowNs) {
-    ResendBudget.Cause cause = pending.holders.isEmpty() ? pending.refusalCause : null;
+  private ResendBudget.@Nullable Cause findResendCause(PendingProposal pending, long nowNs) {
+    if (pending.holders.isEmpty() && pending.retryCount > 0) {
+      // A node that has just fallen behind refuses everything, which another node can take.
+      boolean isFailover =
+          pending.retryCount == 1
+              && pending.lastError != null
+              && pending.lastError.code() != ErrorCode.OVERLOADED
+              && budget.hasToken(ResendBudget.Cause.FAILOVER);
+      return isFailover ? ResendBudget.Cause.FAILOVER : ResendBudget.Cause.RETRY;
+    }
+    ResendBudget.Cause cause = null;
     for (StreamConnection holder : pending.holders) {
       if (!holder.isSuspect()) {
         return ResendBudget.Cause.HEDGE;
@@ -321,11 +330,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (pending.retryCount == 0) {
       budget.recordFirstRefusal();
     }
-    // A node that has just fallen behind refuses everything, which another node can take.
-    pending.refusalCause =
-        isOverloaded || pending.retryCount > 0
-            ? ResendBudget.Cause.RETRY
-            : ResendBudget.Cause.FAILOVER;
+    pending.isExcessLoad = isOverloaded && budget.hasRecentReceipts();
     pending.retryCount++;
     if (!isOverloaded || pending.retryCount % RETRIES_PER_NODE == 0) {
       pending.firstNodeIndex = connections.indexOf(connection) + 1;
@@ -339,8 +344,8 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     long latencyNs = System.nanoTime() - pending.sendTimeNs;
-    if (pending.refusalCause == ResendBudget.Cause.RETRY) {
-      budget.recordRetriedReceipt(latencyNs);
+    if (pending.retryCount > 0) {
+      budget.recordRetriedReceipt(latencyNs, pending.isExcessLoad);
     }
     budget.recordReceipt(
         latencyNs, pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);

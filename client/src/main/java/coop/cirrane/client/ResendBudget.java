@@ -86,9 +86,18 @@ final class ResendBudget {
     leastLatencyNs = Math.min(leastLatencyNs, (double) latencyNs);
   }
 
-  /** A prompt receipt shows spare capacity, so its retry pays for two more. */
-  void recordRetriedReceipt(long latencyNs) {
-    if (latencyNs <= 1.5 * leastLatencyNs + PROMPT_MARGIN_NS) {
+  /** Returns whether the cluster decides, so that an overload refusal is not due to an outage. */
+  boolean hasRecentReceipts() {
+    return recentReceiptCount >= 0.1;
+  }
+
+  /**
+   * A retry that succeeds pays for two more.
+   *
+   * @param isExcessLoad whether a working cluster refused it; then only a prompt receipt counts
+   */
+  void recordRetriedReceipt(long latencyNs, boolean isExcessLoad) {
+    if (!isExcessLoad || latencyNs <= 1.5 * leastLatencyNs + PROMPT_MARGIN_NS) {
       recentRetryCount -= 2;
     }
   }

@@ -68,7 +68,7 @@ class ResendBudgetTest {
   }
 
   /** Offers 100 proposals per second for 5 s, and returns how many of 4,000 retries it sent. */
-  private int drainBacklog(int latencyMs) {
+  private int drainBacklog(int latencyMs, boolean isExcessLoad) {
     budget.recordReceipt(200_000_000L, false);
     long latencyNs = latencyMs * 1_000_000L;
     int[] retryCounts = new int[500];
@@ -80,7 +80,7 @@ class ResendBudgetTest {
       budget.recordReceipt(latencyNs, false);
       int sendStep = step - latencyMs / 10;
       for (int count = 0; sendStep >= 0 && count < retryCounts[sendStep]; count++) {
-        budget.recordRetriedReceipt(latencyNs);
+        budget.recordRetriedReceipt(latencyNs, isExcessLoad);
         budget.recordReceipt(latencyNs, false);
       }
       for (; sentCount < 4_000 && budget.hasToken(Cause.RETRY); sentCount++) {
@@ -93,11 +93,16 @@ class ResendBudgetTest {
 
   @Test
   void aBacklogBesideASteadyLoadDrainsWithinSecondsIfItsReceiptsArePrompt() {
-    assertEquals(4_000, drainBacklog(300));
+    assertEquals(4_000, drainBacklog(300, true));
   }
 
   @Test
   void aBacklogBesideASteadyLoadStaysWithinItsBudgetIfReceiptsAreSlow() {
-    assertTrue(drainBacklog(900) < 150);
+    assertTrue(drainBacklog(900, true) < 150);
+  }
+
+  @Test
+  void theBacklogOfAnOutageDrainsWithinSecondsAlthoughReceiptsAreSlow() {
+    assertEquals(4_000, drainBacklog(500, false));
   }
 }
