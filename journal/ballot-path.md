@@ -25,11 +25,11 @@ On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous v
 | Pace by tokens | The node mirrors its bucket. It charges the fraction of its recent sets that were recorded whole, and settles on commit. | A least interval, which never uses the burst. At a low rate two batches often follow within one interval. |
 | Slack | 5% below the token rate | The full rate: the debt from one unforeseen surcharge would never be repaid. |
 | Pace by leaves | The root of nodes times leaves | A multiple of the token interval. The tail follows the slowest node, so for a given number of leaves equal intervals are best. |
-| Two paths | Both relays always send, the second after 40 ms | The second sends only if the first does not confirm. That halves the leader's sets, for another message type, and a faulty first relay defeats it. |
+| Two paths | The backup forwards only what the first relay has not reported within 70 ms. The report is a copy of its message to the leader. | Both always send, which was built first and also survives a lying first relay. It doubled what the leader decodes and compares. |
 | Relays | Drawn per window from the schedule. A relay adds the next leader by its own view of the handoff. | The window in the message: two more messages and checks per set during each handoff |
 | Shares at relays | Passed on | Summed. Sums from two relays overlap, and a straggler makes each of them useless. Adding 600 shares costs the leader 0.5 ms. |
 | A backlog at a change of leader | Signed again as one set | All sets again: five late sets have 400 leaves on 100 batches. |
-| Evidence | A set stays as it is for a second, or 3 s in a busy cluster, and leaves when a final block holds it or aggregates of all its leaves | Dropping it when the tally covers it, which reads a tally per leaf |
+| Evidence | A set stays as it is for a second, or 3 s in a busy cluster, and leaves when a final block holds it or the tallies count it | Matching each aggregate with the leaves of its signers, which was built first. It missed copies that arrived after the commit, and those were then compared by reading blocks. |
 | Small aggregates on large batches | Two per block below 48 signers | All from 16 signers on. That limit dated from 52 us per Ed25519 signature; a further aggregate costs 430 us, and a set in a list about 15. |
 
 Only late answers make sets with many leaves. A rule that sends a light node's follow-up leaf only when its proposal nears the threshold
@@ -41,6 +41,19 @@ prompt answers on 80% proposals wait about 0.7 intervals too, and sending those 
 The factor of the root began at 1.4 ms. A leaf costs each follower about 1.3 us, so 600 nodes would then spend 0.2 core of this machine
 on 168,000 leaves a second, and 126 nodes on slower machines were already saturated at a third of that. It is now 1.9 ms, and grows with
 the time that blocks take to become final. A node that is slow itself sees a shorter time, since the certificates wait for it.
+
+## The first run at 600 nodes
+
+One run at `6174876`, with both relays always sending. The p50 and p99 were 459 and 755 ms under unanimous votes, and 650 and 2,808 ms under
+independent ones. The delayed step followed a pause whose receipts were still being sent, and collapsed. Profiles of the three heaviest nodes showed:
+
+| Finding | Change |
+| --- | --- |
+| Receiving sets cost a leader about 40% as much as building its blocks, and two thirds of that was the list of recent sets for evidence. Comparing signatures followed three pointers per held set, which missed the cache. The benchmark had shown 3 ms a second, since its lists were short and hot. | One copy in place of two, and a hash of the signature beside each entry |
+| In the collapse, 130 to 370 ms of each second went to held ballots. Every relay forwarded its unrecorded sets to the 12 heavy aggregators, which indexed them, and then read blocks for them. | A node whose own ballots are overdue neither indexes nor forwards. Forwarding is limited by the receiver's memory, not by encoded bytes, which for late leaves are 40 times fewer. |
+
+A faulty signer cannot use that pause to hide a conflict, since it cannot make an honest node's own ballots late. Pausing while the chain
+records the *signer's* backlog would have allowed that.
 
 ## What a faulty signer can make a leader do
 

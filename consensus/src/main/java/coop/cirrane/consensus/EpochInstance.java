@@ -504,7 +504,7 @@ final class EpochInstance {
     ballotPool.removeOldSets();
     ballotRelay.runMaintenance();
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
-    claimExchange.runMaintenance();
+    claimExchange.runMaintenance(ballotCaster.areBallotsLate());
     collector.prune();
   }
 

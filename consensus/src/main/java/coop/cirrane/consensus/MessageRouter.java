@@ -163,6 +163,6 @@ final class MessageRouter {
 
   void runMaintenance() {
     closedEpochs.values().removeIf(closed -> shared.retentionClock.hasExpired(closed.closedMs()));
-    closedEpochs.values().forEach(closed -> closed.claimExchange().runMaintenance());
+    closedEpochs.values().forEach(closed -> closed.claimExchange().runMaintenance(false));
   }
 }

@@ -337,6 +337,10 @@ public final class BallotCaster {
     resendBallots(context.getTargets());
   }
 
+  public boolean areBallotsLate() {
+    return sender.isBehind();
+  }
+
   /** Returns the lowest opening view whose batch the journal may not know yet. */
   public long getLowestUnreservedView() {
     if (backlog.hasNext()) {

@@ -33,9 +33,10 @@ public final class BallotPool {
   private static final int MAX_SETS_PER_BLOCK = 1_024;
 
   /**
-   * Three times the need at the peak. After a boundary, all nodes sign their choices again at once.
+   * About three times the need at the peak. After a boundary, all nodes sign their choices again at
+   * once.
    */
-  private static final int MAX_SET_BYTES_PER_BLOCK = 512 << 10;
+  private static final int MAX_SET_BYTES_PER_BLOCK = 384 << 10;
 
   /** Counts toward that limit for each leaf, whose execution costs more than its few bytes. */
   private static final int LEAF_COST_BYTES = 12;
@@ -49,7 +50,7 @@ public final class BallotPool {
   private static final class Peer {
     final List<PooledSet> sets = new ArrayList<>(2);
 
-    /** The copy from the second relay often arrives after a block has taken the first. */
+    /** The copy from a backup relay can arrive after a block has taken the first. */
     @Nullable PooledSet lastRecordedSet;
 
     long lastRecordedWindow;
@@ -106,11 +107,11 @@ public final class BallotPool {
   private boolean admitSet(Peer signer, PooledSet pooled) {
     if (signer.lastRecordedSet != null
         && signer.lastRecordedWindow == context.getTargets().currentWindow()
-        && pooled.shared.hasSameSet(signer.lastRecordedSet.shared)) {
+        && pooled.hasSameSet(signer.lastRecordedSet)) {
       return false;
     }
     for (PooledSet held : signer.sets) {
-      if (held.state != State.DONE && pooled.shared.hasSameSet(held.shared)) {
+      if (held.state != State.DONE && pooled.hasSameSet(held)) {
         if (pooled.isRelayed() || !held.isRelayed()) {
           return false;
         }

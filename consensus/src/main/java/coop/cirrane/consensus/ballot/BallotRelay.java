@@ -9,26 +9,35 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Carries the sets of light nodes to a leader over two relays, so that one that stalls loses
- * nothing. A message costs the leader as much as several sets, and a relay turns its group's
- * messages into a few. See journal/ballot-path.md.
+ * Carries the sets of light nodes to a leader. A message costs the leader as much as several sets,
+ * and a relay turns its group's messages into a few. A backup relay gets the same sets, and
+ * forwards those that the first does not report as forwarded. See journal/ballot-path.md.
  */
 public final class BallotRelay {
-  /** By path. The second relay sends fewer messages, since its copies are rarely needed. */
-  private static final long[] LINGER_TIMES_MS = {8, 40};
+  private static final long LINGER_MS = 8;
+
+  /** Covers the linger time, and a first relay that is executing a block. */
+  private static final long BACKUP_DELAY_MS = 70;
 
   private final EpochContext context;
   private final RelayGroups groups;
   private final List<PooledSet> bufferedSets = new ArrayList<>();
-  private final BitSet bufferedSenders = new BitSet();
-  private final BitSet bufferLeaders = new BitSet();
+  private final List<PooledSet> backupSets = new ArrayList<>();
 
-  /** What this node has passed on for each sender since the last maintenance run. */
+  /** The backups of the groups in {@link #bufferedSets}. */
+  private final BitSet backupRelays = new BitSet();
+
+  /** What this node has taken from each sender since the last maintenance run. */
   private final int[] byteCountsBySender;
 
-  private long flushMs = Long.MAX_VALUE;
+  /** The highest window for which a sender has used this node. The sender may be one ahead. */
+  private long highestWindow;
+
+  private boolean isFlushScheduled;
+  private boolean isBackupScheduled;
 
   public BallotRelay(EpochContext context) {
     this.context = context;
@@ -37,100 +46,121 @@ public final class BallotRelay {
   }
 
   /**
-   * Sends this node's sets to the leaders of {@code targets}, through its relays if it has any and
-   * may use them.
+   * Sends this node's sets to the leaders of {@code targets}, through its relays if it has and may
+   * use them.
    */
   void sendSets(List<SharedSet> sets, LeaderTargets targets, boolean usesRelays) {
-    BitSet relays = new BitSet();
-    for (int pathIndex = 0; usesRelays && pathIndex < RelayGroups.PATH_COUNT; pathIndex++) {
-      int relayIndex = groups.findRelay(context.selfIndex, targets.currentWindow(), pathIndex);
-      if (relayIndex >= 0) {
-        relays.set(relayIndex);
-      }
-    }
-    if (relays.cardinality() == RelayGroups.PATH_COUNT
-        && !context.isLeader(targets.currentWindow())) {
-      sendMessages(relays, true, sets);
+    RelayGroups.Relays relays = groups.findRelays(context.selfIndex, targets.currentWindow());
+    if (usesRelays
+        && relays != null
+        && !context.isLeader(targets.currentWindow())
+        && !context.isIgnored(relays.firstIndex())) {
+      sendMessages(IntStream.of(relays.firstIndex(), relays.backupIndex()), true, sets);
     } else {
-      BitSet leaders = new BitSet();
-      targets.streamLeadersAfter(-1, context.schedule).forEach(leaders::set);
-      sendMessages(leaders, false, sets);
+      sendMessages(targets.streamLeadersAfter(-1, context.schedule), false, sets);
     }
   }
 
-  private void sendMessages(BitSet receivers, boolean isForRelay, List<SharedSet> sets) {
-    if (!receivers.isEmpty()) {
-      for (List<SharedSet> part : Lists.partition(sets, Message.Ballots.MAX_SET_COUNT)) {
-        context.send(
-            receivers.stream(),
-            new Message.Ballots(context.getEpochNumber(), isForRelay, List.copyOf(part)));
+  private void sendMessages(IntStream receivers, boolean isForRelay, List<SharedSet> sets) {
+    int[] receiverIndexes = receivers.toArray();
+    for (List<SharedSet> part : Lists.partition(sets, Message.Ballots.MAX_SET_COUNT)) {
+      context.send(
+          Arrays.stream(receiverIndexes),
+          new Message.Ballots(context.getEpochNumber(), isForRelay, List.copyOf(part)));
+    }
+  }
+
+  /** Takes a group member's own sets, or the sets that a first relay reports as forwarded. */
+  public void forwardSets(int senderIndex, List<SharedSet> sets) {
+    for (SharedSet shared : sets) {
+      int signerIndex = shared.set().signerIndex();
+      for (int offset : new int[] {0, -1, 1}) {
+        long window = context.getTargets().currentWindow() + offset;
+        RelayGroups.Relays relays = groups.findRelays(signerIndex, window);
+        if (relays != null && relays.contains(context.selfIndex)) {
+          highestWindow = Math.max(highestWindow, window);
+          addSet(new PooledSet(shared, senderIndex, context.getNowMs()), relays);
+          break;
+        }
       }
     }
+    if (bufferedSets.size() >= groups.getMaxGroupSize()) {
+      flushSets();
+    } else if (!bufferedSets.isEmpty() && !isFlushScheduled) {
+      isFlushScheduled = true;
+      context.runLater(
+          LINGER_MS,
+          () -> {
+            isFlushScheduled = false;
+            flushSets();
+          });
+    }
+    scheduleBackup();
   }
 
-  /** Passes on a group member's own sets. The leader holds this node responsible for signatures. */
-  public void forwardSets(int senderIndex, List<SharedSet> sets) {
-    long lingerMs = selectLeaders(senderIndex);
-    if (lingerMs == Long.MAX_VALUE) {
+  private void addSet(PooledSet pooled, RelayGroups.Relays relays) {
+    if (pooled.senderIndex == relays.firstIndex() && context.selfIndex == relays.backupIndex()) {
+      // The first relay's own set arrives twice: from it as a member, and then in its report.
+      if (backupSets.removeIf(pooled::hasSameSet) || pooled.isRelayed()) {
+        return;
+      }
+    }
+    if (pooled.isRelayed()
+        || byteCountsBySender[pooled.senderIndex] >= BallotTuning.MAX_BYTES_PER_SIGNER) {
       return;
     }
-    long nowMs = context.getNowMs();
-    for (SharedSet shared : sets) {
-      if (shared.set().signerIndex() == senderIndex
-          && byteCountsBySender[senderIndex] < BallotTuning.MAX_BYTES_PER_SIGNER) {
-        bufferedSets.add(new PooledSet(shared, senderIndex, nowMs));
-        bufferedSenders.set(senderIndex);
-        byteCountsBySender[senderIndex] += shared.estimateByteCount();
-      }
+    byteCountsBySender[pooled.senderIndex] += pooled.byteCount;
+    if (context.selfIndex == relays.firstIndex()) {
+      bufferedSets.add(pooled);
+      backupRelays.set(relays.backupIndex());
+    } else {
+      backupSets.add(pooled);
     }
-    if (bufferedSets.size() >= Message.Ballots.MAX_SET_COUNT
-        || bufferedSenders.cardinality() >= groups.getGroupSize(senderIndex)) {
-      flushSets();
-    } else if (nowMs + lingerMs < flushMs) {
-      long dueMs = nowMs + lingerMs;
-      flushMs = dueMs;
+  }
+
+  private void flushSets() {
+    List<SharedSet> forwarded = sendToLeaders(bufferedSets);
+    sendMessages(backupRelays.stream(), true, forwarded);
+    backupRelays.clear();
+  }
+
+  private void scheduleBackup() {
+    if (!backupSets.isEmpty() && !isBackupScheduled) {
+      isBackupScheduled = true;
+      long waitMs = backupSets.getFirst().receivedMs + BACKUP_DELAY_MS - context.getNowMs();
       context.runLater(
-          lingerMs,
+          Math.max(LINGER_MS, waitMs),
           () -> {
-            if (flushMs == dueMs) {
-              flushSets();
-            }
+            isBackupScheduled = false;
+            long cutoffMs = context.getNowMs() - BACKUP_DELAY_MS;
+            int dueCount =
+                (int)
+                    backupSets.stream().takeWhile(pooled -> pooled.receivedMs <= cutoffMs).count();
+            var _ = sendToLeaders(backupSets.subList(0, dueCount));
+            scheduleBackup();
           });
     }
   }
 
   /**
-   * Adds the leaders toward which this node relays for the sender, who may be a window ahead or
-   * behind. Returns the linger time of its path, or {@link Long#MAX_VALUE} if there is none.
+   * Empties {@code sets}, and returns the valid ones. A leader holds this node responsible for
+   * signatures.
    */
-  private long selectLeaders(int senderIndex) {
+  private List<SharedSet> sendToLeaders(List<PooledSet> sets) {
+    PooledSet.verifySignatures(context, sets);
+    List<SharedSet> validSets =
+        sets.stream()
+            .filter(pooled -> pooled.state != PooledSet.State.DONE)
+            .map(pooled -> pooled.shared)
+            .toList();
+    sets.clear();
     LeaderTargets targets = context.getTargets();
-    long lingerMs = Long.MAX_VALUE;
-    for (int offset : new int[] {0, -1, 1}) {
-      long window = targets.currentWindow() + offset;
-      for (int pathIndex = 0; pathIndex < RelayGroups.PATH_COUNT; pathIndex++) {
-        if (context.selfIndex >= 0
-            && groups.findRelay(senderIndex, window, pathIndex) == context.selfIndex) {
-          lingerMs = LINGER_TIMES_MS[pathIndex];
-        }
-      }
-      if (lingerMs != Long.MAX_VALUE) {
-        targets.streamLeadersAfter(-1, context.schedule).forEach(bufferLeaders::set);
-        bufferLeaders.set(context.schedule.getLeader(Math.max(window, targets.currentWindow())));
-        break;
-      }
-    }
-    return lingerMs;
-  }
-
-  private void flushSets() {
-    PooledSet.verifySignatures(context, bufferedSets);
-    bufferedSets.removeIf(pooled -> pooled.state == PooledSet.State.DONE);
-    sendMessages(bufferLeaders, false, Lists.transform(bufferedSets, pooled -> pooled.shared));
-    bufferedSets.clear();
-    bufferedSenders.clear();
-    bufferLeaders.clear();
-    flushMs = Long.MAX_VALUE;
+    sendMessages(
+        new LeaderTargets(targets.currentWindow(), Math.max(targets.lastWindow(), highestWindow))
+            .streamLeadersAfter(-1, context.schedule),
+        false,
+        validSets);
+    return validSets;
   }
 
   public void runMaintenance() {

@@ -33,6 +33,7 @@ final class PooledSet {
   /** The leaves that the newest {@link BallotPlan} found unrecorded, and no aggregate has taken. */
   int unrecordedLeafCount;
 
+  private final int signatureHash;
   private boolean isVerified;
 
   PooledSet(SharedSet shared, int senderIndex, long receivedMs) {
@@ -40,12 +41,18 @@ final class PooledSet {
     this.senderIndex = senderIndex;
     this.receivedMs = receivedMs;
     signerIndex = shared.set().signerIndex();
+    signatureHash = shared.set().signature().hashCode();
     byteCount = shared.estimateByteCount();
     state = shared.set().leaves().size() > SharedSet.MAX_SHARE_COUNT ? State.WHOLE : State.WAITING;
   }
 
   BallotSet getSet() {
     return shared.set();
+  }
+
+  /** Returns whether both hold the same signed set, whatever their shares. */
+  boolean hasSameSet(PooledSet other) {
+    return signatureHash == other.signatureHash && getSet().equals(other.getSet());
   }
 
   boolean isRelayed() {

@@ -8,15 +8,21 @@ import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the light nodes of this node's zone into groups, and draws two relays per group and
  * window. Every node derives the same from the schedule.
  */
 final class RelayGroups {
-  static final int PATH_COUNT = 2;
+  /** The two relays of one group in one window. */
+  record Relays(int firstIndex, int backupIndex) {
+    boolean contains(int nodeIndex) {
+      return nodeIndex == firstIndex || nodeIndex == backupIndex;
+    }
+  }
 
-  /** A relay then spends a few percent of its core, and a leader hears about 12 pairs of relays. */
+  /** A relay then spends a few percent of its core, and a leader hears about 12 of them. */
   private static final int MAX_GROUP_SIZE = 50;
 
   private static final int MAX_DRAW_COUNT = 16;
@@ -51,26 +57,34 @@ final class RelayGroups {
     }
   }
 
-  /** Returns the size of the node's group. Requires that it has one. */
-  int getGroupSize(int nodeIndex) {
-    return Math.ceilDiv(memberCount - groupIndexes[nodeIndex], groupCount);
+  int getMaxGroupSize() {
+    return Math.ceilDiv(memberCount, Math.max(1, groupCount));
   }
 
-  /** Returns the node's relay on one path to the leader of {@code window}, or -1 if it has none. */
-  int findRelay(int nodeIndex, long window, int pathIndex) {
-    if (groupIndexes[nodeIndex] < 0 || window < 0) {
-      return -1;
+  /**
+   * Returns the node's relays in {@code window}, or null if it sends directly or is in another
+   * zone.
+   */
+  @Nullable Relays findRelays(int nodeIndex, long window) {
+    int groupIndex = nodeIndex < groupIndexes.length && window >= 0 ? groupIndexes[nodeIndex] : -1;
+    if (groupIndex < 0) {
+      return null;
     }
-    relaysByWindow.headMap(window - 2).clear();
-    return relaysByWindow
-        .computeIfAbsent(window, this::drawRelays)[
-        PATH_COUNT * groupIndexes[nodeIndex] + pathIndex];
+    int[] relays = relaysByWindow.get(window);
+    if (relays == null) {
+      relaysByWindow.headMap(window - 2).clear();
+      relays = drawRelays(window);
+      relaysByWindow.put(window, relays);
+    }
+    return relays[2 * groupIndex] < 0 || relays[2 * groupIndex + 1] < 0
+        ? null
+        : new Relays(relays[2 * groupIndex], relays[2 * groupIndex + 1]);
   }
 
   private int[] drawRelays(long window) {
     // The relays of blocks use the numbers of their views, none of which is negative.
     RandomGenerator random = context.schedule.createGenerator(Schedule.Purpose.RELAYS, -1 - window);
-    int[] relays = new int[PATH_COUNT * groupCount];
+    int[] relays = new int[2 * groupCount];
     Arrays.fill(relays, -1);
     for (int index = 0; index < relays.length; index++) {
       for (int draw = 0; draw < MAX_DRAW_COUNT && relays[index] < 0; draw++) {

@@ -62,6 +62,12 @@ final class SetSender {
   private long lastWholeMs = ReplicaContext.NEVER_MS;
 
   private long lastResendMs = ReplicaContext.NEVER_MS;
+  private long lastWithdrawalMs = ReplicaContext.NEVER_MS;
+  private long lastResendWindow = -1;
+
+  /** The window in which a direct resend was recorded at once, which shows that its relays fail. */
+  private long directWindow = -1;
+
   private long resendDelayMs;
 
   SetSender(EpochContext context, BlockTree tree, BallotRelay relay, OwnBallots ballots) {
@@ -95,6 +101,13 @@ final class SetSender {
       }
     }
     return 0;
+  }
+
+  /** Returns whether a set is overdue, or has recently missed its window or needed a resend. */
+  boolean isBehind() {
+    return getLagMs() > 0
+        || context.getNowMs() - Math.max(lastResendMs, lastWithdrawalMs)
+            < BallotTuning.MAX_RESEND_DELAY_MS;
   }
 
   void addSet(SharedSet shared) {
@@ -140,6 +153,7 @@ final class SetSender {
       dueSets.forEach(sent -> sent.wasOverdue = true);
       sendSets(dueSets, targets, false);
       lastResendMs = nowMs;
+      lastResendWindow = targets.currentWindow();
       resendDelayMs =
           Math.max(resendDelayMs, Math.min(2 * resendDelayMs, BallotTuning.MAX_RESEND_DELAY_MS));
     }
@@ -155,6 +169,7 @@ final class SetSender {
 
   private List<BallotSet> withdrawSets(List<SentSet> withdrawn) {
     sets.removeAll(withdrawn);
+    lastWithdrawalMs = context.getNowMs();
     withdrawn.forEach(sent -> chargeTokens(-sent.chargedTokens));
     return Lists.transform(withdrawn, sent -> sent.shared.set());
   }
@@ -178,7 +193,10 @@ final class SetSender {
 
   private void sendSets(List<SentSet> due, LeaderTargets targets, boolean usesRelays) {
     if (!due.isEmpty()) {
-      relay.sendSets(Lists.transform(due, sent -> sent.shared), targets, usesRelays);
+      relay.sendSets(
+          Lists.transform(due, sent -> sent.shared),
+          targets,
+          usesRelays && targets.currentWindow() != directWindow);
     }
     for (SentSet sent : due) {
       sent.sentWindow = targets.lastWindow();
@@ -203,8 +221,11 @@ final class SetSender {
           chargeTokens(tokenCount - sent.chargedTokens);
           wholeFraction += BallotTuning.SMOOTHING * (tokenCount - wholeFraction);
           lastWholeMs = tokenCount > 0 ? context.getNowMs() : lastWholeMs;
-          resendDelayMs =
-              sent.wasOverdue ? resendDelayMs : context.replica.config().viewTimeoutMs();
+          long timeoutMs = context.replica.config().viewTimeoutMs();
+          if (!sent.wasOverdue || context.getNowMs() - sent.sentMs < timeoutMs) {
+            resendDelayMs = timeoutMs;
+            directWindow = sent.wasOverdue ? lastResendWindow : directWindow;
+          }
           return true;
         });
   }

@@ -52,8 +52,8 @@ final class BallotClaims {
   /** Divided by weight, for ballots that can count. */
   private static final long SHARED_BUDGET_BYTES = 16 << 20;
 
-  /** Both limits are per maintenance run. */
-  private static final int MAX_FORWARDED_BYTES = 256 << 10;
+  /** Both limits are per maintenance run. This one is in the memory that a receiver needs. */
+  private static final int MAX_FORWARDED_BYTES = 64 << 10;
 
   private static final int MAX_READ_PART_COUNT = 8;
 
@@ -443,7 +443,7 @@ final class BallotClaims {
       if (releaseIfForged(held)) {
         continue;
       }
-      byteCount += held.countForwardedBytes();
+      byteCount += held.byteCount;
       held.forwardDueMs = dueMs + forwardIntervalMs;
       taken.add(held.ballots);
     }

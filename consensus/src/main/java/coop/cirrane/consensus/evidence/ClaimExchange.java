@@ -324,7 +324,11 @@ public final class ClaimExchange {
     ballotClaims.logBallots();
   }
 
-  public void runMaintenance() {
+  /**
+   * {@code areBallotsLate} tells that this node's own ballots are overdue. Honest sets are then
+   * unrecorded in general, and passing them on would add to the cause.
+   */
+  public void runMaintenance(boolean areBallotsLate) {
     Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
     checkedNullifyCount = 0;
@@ -338,9 +342,10 @@ public final class ClaimExchange {
     Lists.partition(claimsToBroadcast, Message.MAX_CLAIM_COUNT)
         .forEach(part -> send(context.streamPeers(), List.copyOf(part)));
     claimsToBroadcast.clear();
-    recentSets.passOnOldSets();
+    recentSets.runMaintenance(areBallotsLate);
     ballotClaims.runMaintenance();
-    List<BallotSet> dueBallots = ballotClaims.takeDueBallots(Tuning.CLAIM_FORWARD_INTERVAL_MS);
+    List<BallotSet> dueBallots =
+        areBallotsLate ? List.of() : ballotClaims.takeDueBallots(Tuning.CLAIM_FORWARD_INTERVAL_MS);
     for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
       // A fixed aggregator serves a closed epoch only for the retention period.
       context.send(

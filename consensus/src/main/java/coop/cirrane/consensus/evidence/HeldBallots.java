@@ -111,11 +111,6 @@ final class HeldBallots {
             + PART_OVERHEAD_BYTES * parts.size();
   }
 
-  /** Returns the encoded size, plus a fixed cost for the receiver's work on a set. */
-  int countForwardedBytes() {
-    return OVERHEAD_BYTES + ballots.getByteCount() + Digest.LENGTH * parts.size();
-  }
-
   /** Returns whether another node than the signer sent them, and no check has passed. */
   boolean mayBeForged() {
     return senderIndex != ballots.signerIndex() && !isValid;

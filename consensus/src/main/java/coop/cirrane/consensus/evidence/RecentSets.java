@@ -4,20 +4,22 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Keeps newly arrived sets as they are. A final block holds nearly all of them within a second,
- * whole or through aggregates, and then every conflict with them shows in the chain. Only the
- * others need the index and the log of {@link BallotClaims}, which cost microseconds for each leaf.
+ * Keeps newly arrived sets as they are. The chain counts nearly all their ballots within a second,
+ * and then every conflict with them shows there. Only the others need the index and the log of
+ * {@link BallotClaims}, which cost microseconds for each leaf.
  */
 final class RecentSets {
   /** The wait in an idle cluster. In a busy one it is longer, so that late blocks add no work. */
@@ -25,38 +27,22 @@ final class RecentSets {
 
   private static final int MAX_BYTES_PER_SIGNER = 32 << 10;
 
-  private static final class Arrival {
-    final SharedSet shared;
-    final List<Integer> senderIndexes = new ArrayList<>(2);
-    final int byteCount;
-    final long timeMs;
-
-    /** One bit per leaf that a final aggregate holds. */
-    int aggregatedLeaves;
-
-    Arrival(SharedSet shared, int senderIndex, long timeMs) {
-      this.shared = shared;
-      senderIndexes.add(senderIndex);
-      this.timeMs = timeMs;
-      byteCount = shared.estimateByteCount();
-    }
-
-    /** Notes an aggregate of the signer, and returns whether aggregates now hold all leaves. */
-    boolean addAggregate(BallotLeaf recorded) {
-      List<BallotLeaf> leaves = shared.set().leaves();
-      int leafIndex =
-          shared.shares().isEmpty() ? -1 : shared.set().findLeafIndex(recorded.openingHash());
-      if (leafIndex >= 0 && leaves.get(leafIndex).equals(recorded)) {
-        aggregatedLeaves |= 1 << leafIndex;
-      }
-      return Integer.bitCount(aggregatedLeaves) == leaves.size();
+  /** The hash and the sizes spare a leader the cache misses of reading each set again. */
+  private record Arrival(
+      SharedSet shared,
+      int senderIndex,
+      int signatureHash,
+      int byteCount,
+      long firstLeafWord,
+      long timeMs) {
+    boolean holds(BallotSet set, int otherSignatureHash) {
+      return signatureHash == otherSignatureHash && shared.set().equals(set);
     }
   }
 
   private final EpochContext context;
   private final BallotClaims claims;
   private final List<List<Arrival>> arrivalsBySigner;
-
   private long lastCommitMs = ReplicaContext.NEVER_MS;
 
   /** Most nodes receive no set for minutes. */
@@ -69,22 +55,34 @@ final class RecentSets {
         Stream.<List<Arrival>>generate(ArrayList::new).limit(context.getNodeCount()).toList();
   }
 
-  void addSet(SharedSet received, int senderIndex) {
-    if (received.set().signerIndex() >= arrivalsBySigner.size()) {
+  void addSet(SharedSet shared, int senderIndex) {
+    BallotSet set = shared.set();
+    if (set.signerIndex() >= arrivalsBySigner.size()) {
       return;
     }
-    List<Arrival> arrivals = arrivalsBySigner.get(received.set().signerIndex());
-    Arrival arrival = new Arrival(received, senderIndex, context.getNowMs());
+    List<Arrival> arrivals = arrivalsBySigner.get(set.signerIndex());
+    Arrival arrival =
+        new Arrival(
+            shared,
+            senderIndex,
+            set.signature().hashCode(),
+            shared.estimateByteCount(),
+            set.getOpeningHash(0).word0(),
+            context.getNowMs());
     int byteCount = arrival.byteCount;
     boolean hasRival = false;
     for (Arrival earlier : arrivals) {
-      if (earlier.senderIndexes.size() == 1
-          && earlier.shared.hasSameSet(received)
-          && earlier.shared.shares().equals(received.shares())) {
-        earlier.senderIndexes.add(senderIndex); // Usually the second relay.
+      if (earlier.senderIndex == senderIndex
+          && earlier.holds(set, arrival.signatureHash)
+          && earlier.shared.equals(shared)) {
         return;
       }
-      hasRival |= mayConflict(earlier.shared.set(), received.set());
+      // A conflict on the first leaves is proved at once, and any other when the sets are passed
+      // on.
+      hasRival |=
+          earlier.firstLeafWord == arrival.firstLeafWord
+              && HeldBallots.toVector(set.getChoices(0))
+                  .conflictsWith(HeldBallots.toVector(earlier.shared.set().getChoices(0)));
       byteCount += earlier.byteCount;
     }
     arrivals.add(arrival);
@@ -95,25 +93,6 @@ final class RecentSets {
     }
   }
 
-  /**
-   * The large sets of deferred choices name the same batches all the time, so they are compared
-   * later.
-   */
-  private static boolean mayConflict(BallotSet earlier, BallotSet later) {
-    if (Math.max(earlier.leaves().size(), later.leaves().size()) > SharedSet.MAX_SHARE_COUNT) {
-      return false;
-    }
-    for (BallotLeaf leaf : later.leaves()) {
-      int leafIndex = earlier.findLeafIndex(leaf.openingHash());
-      if (leafIndex >= 0
-          && HeldBallots.toVector(leaf.choices())
-              .conflictsWith(HeldBallots.toVector(earlier.getChoices(leafIndex)))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   void onCommitted(BlockBody body) {
     lastCommitMs = context.getNowMs();
     if (isEmpty) {
@@ -122,31 +101,45 @@ final class RecentSets {
     for (BallotSet set : body.ballotSets()) {
       List<Arrival> arrivals = arrivalsBySigner.get(set.signerIndex());
       if (!arrivals.isEmpty()) {
-        SharedSet recorded = new SharedSet(set);
-        arrivals.removeIf(arrival -> arrival.shared.hasSameSet(recorded));
+        int signatureHash = set.signature().hashCode();
+        arrivals.removeIf(arrival -> arrival.holds(set, signatureHash));
       }
     }
-    for (BatchBallots batch : body.ballots()) {
-      for (BallotRecord record : batch.records()) {
-        BallotLeaf recorded =
-            new BallotLeaf(batch.openingHash(), SparseChoices.of(record.choices()));
-        record
-            .attestation()
-            .streamSigners()
-            .forEach(
-                signerIndex ->
-                    arrivalsBySigner
-                        .get(signerIndex)
-                        .removeIf(arrival -> arrival.addAggregate(recorded)));
+    if (!body.ballots().isEmpty()) {
+      Map<Digest, Optional<Batch>> batches = new HashMap<>();
+      for (List<Arrival> arrivals : arrivalsBySigner) {
+        while (!arrivals.isEmpty() && isCounted(arrivals.getFirst(), batches)) {
+          arrivals.removeFirst();
+        }
       }
     }
   }
 
-  void passOnOldSets() {
+  /** Returns whether the final tallies of this epoch that are in memory hold every ballot. */
+  private boolean isCounted(Arrival arrival, Map<Digest, Optional<Batch>> batches) {
+    LedgerState state = context.replica.getFinalizedState();
+    if (state.epoch().number() != context.getEpochNumber()) {
+      return false;
+    }
+    BallotSet set = arrival.shared.set();
+    for (int index = 0; index < set.getLeafCount(); index++) {
+      Batch batch =
+          batches.computeIfAbsent(set.getOpeningHash(index), state::findBatch).orElse(null);
+      if (batch == null
+          || !batch.isTallyLoaded()
+          || !batch.hasSheet(set.signerIndex())
+          || !set.getChoices(index).isPartOf(batch.getRecordedChoices(set.signerIndex()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Drops the counted sets, and passes on the old ones unless ballots are late in general. */
+  void runMaintenance(boolean areBallotsLate) {
     long busyAgeMs = Tuning.CLAIM_FORWARD_DELAY_MS;
-    passOnSets(
-        context.getNowMs()
-            - (context.getNowMs() - lastCommitMs < busyAgeMs ? busyAgeMs : IDLE_AGE_MS));
+    long maxAgeMs = context.getNowMs() - lastCommitMs < busyAgeMs ? busyAgeMs : IDLE_AGE_MS;
+    passOnSets(areBallotsLate ? ReplicaContext.NEVER_MS : context.getNowMs() - maxAgeMs);
   }
 
   void passOnAllSets() {
@@ -154,28 +147,28 @@ final class RecentSets {
   }
 
   private void passOnSets(long cutoffMs) {
-    if (!isEmpty) {
-      arrivalsBySigner.forEach(arrivals -> passOnSets(arrivals, cutoffMs));
-      isEmpty = arrivalsBySigner.stream().allMatch(List::isEmpty);
+    if (isEmpty) {
+      return;
+    }
+    Map<Digest, Optional<Batch>> batches = new HashMap<>();
+    isEmpty = true;
+    for (List<Arrival> arrivals : arrivalsBySigner) {
+      arrivals.removeIf(arrival -> isCounted(arrival, batches));
+      while (!arrivals.isEmpty() && arrivals.getFirst().timeMs <= cutoffMs) {
+        passOnSet(arrivals.removeFirst());
+      }
+      isEmpty &= arrivals.isEmpty();
+    }
+  }
+
+  void passOnSetsOf(int signerIndex) {
+    while (signerIndex >= 0 && !arrivalsBySigner.get(signerIndex).isEmpty()) {
+      passOnSet(arrivalsBySigner.get(signerIndex).removeFirst());
     }
   }
 
   private void passOnSet(Arrival arrival) {
-    arrival.senderIndexes.forEach(
-        sender ->
-            claims.addBallots(
-                arrival.shared, sender, BallotClaims.Source.SIGNER_OR_RELAY, arrival.timeMs));
-  }
-
-  void passOnSetsOf(int signerIndex) {
-    if (signerIndex >= 0 && signerIndex < arrivalsBySigner.size()) {
-      passOnSets(arrivalsBySigner.get(signerIndex), Long.MAX_VALUE);
-    }
-  }
-
-  private void passOnSets(List<Arrival> arrivals, long cutoffMs) {
-    while (!arrivals.isEmpty() && arrivals.getFirst().timeMs <= cutoffMs) {
-      passOnSet(arrivals.removeFirst());
-    }
+    claims.addBallots(
+        arrival.shared, arrival.senderIndex, BallotClaims.Source.SIGNER_OR_RELAY, arrival.timeMs);
   }
 }

@@ -36,11 +36,6 @@ public record SharedSet(BallotSet set, List<BlsSignature> shares) {
     this(set, List.of());
   }
 
-  /** Returns whether both hold the same signed set, whatever their shares. */
-  public boolean hasSameSet(SharedSet other) {
-    return set.signature().equals(other.set.signature()) && set.equals(other.set);
-  }
-
   /** Estimates the memory that holding the set takes. Senders and receivers limit the same sum. */
   public int estimateByteCount() {
     return estimateByteCount(set) + OBJECT_BYTES_PER_SHARE * shares.size();

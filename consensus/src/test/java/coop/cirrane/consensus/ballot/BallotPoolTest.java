@@ -172,7 +172,7 @@ class BallotPoolTest {
     leader.claims.onSets(0, sets);
     leader.pool.addSets(0, sets);
     chain.advanceTime(1_000);
-    leader.claims.runMaintenance();
+    leader.claims.runMaintenance(false);
     assertEquals(initialCount, countLoadedTallies());
     assertEquals(List.of(), commitBlock().ballotSets());
     assertTrue(

@@ -46,7 +46,7 @@ class LeaderBenchmark {
   private static final int BLOCK_COUNT = 300;
   private static final int WARM_UP_BLOCK_COUNT = 200;
   private static final int SETS_PER_MESSAGE = 16;
-  private static final int COPY_COUNT = Integer.getInteger("cirrane.copyCount", 2);
+  private static final int COPY_COUNT = Integer.getInteger("cirrane.copyCount", 1);
 
   /** The late answers of the delayed pattern arrive within this range of blocks. */
   private static final int FIRST_LATE_BLOCK = 20;
@@ -123,7 +123,7 @@ class LeaderBenchmark {
             leader.claims.onCommitted(executed);
             if (isMaintenanceDue) {
               leader.pool.removeOldSets();
-              leader.claims.runMaintenance();
+              leader.claims.runMaintenance(false);
             }
           });
     }
