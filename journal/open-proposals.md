@@ -1,5 +1,7 @@
 # A backlog of open proposals
 
+[packed-batches.md](packed-batches.md) replaces the caches and the delay of 64 blocks that this entry describes.
+
 ## Problem
 
 Three costs of version 1 grew with the backlog. A search by ID scanned every open proposal. Any ballot or outcome loaded
