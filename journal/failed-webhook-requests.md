@@ -23,8 +23,10 @@ An outage does leave many small groups, which would take minutes at 20 a second.
 the first success returns their proposals to the backlog, which is sent in full requests.
 
 First attempts and retries have separate delays. With one delay, a bad proposal on an idle node raised it to 16 s, which the
-next good proposal then waited for. The case that remains: until another request succeeds, such a node reports its webhook as
-down, because it has no evidence to the contrary.
+next good proposal then waited for. Such a node also reports its webhook as down, and `/v1/ready` could then take all nodes out of
+their load balancers, so that no good proposal ever arrives. The report therefore ends after 90 s in which only single proposals
+failed on accepted connections. A real outage without new proposals then shows only in the age of the awaiting ones. Sending an
+answered proposal again as a probe would tell the two apart, but a restarted node has none.
 
 ## Large proposals
 

@@ -125,6 +125,10 @@ final class HttpPoster implements AutoCloseable {
   }
 
   private void resolveAndConnect(Exchange exchange) {
+    if (resolver.isShutdown() || loop.isShuttingDown()) {
+      exchange.response().completeExceptionally(new IOException("the client is closed"));
+      return;
+    }
     resolver.execute(
         () -> {
           if (!exchange.response().isDone()) {
@@ -307,7 +311,7 @@ final class HttpPoster implements AutoCloseable {
       running = null;
       idleConnections.remove(this);
       channel.close();
-      if (exchange != null && isReused && !resolver.isShutdown() && !loop.isShuttingDown()) {
+      if (exchange != null && isReused) {
         resolveAndConnect(exchange);
       } else if (exchange != null) {
         exchange.response().completeExceptionally(cause);

@@ -10,6 +10,8 @@ import coop.cirrane.node.policy.WebhookWindow.Kind;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,9 @@ final class WebhookDispatcher {
   private boolean isClosed;
   private @Nullable String error;
   private long errorMs;
+
+  /** The time of the latest failure that one known proposal does not explain. */
+  private long outageSignMs;
 
   /** A request on its way. {@code group} is the one that a retry sends. */
   private record Call(WebhookRequest request, Kind kind, @Nullable Group group, long startMs) {}
@@ -135,8 +140,10 @@ final class WebhookDispatcher {
     return window.getRunningCount();
   }
 
+  /** Ends while only single proposals fail, so that a bad one cannot keep all nodes unready. */
   long getFailingMs() {
-    return window.getDownMs(thread.getElapsedMs());
+    long nowMs = thread.getElapsedMs();
+    return nowMs - outageSignMs > ERROR_LIFETIME_MS ? 0 : window.getDownMs(nowMs);
   }
 
   /** Ignores the answers that are still to arrive. */
@@ -356,6 +363,12 @@ final class WebhookDispatcher {
     errorMs = nowMs;
     List<WebhookQuestion> questions =
         call.request.questions().stream().filter(pending::withdrawQuestion).toList();
+    if (call.kind != Kind.RETRY
+        || call.request.questions().size() > 1
+        || cause instanceof ConnectException
+        || cause instanceof UnknownHostException) {
+      outageSignMs = nowMs;
+    }
     if (call.kind == Kind.RETRY) {
       window.onRetryFailure(nowMs);
     } else if (window.onFailure(call.startMs, nowMs)) {

@@ -383,6 +383,7 @@ class WebhookTest {
   void badProposalOnAnIdleNodeDelaysNoLaterOne() throws Exception {
     fixture.commitBatch(List.of(fixture.createProposal(0, "null")));
     serveRequests(120_000);
+    assertFalse(fixture.engine.getStatus().toHealth().webhookDown());
     SignedProposal next = fixture.commitProposal();
     serveRequests(50);
     assertEquals(Choice.YES, fixture.getBallot(next));
@@ -524,5 +525,29 @@ class WebhookTest {
     JsonNode body = takeRequest().body();
     assertEquals(Lists.transform(changes, KeyChange::key), body.findValuesAsText("key"));
     assertEquals(Lists.transform(changes, KeyChange::value), body.findValuesAsText("value"));
+  }
+
+  @Test
+  void badProposalBetweenTwoPollsStopsNoPromisedAnswer() throws Exception {
+    SignedProposal promised = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    respond(takeRequest(), 200, Map.of());
+    fixture.commitProposal();
+    respond(takeRequest(), 500, Map.of());
+    fixture.advanceTime(250);
+    assertEquals(1, fixture.engine.countWebhookRequests());
+    respond(takeRequest(), 200, Map.of(promised.id().toHex(), "no"));
+    assertEquals(Choice.NO, fixture.getBallot(promised));
+  }
+
+  @Test
+  void webhookThatRefusesConnectionsStaysDown() {
+    server.stop(0);
+    fixture.commitProposal();
+    for (int count = 0; count < 30; count++) {
+      fixture.runUntil(() -> fixture.engine.countWebhookRequests() == 0);
+      fixture.advanceTime(5_000);
+    }
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
   }
 }
