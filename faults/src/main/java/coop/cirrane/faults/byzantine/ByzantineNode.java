@@ -3,6 +3,7 @@ package coop.cirrane.faults.byzantine;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -62,6 +63,11 @@ import java.util.random.RandomGenerator;
  * It approves every proposal and serves no API. The shipped node has no part in this.
  */
 public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
+  /** A line of the log. Until then, the other nodes skip this node's windows. */
+  public static final String READY_TEXT = "the replica is ready";
+
+  private static final long READY_POLL_MS = 100;
+
   private final NodeConfig config;
   private final Behavior behavior;
   private final Map<String, Keys> faultyKeys = new TreeMap<>();
@@ -127,6 +133,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
         () -> {
           replica.start(signer.getRecords(), storedBlocks);
           behavior.onStart(this);
+          logWhenReady();
           transport.registerChannel(PeerHealth.CHANNEL, (_, _) -> {});
           transport.registerChannel(
               NodeHost.CONSENSUS_CHANNEL,
@@ -134,6 +141,14 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
                   behavior.receive(this, peerId, ByteReader.decode(payload, Message::read)));
         });
     transport.listen(Addresses.resolve(config.peerListenAddress()));
+  }
+
+  private void logWhenReady() {
+    if (replica.getStatus().phase() == ReplicaStatus.Phase.READY) {
+      onEvent(READY_TEXT);
+    } else {
+      schedule(READY_POLL_MS, this::logWhenReady);
+    }
   }
 
   /** Blocks until the node fails. A node that does not fail runs until its process is killed. */

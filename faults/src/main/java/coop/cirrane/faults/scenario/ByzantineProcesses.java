@@ -5,12 +5,17 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.faults.byzantine.Attack;
 import coop.cirrane.faults.byzantine.ByzantineCommand;
+import coop.cirrane.faults.byzantine.ByzantineNode;
 import coop.cirrane.faults.history.Event;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,12 +29,15 @@ final class ByzantineProcesses implements AutoCloseable {
           "--enable-native-access.*|--sun-misc.*|-Djava.library.path=.*|-Dcom.amazon.*");
 
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
+  private final Map<Path, Long> earlierReadyCounts = new HashMap<>();
   private final Thread killOnExit = new Thread(this::killProcesses);
 
   ByzantineProcesses(Run run, List<String> faultyIds, Attack attack) throws IOException {
     Runtime.getRuntime().addShutdownHook(killOnExit);
     for (String nodeId : faultyIds) {
       run.history.append(new Event.Byzantine(run.history.getTimeNs(), nodeId, Json.toName(attack)));
+      Path logFile = run.network.getLogFile(nodeId);
+      earlierReadyCounts.put(logFile, countReadyLines(logFile));
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
@@ -52,9 +60,26 @@ final class ByzantineProcesses implements AutoCloseable {
           nodeId,
           new ProcessBuilder(command)
               .redirectErrorStream(true)
-              .redirectOutput(
-                  ProcessBuilder.Redirect.appendTo(run.network.getLogFile(nodeId).toFile()))
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
               .start());
+    }
+  }
+
+  boolean areAllReady() {
+    return earlierReadyCounts.entrySet().stream()
+        .allMatch(earlier -> countReadyLines(earlier.getKey()) > earlier.getValue());
+  }
+
+  private static long countReadyLines(Path logFile) {
+    try {
+      return Files.exists(logFile)
+          ? Files.readString(logFile, StandardCharsets.ISO_8859_1)
+              .lines()
+              .filter(line -> line.endsWith(ByzantineNode.READY_TEXT))
+              .count()
+          : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

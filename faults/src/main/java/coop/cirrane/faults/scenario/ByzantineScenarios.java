@@ -13,12 +13,17 @@ import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** Scenarios in which the nodes without an honest process run the simulator's behaviors. */
 final class ByzantineScenarios {
-  /** Lets the processes start and catch up. */
+  /** The other nodes can ignore these attackers before they are ready. */
+  private static final Set<Attack> IGNORED_ATTACKS =
+      Set.of(Attack.FORGING_RELAY, Attack.MUTATED_MESSAGES);
+
+  /** Lets the processes of those attacks start and catch up. */
   private static final Duration START_TIME = Duration.ofSeconds(8);
 
   private static final int MIN_FAULTY_WINDOW_COUNT = 3;
@@ -83,7 +88,11 @@ final class ByzantineScenarios {
             });
     try (ByzantineProcesses processes = new ByzantineProcesses(run, faultyIds, attack)) {
       run.awaitCommits();
-      Thread.sleep(START_TIME);
+      if (IGNORED_ATTACKS.contains(attack)) {
+        Thread.sleep(START_TIME);
+      } else {
+        run.waitUntil("the faulty nodes are ready", processes::areAllReady);
+      }
       long firstWindow = getWindow(run);
       Epoch epoch = run.recorder.getLatestEpoch();
       Schedule schedule = new Schedule(epoch);
