@@ -36,7 +36,8 @@ public enum BehaviorKind {
   DELAYING_LEADER,
   SELECTIVE_LEADER,
   CANCELLING_KEYS,
-  COVERT_CONFLICTING_BALLOTS;
+  COVERT_CONFLICTING_BALLOTS,
+  SPLITS_HANDOVERS;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -77,6 +78,7 @@ public enum BehaviorKind {
                   new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.FRAGMENTING)));
       case CANCELLING_KEYS -> new BlocDissenter();
       case COVERT_CONFLICTING_BALLOTS -> new CovertBallotEquivocator();
+      case SPLITS_HANDOVERS -> new SplitHandover();
       case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();

@@ -40,11 +40,8 @@ final class WorkInvariant {
 
   void onFaultyMessage(SimulatedNode node, SimulatedNode sender, int byteCount, long nowMs) {
     Excess excess = excessByLink.computeIfAbsent(new Link(node, sender), _ -> new Excess());
-    // A queue can defer the checks, so an unused allowance lasts for a moment.
-    if (excess.checkCount < 0) {
-      excess.checkCount /= 1 + (nowMs - excess.updatedMs) / 1e3;
-    }
-    excess.checkCount -= CHECKS_PER_MESSAGE + byteCount / BYTES_PER_CHECK;
+    excess.checkCount =
+        Math.max(0, excess.checkCount - CHECKS_PER_MESSAGE - byteCount / BYTES_PER_CHECK);
     excess.byteCount =
         Math.max(
             0,

@@ -49,10 +49,13 @@ public final class RandomScenario {
           BehaviorKind.LIES_ABOUT_STATE);
 
   /** All faulty nodes of a run must share these, so they have their own seeds. */
-  private static final List<BehaviorKind> BALLOT_KINDS =
-      List.of(BehaviorKind.CANCELLING_KEYS, BehaviorKind.COVERT_CONFLICTING_BALLOTS);
+  private static final List<BehaviorKind> SHARED_KINDS =
+      List.of(
+          BehaviorKind.CANCELLING_KEYS,
+          BehaviorKind.COVERT_CONFLICTING_BALLOTS,
+          BehaviorKind.SPLITS_HANDOVERS);
 
-  private static final int BALLOT_KIND_PERIOD = 29;
+  private static final int SHARED_KIND_PERIOD = 29;
 
   /** Coprime with the number of {@link #NODE_COUNTS}. */
   private static final int UPGRADE_PERIOD = 7;
@@ -79,11 +82,11 @@ public final class RandomScenario {
   }
 
   private static List<BehaviorKind> listKinds(long seed) {
-    int index = BALLOT_KIND_PERIOD - 1 - Math.floorMod(seed, BALLOT_KIND_PERIOD);
-    return index < BALLOT_KINDS.size()
-        ? List.of(BALLOT_KINDS.get(index))
+    int index = SHARED_KIND_PERIOD - 1 - Math.floorMod(seed, SHARED_KIND_PERIOD);
+    return index < SHARED_KINDS.size()
+        ? List.of(SHARED_KINDS.get(index))
         : Arrays.stream(BehaviorKind.values())
-            .filter(kind -> !BALLOT_KINDS.contains(kind))
+            .filter(kind -> !SHARED_KINDS.contains(kind))
             .toList();
   }
 
