@@ -81,6 +81,13 @@ Two more fault tests then failed. A first `unavailable` was charged only to the 
 of a restart of all nodes took minutes. It now falls back to the retry budget. And the latency signal applies only to proposals that were refused as
 `overloaded` while receipts were arriving: the backlog of an outage is no sign of a lack of capacity.
 
+On 126 nodes, three times the peak under `delayed` was not over 13 s after it had ended. The busiest members' new proposals were refused, and
+their queues drained faster than their steady load, so "twice the receipts less three times the accepted" stayed positive and fed itself. The term is
+now twice the receipts less 20 times the *offered* proposals, so it applies only to a client that has nearly stopped offering.
+
+Giving up halfway to the deadline first reported `overloaded` even when a node had accepted a copy and crashed. In a fault test the ledger decided
+6 of 83 such proposals. The client now gives up only if every copy was refused, and a timeout reports an unknown result otherwise.
+
 The limit of this: a client that has only a backlog still uses all spare capacity. In a run of five nodes, such a client kept another
 client of the same members slow for 13 s after its own load had ended, until its calls timed out.
 

@@ -5,7 +5,8 @@ import coop.cirrane.core.api.ErrorCode;
 
 /**
  * Counts the copies of one submission that a node may have accepted. While there is one, another
- * node's {@linkplain ErrorCode#isConditional conditional} refusal does not settle the result.
+ * node's {@linkplain ErrorCode#isConditional conditional} or overload refusal does not settle the
+ * result.
  */
 final class Deliveries {
   private int unrefusedCount;
@@ -31,7 +32,8 @@ final class Deliveries {
 
   /** Returns {@code error}, or UNAVAILABLE if another copy can still take effect. */
   ApiError qualifyRefusal(ApiError error) {
-    return error.code().isConditional() && unrefusedCount > 0
+    return (error.code().isConditional() || error.code() == ErrorCode.OVERLOADED)
+            && unrefusedCount > 0
         ? new ApiError(
             ErrorCode.UNAVAILABLE,
             "the result is unknown, because a node may have accepted the submission that was refused with: "

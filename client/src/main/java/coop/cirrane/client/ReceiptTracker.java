@@ -194,6 +194,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (cause == ResendBudget.Cause.RETRY
         && pending.lastError != null
         && pending.lastError.code() == ErrorCode.OVERLOADED
+        && pending.deliveries.isUnsent()
         && pending.isPastHalfOfLifetime(nowNs)) {
       fail(pending, pending.lastError); // It would open with too little time left for its ballots.
       return;
@@ -326,9 +327,6 @@ final class ReceiptTracker implements StreamPool.Listener {
           nowNs
               + Backoff.computeDelayNs(
                   INITIAL_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS, pending.retryCount);
-    }
-    if (pending.retryCount == 0) {
-      budget.recordFirstRefusal();
     }
     pending.isExcessLoad = isOverloaded && budget.hasRecentReceipts();
     pending.retryCount++;

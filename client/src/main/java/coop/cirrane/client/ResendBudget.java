@@ -35,7 +35,7 @@ final class ResendBudget {
   private double hedgeTokens = 8;
 
   // About the counts of the last RETRY_WINDOW_SECONDS.
-  private double recentAcceptedCount;
+  private double recentOfferedCount;
   private double recentReceiptCount;
   private double recentRetryCount;
 
@@ -60,7 +60,7 @@ final class ResendBudget {
     leastLatencyNs =
         Math.min(MAX_LATENCY_SAMPLE_NS, leastLatencyNs * (1 + LEAST_LATENCY_GROWTH * seconds));
     double retryDecay = Math.exp(-seconds / RETRY_WINDOW_SECONDS);
-    recentAcceptedCount *= retryDecay;
+    recentOfferedCount *= retryDecay;
     recentReceiptCount *= retryDecay;
     recentRetryCount *= retryDecay;
     addTokens(seconds, seconds / 2);
@@ -70,12 +70,7 @@ final class ResendBudget {
   void recordProposal() {
     recentProposalCount++;
     addTokens(timeNs - lastFailoverNs >= FAILOVER_RECOVERY_NS ? 1 : 0.1, 0.02);
-    recentAcceptedCount++;
-  }
-
-  /** Notes that a node refused a proposal for the first time. */
-  void recordFirstRefusal() {
-    recentAcceptedCount = Math.max(0, recentAcceptedCount - 1);
+    recentOfferedCount++;
   }
 
   /** A useful hedge is free. */
@@ -114,8 +109,8 @@ final class ResendBudget {
   private double getRetryLimit() {
     return MIN_RETRY_COUNT
         + Math.max(
-            Math.min(recentAcceptedCount, recentReceiptCount) / 10,
-            2 * recentReceiptCount - 3 * recentAcceptedCount);
+            Math.min(recentOfferedCount, recentReceiptCount) / 10,
+            2 * recentReceiptCount - 20 * recentOfferedCount);
   }
 
   /** Returns how long a receipt may take at present before it counts as overdue. */

@@ -59,8 +59,6 @@ class ResendBudgetTest {
       budget.recordProposal();
       if (index % 2 == 0) {
         budget.recordReceipt(0, false);
-      } else {
-        budget.recordFirstRefusal();
       }
       retryCount += spendAll(Cause.RETRY);
     }
@@ -104,5 +102,18 @@ class ResendBudgetTest {
   @Test
   void theBacklogOfAnOutageDrainsWithinSecondsAlthoughReceiptsAreSlow() {
     assertEquals(4_000, drainBacklog(500, false));
+  }
+
+  @Test
+  void theReceiptsOfAnEarlierOverloadDoNotPayForAnotherOne() {
+    int retryCount = 0;
+    for (int index = 0; index < 10_000; index++) {
+      nowNs += 1_000_000;
+      budget.advanceTime(nowNs);
+      budget.recordProposal();
+      IntStream.range(0, 3).forEach(_ -> budget.recordReceipt(0, false));
+      retryCount += spendAll(Cause.RETRY);
+    }
+    assertTrue(retryCount < 1_200, "retries: " + retryCount);
   }
 }

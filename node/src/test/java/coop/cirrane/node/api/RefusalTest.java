@@ -199,6 +199,17 @@ class RefusalTest {
           getError(client.propose(brief, TIMEOUT)).code(),
           "the client stops before the deadline");
 
+      try (TcpProxy proxy = new TcpProxy(limited.getUrl(1))) {
+        CirraneClient twoNodes = limited.createClient(proxy.getUrl(), limited.getUrl(0));
+        assertTrue(twoNodes.connect().join());
+        proxy.startSilence();
+        SignedProposal held = limited.createProposal("key", largeValue);
+        assertEquals(
+            ErrorCode.UNAVAILABLE,
+            getError(twoNodes.propose(held, Duration.ofMillis(1_500))).code(),
+            "the silent node may have accepted it");
+      }
+
       for (int count = 0; count < 3; count++) {
         SignedProposal governance =
             limited.createProposal(member, ProposalType.WEIGHT_CHANGE, "node-4", "10", 600_000);
