@@ -23,6 +23,7 @@ On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous v
 | The pool | One list per signer. An arrival is compared with that signer's few sets, and appended. | An index by batch and choices, updated on each arrival, commit and removal |
 | Grouping | Built anew when a block may be due: about 0.1 ms for 600 sets | The same index. It also needed a state for sets whose batch the next leader had not seen. |
 | Pace by tokens | The node mirrors its bucket. It charges the fraction of its recent sets that were recorded whole, and settles on commit. | A least interval, which never uses the burst. At a low rate two batches often follow within one interval. |
+| Spending the burst | The wait is the last set's cost times the debt over 800 ms | No wait up to 1.4 s of debt, which was built first. When load begins, 600 nodes then send 8,000 sets beyond the steady rate within a second, to a leader with cold code. |
 | Slack | 5% below the token rate | The full rate: the debt from one unforeseen surcharge would never be repaid. |
 | Pace by leaves | The root of nodes times leaves | A multiple of the token interval. The tail follows the slowest node, so for a given number of leaves equal intervals are best. |
 | Two paths | The backup forwards only what the first relay has not reported within 70 ms. The report is a copy of its message to the leader. | Both always send, which was built first and also survives a lying first relay. It doubled what the leader decodes and compares. |

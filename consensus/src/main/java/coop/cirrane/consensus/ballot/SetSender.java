@@ -20,8 +20,11 @@ import java.util.List;
  * window through its relays, and directly, with a backoff, if that was not enough.
  */
 final class SetSender {
-  /** This node's part of the ledger's burst. The rest absorbs sets that blocks record together. */
-  private static final long BURST_MS = BallotLimits.BURST_MS * 7 / 10;
+  /**
+   * The token debt at a steady rate. The rest of the burst absorbs sets that blocks record
+   * together.
+   */
+  private static final long TARGET_DEBT_MS = BallotLimits.BURST_MS * 2 / 5;
 
   /** Without this slack, an unforeseen surcharge would delay all later sets. */
   private static final double TOKEN_INTERVAL_FACTOR = 1.05;
@@ -63,6 +66,7 @@ final class SetSender {
 
   private long lastResendMs = ReplicaContext.NEVER_MS;
   private long lastWithdrawalMs = ReplicaContext.NEVER_MS;
+  private long tokenWaitMs;
   private long lastResendWindow = -1;
 
   /** The window in which a direct resend was recorded at once, which shows that its relays fail. */
@@ -78,9 +82,12 @@ final class SetSender {
     resendDelayMs = context.replica.config().viewTimeoutMs();
   }
 
-  /** Returns when the token bucket allows the next set. */
-  long getTokenTimeMs() {
-    return bucketFullMs - BURST_MS;
+  /**
+   * Returns the least time between the last set and the next. It grows with the token debt, so that
+   * the nodes do not spend their bursts all at once when load begins.
+   */
+  long getTokenWaitMs() {
+    return tokenWaitMs;
   }
 
   /** Returns whether a leader has space for one more set. */
@@ -114,15 +121,21 @@ final class SetSender {
     SentSet sent =
         new SentSet(shared, context.getNowMs(), shared.shares().isEmpty() ? 1 : wholeFraction);
     chargeTokens(sent.chargedTokens);
+    tokenWaitMs =
+        getCostMs(sent.chargedTokens) * (bucketFullMs - context.getNowMs()) / TARGET_DEBT_MS;
     sets.add(sent);
     sendSets(List.of(sent), context.getTargets(), true);
   }
 
   private void chargeTokens(double tokenCount) {
-    int intervalMs = BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex);
-    bucketFullMs =
-        Math.max(bucketFullMs, context.getNowMs())
-            + Math.round(tokenCount * TOKEN_INTERVAL_FACTOR * intervalMs);
+    bucketFullMs = Math.max(bucketFullMs, context.getNowMs()) + getCostMs(tokenCount);
+  }
+
+  private long getCostMs(double tokenCount) {
+    return Math.round(
+        tokenCount
+            * TOKEN_INTERVAL_FACTOR
+            * BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex));
   }
 
   /** Returns the sets that it withdraws. Their unrecorded ballots need a new set. */

@@ -121,7 +121,7 @@ final class SetSigner {
       return;
     }
     long waitMs =
-        Math.max(sender.getTokenTimeMs(), lastSignedMs + getIntervalMs()) - context.getNowMs();
+        lastSignedMs + Math.max(sender.getTokenWaitMs(), getIntervalMs()) - context.getNowMs();
     if (waitMs <= 0) {
       signSet(isAggregatable());
       return;
