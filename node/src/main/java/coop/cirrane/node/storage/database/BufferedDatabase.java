@@ -10,6 +10,7 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,41 @@ public final class BufferedDatabase {
   private final Flushable log;
   private final Object flushLock = new Object();
 
-  /** The buffers of each table: those that receive writes, then those of a running flush. */
-  private volatile List<List<WriteBuffer>> generations =
-      List.of(List.of(WriteBuffer.createEmpty(0), WriteBuffer.createEmpty(0)));
+  /** The generation that receives writes, then that of a running flush. */
+  private volatile List<Generation> generations = List.of(Generation.createEmpty());
+
+  /**
+   * The arrays of the last flush. New ones would hold megabytes for a second, which is long enough
+   * to reach the old generation. Guarded by {@link #flushLock}.
+   */
+  private Generation spare = Generation.createEmpty();
+
+  /**
+   * One buffer per table.
+   *
+   * @param readerCount the reads of any view of the buffers' arrays, or -1 once those are reused
+   */
+  private record Generation(List<WriteBuffer> buffers, AtomicInteger readerCount) {
+    static Generation createEmpty() {
+      return new Generation(
+          List.of(WriteBuffer.createEmpty(0), WriteBuffer.createEmpty(0)), new AtomicInteger());
+    }
+
+    long countBytes() {
+      return (long) buffers.getFirst().getByteCount() + buffers.getLast().getByteCount();
+    }
+
+    boolean tryAcquire() {
+      return readerCount.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
+    }
+
+    /** Requires that new reads cannot find this generation. A slow reader keeps the arrays. */
+    Generation recycle() {
+      return readerCount.compareAndSet(0, -1)
+          ? new Generation(buffers.stream().map(WriteBuffer::recycle).toList(), new AtomicInteger())
+          : createEmpty();
+    }
+  }
 
   private volatile @Nullable StorageException failure;
 
@@ -44,14 +77,15 @@ public final class BufferedDatabase {
     checkUsable();
     boolean isFull;
     synchronized (this) {
-      List<WriteBuffer> previous = generations.getFirst();
-      List<WriteBuffer> buffers =
-          List.of(
-              previous.get(Table.STATE.ordinal()).apply(stateChanges),
-              previous.get(Table.INDEX.ordinal()).apply(indexChanges));
-      generations =
-          generations.size() == 1 ? List.of(buffers) : List.of(buffers, generations.getLast());
-      isFull = countBytes(buffers) > MAX_BUFFER_BYTES;
+      Generation previous = generations.getFirst();
+      Generation next =
+          new Generation(
+              List.of(
+                  previous.buffers.get(Table.STATE.ordinal()).apply(stateChanges),
+                  previous.buffers.get(Table.INDEX.ordinal()).apply(indexChanges)),
+              previous.readerCount);
+      generations = generations.size() == 1 ? List.of(next) : List.of(next, generations.getLast());
+      isFull = next.countBytes() > MAX_BUFFER_BYTES;
     }
     if (isFull) {
       flush(false);
@@ -62,15 +96,11 @@ public final class BufferedDatabase {
   public void flushIfLarge() {
     boolean isLarge;
     synchronized (this) {
-      isLarge = countBytes(generations.getFirst()) > MAX_BUFFER_BYTES / 4;
+      isLarge = generations.getFirst().countBytes() > MAX_BUFFER_BYTES / 4;
     }
     if (isLarge) {
       flush(false);
     }
-  }
-
-  private static long countBytes(List<WriteBuffer> buffers) {
-    return (long) buffers.getFirst().getByteCount() + buffers.getLast().getByteCount();
   }
 
   /** Moves the buffered rows into RocksDB. Returns whether there were any. */
@@ -78,22 +108,17 @@ public final class BufferedDatabase {
   public boolean flush(boolean isSynced) {
     synchronized (flushLock) {
       checkUsable();
-      List<WriteBuffer> flushed;
+      Generation flushed;
       synchronized (this) {
         flushed = generations.getFirst();
-        if (countBytes(flushed) == 0 && !isSynced) {
+        if (flushed.countBytes() == 0 && !isSynced) {
           return false;
         }
-        generations =
-            List.of(
-                flushed.stream()
-                    .map(buffer -> WriteBuffer.createEmpty(buffer.getByteCount() * 9 / 8))
-                    .toList(),
-                flushed);
+        generations = List.of(spare, flushed);
       }
       syncLog();
       try {
-        database.write(flushed, isSynced);
+        database.write(flushed.buffers, isSynced);
       } catch (StorageException e) {
         failure = e;
         throw e;
@@ -101,7 +126,8 @@ public final class BufferedDatabase {
       synchronized (this) {
         generations = List.of(generations.getFirst());
       }
-      return countBytes(flushed) > 0;
+      spare = flushed.recycle();
+      return flushed.countBytes() > 0;
     }
   }
 
@@ -144,23 +170,51 @@ public final class BufferedDatabase {
     return new StateReader() {
       @Override
       public byte @Nullable [] getState(byte[] key) {
-        return captureView().getState(key);
+        List<Generation> held = acquireGenerations();
+        try {
+          return createView(held).getState(key);
+        } finally {
+          releaseGenerations(held);
+        }
       }
 
       @Override
       public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
         if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
-          captureView().scanState(fromKey, toKey, visitor);
+          List<Generation> held = acquireGenerations();
+          try {
+            createView(held).scanState(fromKey, toKey, visitor);
+          } finally {
+            releaseGenerations(held);
+          }
         }
       }
 
-      private StateReader captureView() {
+      private StateReader createView(List<Generation> held) {
         StateReader view = stored;
-        for (List<WriteBuffer> buffers : generations.reversed()) {
-          view = buffers.get(table.ordinal()).layOver(view);
+        for (int index = held.size() - 1; index >= 0; index--) {
+          view = held.get(index).buffers.get(table.ordinal()).layOver(view);
         }
         return view;
       }
     };
+  }
+
+  private List<Generation> acquireGenerations() {
+    while (true) {
+      List<Generation> current = generations;
+      int count = 0;
+      while (count < current.size() && current.get(count).tryAcquire()) {
+        count++;
+      }
+      if (count == current.size()) {
+        return current;
+      }
+      releaseGenerations(current.subList(0, count));
+    }
+  }
+
+  private static void releaseGenerations(List<Generation> held) {
+    held.forEach(generation -> generation.readerCount.decrementAndGet());
   }
 }

@@ -21,6 +21,7 @@ final class WriteBuffer {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int DELETED = -1;
+  private static final int MIN_OVERSIZED_CAPACITY = 1 << 18;
 
   private final byte[] data;
   private final int byteCount;
@@ -40,6 +41,16 @@ final class WriteBuffer {
 
   static WriteBuffer createEmpty(int capacity) {
     return new WriteBuffer(new byte[capacity], 0, new int[0], List.of());
+  }
+
+  /**
+   * Returns an empty buffer on this one's array, unless that is far larger than its contents. No
+   * view of this buffer may be read any more.
+   */
+  WriteBuffer recycle() {
+    return data.length > MIN_OVERSIZED_CAPACITY + 4L * byteCount
+        ? createEmpty(byteCount)
+        : new WriteBuffer(data, 0, new int[0], List.of());
   }
 
   private record Row(byte[] key, byte @Nullable [] value) {}
