@@ -43,11 +43,19 @@ machine, so they are good for proportions only.
 | A value is decoded only if a rule reads it | 0.3 KB less per evaluation, on the replica thread |
 | Values are escaped from their bytes, under field names that are encoded once | An item takes 0.8 us, not 1.2 to 1.5 |
 
-In the warm loop a proposal now costs 0.5 us for the rules, 0.8 for the request and 0.3 for the response: 5 ms per second. On 126
-one-core virtual machines, in the first 25 s of the pattern and before the last change, the policy thread used 24 to 72 ms per
-second by the kernel's count, with a median of 43. The profiler saw 22 on a node of the same run, since its timer misses short bursts;
-the 37 above are the profiler's too. We attribute the gap to the warm loop to code that the optimizing compiler has not reached
-and to cold caches after each wake-up, and did not separate the two.
+In the warm loop a proposal now costs 0.5 us for the rules, 0.8 for the request and 0.3 for the response: 5 ms per second.
+
+On 126 one-core virtual machines, in the first 25 s of the pattern, one run each:
+
+| Blocks per second | Policy thread by the kernel's count, median node | By the profiler, one light node |
+| --- | --- | --- |
+| 10, before the last change | 43 (24 to 72) | 22 |
+| 21 | 50 | 38 |
+
+The rules on the replica thread add about 5. So the budget of 40 is missed there. The profiler's timer misses short bursts; the
+37 above are its figure too, at a third of the blocks. The profile is flat: 16 of the 38 ms are per request, in Netty, TLS and
+system calls, 8 read and write the items, 5 apply the answers and 3 parse them. We attribute the gap to the warm loop to code that
+the optimizing compiler has not reached and to cold caches after each wake-up, and did not separate the two.
 
 ## What we did not do
 
@@ -56,6 +64,7 @@ and to cold caches after each wake-up, and did not separate the two.
 | Arrays per batch in place of a question object per proposal | A heap histogram at 3,000/s has 3,750 live questions of 144 bytes, with their map entries: 0.5 of 77 MB. Arrays for whole batches would live as long as their slowest answer, and proposals with several changes would need a second mechanism. |
 | Cache or compile the rules | One evaluation is 0.1 ms per block of 150 proposals |
 | Ask before the block is final | It would save one round of votes in the raw latency, and show webhooks proposals with forged signatures |
+| Poll every 100 ms in place of 20 | It would save an estimated 4 ms per second and delay promised answers, which the benchmark would not show, since it counts from the moment at which an answer is sent |
 | Space new requests 50 ms apart | Large clusters have no more blocks than that |
 
 ## A node that catches up
@@ -68,6 +77,10 @@ needed its vote waited behind those that the next block decided.
 | Ask nothing while the replica lags | A node that always lags would never vote |
 | Ask nothing about old blocks | A clock that is ahead would silence the node |
 | **An old block waits 300 ms and joins the backlog, where open proposals go before decided ones** | Chosen. A wrong clock costs only that wait. Decided proposals get 4 requests a second. |
+
+A restart is still expensive with a large backlog. Evaluating 100,000 awaiting proposals took a cold node 3.7 s of CPU time,
+and five nodes that all restarted into 3,500 proposals/s decided 870/s in the first 10 s, against 2,280 without the backlog (one run
+each). Storing the verdicts would avoid it, and is not built.
 
 ## The benchmark's server
 
