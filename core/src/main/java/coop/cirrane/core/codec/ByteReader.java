@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 
 /** Reads what {@link ByteWriter} writes, and throws {@link DecodingException} for anything else. */
 public final class ByteReader {
@@ -54,6 +55,18 @@ public final class ByteReader {
   /** Returns a copy of the bytes read since {@code startOffset}. */
   public byte[] copySince(int startOffset) {
     return Arrays.copyOfRange(buffer, startOffset, offset);
+  }
+
+  /** Returns whether the bytes read since {@code startOffset} equal {@code expected}. */
+  public boolean matchesSince(int startOffset, byte[] expected) {
+    return Arrays.equals(buffer, startOffset, offset, expected, 0, expected.length);
+  }
+
+  /** Returns a hash code of the bytes read since {@code startOffset}. */
+  public int hashSince(int startOffset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer, startOffset, offset - startOffset);
+    return (int) checksum.getValue();
   }
 
   public int readByte() {

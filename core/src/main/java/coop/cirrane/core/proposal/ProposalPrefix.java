@@ -5,7 +5,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.crypto.Ed25519PublicKey;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,10 @@ record ProposalPrefix(String memberId, Ed25519PublicKey memberKey, String type)
     int startOffset = reader.getOffset();
     reader.skipFixed(reader.readCount(Limits.MAX_IDENTIFIER_LENGTH) + Ed25519PublicKey.LENGTH);
     reader.skipFixed(reader.readCount(Limits.MAX_IDENTIFIER_LENGTH));
-    byte[] encoding = reader.copySince(startOffset);
-    int slot = Arrays.hashCode(encoding) & (CACHE_SLOT_COUNT - 1);
+    int slot = reader.hashSince(startOffset) & (CACHE_SLOT_COUNT - 1);
     CacheEntry entry = CACHE.get(slot);
-    if (entry == null || !Arrays.equals(entry.encoding, encoding)) {
+    if (entry == null || !reader.matchesSince(startOffset, entry.encoding)) {
+      byte[] encoding = reader.copySince(startOffset);
       entry = new CacheEntry(encoding, ByteReader.decode(encoding, ProposalPrefix::readFields));
       CACHE.set(slot, entry);
     }

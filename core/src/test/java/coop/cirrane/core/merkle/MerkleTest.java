@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MerkleTest {
@@ -112,5 +113,25 @@ class MerkleTest {
     // The vectors use this text where any hash would do.
     boolean isPlaceholder = new String(bytes, StandardCharsets.ISO_8859_1).startsWith("don't care");
     return isPlaceholder ? Digest.hash(bytes) : Digest.fromBytes(bytes);
+  }
+
+  @Test
+  void aCompactTreeHasTheRootAndPathsOfThePlainHashes() {
+    for (int size = 0; size <= 40; size++) {
+      List<Digest> leaves =
+          IntStream.range(0, size).mapToObj(index -> new Digest(index, 1, 2, 3)).toList();
+      MerkleTree tree =
+          MerkleTree.createCompact(size, (index, writer) -> writer.write(leaves.get(index)));
+      assertEquals(new MerkleTree(leaves).computeRoot(), tree.computeRoot());
+      for (int index = 0; index < size; index++) {
+        assertTrue(
+            MerkleProofs.verifyInclusion(
+                MerkleHashes.hashLeaf(leaves.get(index)),
+                index,
+                size,
+                tree.proveInclusion(index),
+                tree.computeRoot()));
+      }
+    }
   }
 }

@@ -94,6 +94,15 @@ class TallyTest {
   }
 
   @Test
+  void aTallyWithoutBallotsCountsAsLoadedAndHashesABlankColumn() {
+    Tally tally = cache.createTally(snapshot, HEIGHT, 1, 0);
+    assertTrue(tally.isLoaded());
+    assertEquals(
+        Entry.Decision.hashBallots(ChoiceVector.createBlank(4)),
+        tally.createBallotsHasher().apply(0));
+  }
+
+  @Test
   void evictsTheTablesBeyondTheLimitAndKeepsAUsedOne() {
     int size = 4_096;
     int tableByteCount = size * Choice.values().length * Integer.BYTES + 4 * (size / 4);
@@ -154,7 +163,8 @@ class TallyTest {
     ChoiceVector[] expected = parent.expected.clone();
     for (int count = 0; count < 4; count++) {
       String letters =
-          List.of("-".repeat(30) + "yna", "yyyyyyyyyyn-", "-yna").get(random.nextInt(3));
+          List.of("-".repeat(30) + "yna", "y".repeat(16) + "na-", "aaaaaaaay", "-yna")
+              .get(random.nextInt(4));
       int first = random.nextInt(size);
       ChoiceVector choices =
           TestNetwork.parseChoices(
