@@ -106,6 +106,7 @@ version 1 batch are gone.
 
 Index rows were written for a batch that was open after 64 blocks. That is 3 s, so under `delayed` up to a third of the proposals got a row
 and a tombstone. The limit is now 1,024 blocks, or 262,144 positions in newer open batches, which bounds the search in memory as before.
+The price is that a start decodes the opening blocks of those batches, about 200 under `delayed` in place of 64. We did not time that.
 
 ## The sets
 
@@ -128,3 +129,11 @@ On five real nodes at 3,000/s, about 0.6 MB/s lives for more than two seconds, w
 default tenuring threshold each byte of it was copied 15 times, a third of each young pause. Moving IDs and tree nodes into the pages
 would save a quarter of it, and was not built. Ballot rows still pass through RocksDB although most are deleted within 20 s, at about
 10 us per proposal under `delayed`. Keeping them in memory would make a restart execute those 20 s again.
+
+At 9,000/s under `delayed` a node promoted 15 MB/s. A heap dump showed write buffers and recent blocks, which outlive the four
+collections that the survivor space then holds. The terms account for about 0.6 MB/s of it.
+
+## On machines
+
+In profiles of 126 and 600 nodes through pauses and overload, no sample read a proposal of an open batch from the store. Reloading
+tallies was 1 to 2% of execution, probably for ballots that came over 2 s after their batch's last outcome.
