@@ -12,6 +12,7 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ public final class ProposalPool {
 
   /** A proposal whose signature is unchecked, so its member is only the sender's claim. */
   private record Received(int senderIndex, SignedProposal proposal) {
+    long getDeadlineMs() {
+      return proposal.proposal().deadlineMs();
+    }
+
     /** Ignores the signature, so that a sender cannot queue one proposal under many. */
     @Override
     public boolean equals(@Nullable Object other) {
@@ -70,8 +76,10 @@ public final class ProposalPool {
 
   private final long[] receivedByteCounts;
 
-  /** The latest deadline among the verified proposals that were too late for a block. */
-  private long lateDeadlineMs = Long.MIN_VALUE;
+  /**
+   * By sender, its late proposal with the latest deadline. A block for it serves the others too.
+   */
+  private final Map<Integer, Received> lateBySender = new TreeMap<>();
 
   private long receivedByteCount;
 
@@ -94,14 +102,17 @@ public final class ProposalPool {
 
   public boolean hasProposals() {
     return !queuesByMember.isEmpty()
-        || isEmptyBlockDue(
-            context.replica.getFinalizedState(), context.replica.host().getWallTimeMs());
+        || (!lateBySender.isEmpty()
+            && allowsEmptyBlock(
+                context.replica.getFinalizedState(), context.replica.host().getWallTimeMs()));
   }
 
   void addProposals(int senderIndex, List<SignedProposal> proposals) {
+    long wallTimeMs = context.replica.host().getWallTimeMs();
     for (SignedProposal signed : proposals) {
-      if (signed.proposal().deadlineMs() <= lateDeadlineMs) {
-        continue; // The block for one late proposal makes the refusal of all earlier ones final.
+      if (signed.proposal().deadlineMs() < wallTimeMs) {
+        addLateProposal(new Received(senderIndex, signed));
+        continue;
       }
       String memberId = signed.proposal().memberId();
       long senderByteCount = receivedByteCounts[senderIndex];
@@ -116,6 +127,13 @@ public final class ProposalPool {
     if (hasProposals()) {
       onWork.run();
     }
+  }
+
+  private void addLateProposal(Received late) {
+    lateBySender.merge(
+        late.senderIndex(),
+        late,
+        BinaryOperator.maxBy(Comparator.comparingLong(Received::getDeadlineMs)));
   }
 
   private void enqueue(Received received) {
@@ -136,7 +154,7 @@ public final class ProposalPool {
     if (builder.isBatchFull()) {
       return false;
     }
-    List<Received> selected = selectProposals(parent);
+    List<Received> selected = selectProposals(parent, timestampMs);
     ignoreInvalidSenders(selected);
     boolean needsBlock = false;
     for (Received received : selected) {
@@ -144,21 +162,29 @@ public final class ProposalPool {
       if (builder.isBatchFull()) {
         enqueue(received);
       } else if (!context.isIgnored(received.senderIndex())) {
-        if (builder.addProposal(signed)) {
-          needsBlock = true;
-        } else if (isLate(signed, parent, timestampMs)) {
-          lateDeadlineMs = Math.max(lateDeadlineMs, signed.proposal().deadlineMs());
-        }
+        needsBlock |= builder.addProposal(signed);
       }
     }
-    return needsBlock || isEmptyBlockDue(parent, timestampMs);
+    return needsBlock || takeLateProposals(parent, timestampMs);
   }
 
   /** Returns whether a child of {@code parent} should make the refusal of a late proposal final. */
-  private boolean isEmptyBlockDue(LedgerState parent, long timestampMs) {
-    if (lateDeadlineMs < parent.timestampMs() || lateDeadlineMs >= timestampMs) {
+  private boolean takeLateProposals(LedgerState parent, long timestampMs) {
+    lateBySender.values().removeIf(late -> late.getDeadlineMs() < parent.timestampMs());
+    if (lateBySender.isEmpty() || !allowsEmptyBlock(parent, timestampMs)) {
       return false;
     }
+    List<Received> candidates =
+        lateBySender.values().stream()
+            .filter(late -> !context.isIgnored(late.senderIndex()))
+            .filter(late -> parent.checkProposal(late.proposal(), late.getDeadlineMs()).isEmpty())
+            .toList();
+    lateBySender.clear();
+    ignoreInvalidSenders(candidates);
+    return candidates.stream().anyMatch(late -> !context.isIgnored(late.senderIndex()));
+  }
+
+  private boolean allowsEmptyBlock(LedgerState parent, long timestampMs) {
     return timestampMs - parent.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS
         || context
             .replica
@@ -171,7 +197,7 @@ public final class ProposalPool {
   }
 
   /** Removes one block's proposals from the queues, up to each member's share. */
-  private List<Received> selectProposals(LedgerState parent) {
+  private List<Received> selectProposals(LedgerState parent, long timestampMs) {
     List<Received> selected = new ArrayList<>();
     Map<String, Integer> sharesByMember = new HashMap<>();
     Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
@@ -189,9 +215,9 @@ public final class ProposalPool {
       Received received = turn.getValue().removeTurn(1).getFirst();
       SignedProposal signed = received.proposal();
       addReceivedBytes(received.senderIndex(), -estimateByteCount(signed));
-      if (!context.isIgnored(received.senderIndex())
-          && signed.proposal().deadlineMs() >= parent.timestampMs()
-          && !parent.containsProposal(signed)) {
+      if (received.getDeadlineMs() < timestampMs) {
+        addLateProposal(received);
+      } else if (!context.isIgnored(received.senderIndex()) && !parent.containsProposal(signed)) {
         selected.add(received);
         sharesByMember.put(turn.getKey(), share + computeShareCost(signed));
         byteCount += signed.proposal().byteCount();
@@ -209,17 +235,11 @@ public final class ProposalPool {
     return 1 + signed.proposal().byteCount() / Tuning.VALUE_BYTES_PER_SHARE;
   }
 
-  /** Returns whether a child of {@code parent} is the first block that is too late for it. */
-  private static boolean isLate(SignedProposal signed, LedgerState parent, long timestampMs) {
-    long deadlineMs = signed.proposal().deadlineMs();
-    return deadlineMs < timestampMs && parent.checkProposal(signed, deadlineMs).isEmpty();
-  }
-
   void clear() {
     queuesByMember.clear();
 
     Arrays.fill(receivedByteCounts, 0);
-    lateDeadlineMs = Long.MIN_VALUE;
+    lateBySender.clear();
     receivedByteCount = 0;
   }
 
