@@ -154,3 +154,28 @@ spare most of them, and a start after a crash would execute that minute again.
 All nodes write the same rows, so all flushed in the same instant. Each process now draws its memtable size, and both flush
 threads run at a nice value of 4. The library's own low priority, 19, would starve a flush on a busy core until it blocks
 commits. The effect of these two on latency is not measured.
+
+## Write buffers and the old generation
+
+A write buffer is one array, which lives from its first block until RocksDB has taken it: 0.5 to 1 s. At three times the peak the
+buffers filled the survivor space, and a node promoted 15 MB/s. Two sets of arrays now take turns. A read counts itself in, and an
+array that a slow scan still reads is left to that scan. The replay with half of the young generation stands for twice the rate.
+
+| Promoted in 90 s of `delayed` | Young generation of 64 MB | Of 32 MB |
+| --- | --- | --- |
+| New arrays | 110 MB | 1,007 MB |
+| Reused, and replaced when four times too large | 156 MB (116 for new arrays in that run) | Not run |
+| Reused, and replaced only above 8 MB (chosen) | 117 MB | 264 MB |
+
+The first rule was worse than none: one short flush discarded an array, and each array that replaced it lived long enough to be promoted.
+
+Reusing RocksDB's write batch was tried too, since its growth is 0.4% of the samples on one-core machines. The replay showed no
+gain (5.9 us against 6.2 to 6.3), and it was dropped.
+
+## Open
+
+- On one-core machines at 600 nodes, storage is about 12% of a node's samples: commits 4.7%, of which the `write` call is 1.8%; the sweep and
+  the reads of key versions 2.7%; the two flushes 4.6%; and compactions. Under `delayed`, most bytes are ballot rows that are deleted within 15 s.
+  Keeping those in a log of their own, outside RocksDB, should save about 10 us per proposal.
+- A receipt whose blocks have left memory decodes their bodies: 25 ms at the median and 110 ms at the 90th percentile under `delayed`,
+  against 35 and 170 ms before. Reading single sets would need their offsets on the disk.

@@ -21,7 +21,9 @@ final class WriteBuffer {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int DELETED = -1;
-  private static final int MIN_OVERSIZED_CAPACITY = 1 << 18;
+
+  /** Smaller arrays are kept, because one short flush would otherwise discard them. */
+  private static final int MIN_OVERSIZED_CAPACITY = 8 << 20;
 
   private final byte[] data;
   private final int byteCount;
