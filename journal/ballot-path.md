@@ -43,6 +43,22 @@ The factor of the root began at 1.4 ms. A leaf costs each follower about 1.3 us,
 on 168,000 leaves a second, and 126 nodes on slower machines were already saturated at a third of that. It is now 1.9 ms, and grows with
 the time that blocks take to become final. A node that is slow itself sees a shorter time, since the certificates wait for it.
 
+## The leader's cost
+
+`LeaderBenchmark`: 600 signers with real signatures, 3,000 proposals and 20 blocks a second, without sockets. Milliseconds of thread CPU time per
+second, one run each on a 32-core machine at a load average of 20 to 100, so differences under a fifth are noise. It includes checking and
+executing the sets, which a follower does too. The pool of `a46afe3` was not measured with it.
+
+| Commit | Main change | Unanimous, 12,000 sets/s | Independent, 4,900 sets/s | Delayed, 1,900 sets/s with 168,000 leaves |
+| --- | --- | --- | --- | --- |
+| `ddff515` | The new pool; two copies of each set | 106 | 157 | 342 |
+| `1c90fe6` | Packed leaves and tallies; sums of BLS keys | 91 | 145 | 245 |
+| `1e3203a` | One copy; new ballots counted in place | 69 | 131 | 166 |
+
+In the last row, the pairings and the sum of the shares are 52 of the 69, and the Ed25519 checks 79 of the 131. Decoding, evidence and
+admission of an arrival together take 0.5 us for a set of one leaf. What remains above that floor is the second pass over the leaves, which
+judges padding before the builder adds them.
+
 ## The first run at 600 nodes
 
 One run at `6174876`, with both relays always sending. The p50 and p99 were 459 and 755 ms under unanimous votes, and 650 and 2,808 ms under

@@ -64,6 +64,13 @@ The cost model showed none of these. Its leader has no cold code, no compiler an
 - **Eight nodes on eight vCPUs.** The machines' network tunnels took about one vCPU. In one run, two nodes of one machine fell seconds
   behind and stayed there. That machine was also the slowest with six nodes, so the packing may not have been the cause.
 
+## Correction
+
+This entry blames the leader's 600 sets for the collapse under delayed votes. That was one cause of several: 21 and 126 nodes missed their
+targets too, where sets cost a leader little. Garbage collection, blocks that were decoded again, and retries did most of the damage. A
+leader's sets take 0.07 to 0.17 core in the benchmark of [ballot-path.md](ballot-path.md), which also describes the evidence work that
+overload added. The list below is as it stood at `a46afe3`.
+
 ## Next
 
 - The two waits for a block are 90 ms apart, and the leader is the reason. It handles 600 sets per batch, of which relays could

@@ -11,6 +11,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,6 +98,45 @@ class BallotRouteTest extends ClusterTest {
     assertTrue(
         sets.stream().filter(set -> set.getLeafCount() > 8).count() > 40,
         "recorded sets: " + sets.size());
+  }
+
+  @Test
+  void aLeaderGetsEachSetOnce() {
+    List<BallotSet> receivedSets = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Ballots ballots && !ballots.isForRelay()) {
+                ballots.sets().forEach(shared -> receivedSets.add(shared.set()));
+              }
+              return true;
+            });
+    assertProposalPasses();
+    advanceSeconds(3);
+
+    assertEquals(59, receivedSets.size());
+    assertEquals(59, Set.copyOf(receivedSets).size());
+  }
+
+  @Test
+  void holdersForwardNoSetsAsEvidenceWhileAllBallotsAreLate() {
+    int[] forwardedCount = {0};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              forwardedCount[0] +=
+                  message instanceof Message.Claims claims ? claims.sets().size() : 0;
+              return !(message instanceof Message.Escalation)
+                  && !(message instanceof Message.Ballots ballots && !ballots.isForRelay());
+            });
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(5); // Later, a relay becomes the leader and records its own set.
+    assertEquals(0, forwardedCount[0]);
+
+    cluster.getNetwork().heal();
+    assertOutcome(Outcome.PASSED, proposal);
   }
 
   @Test
