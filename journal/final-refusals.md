@@ -39,4 +39,7 @@ made an idle cluster write a block for every proposal that it sent, 400 in 20 s 
 | A budget per sender at the leader | Rejected: it starts anew with each leader, and grows with the number of faulty nodes. |
 | An empty block may follow an empty block only after 5 s | Chosen. The rule reads only the chain, and one block answers all senders. The same test gives 5 blocks. |
 
+A leader holds one late proposal per sender, outside its queues, and checks it only when that block is allowed. A first version queued them
+all, and a flood then cost thousands of signature checks.
+
 The first late proposal after a block with inputs is still refused within one block. Another one waits for up to 5 s.

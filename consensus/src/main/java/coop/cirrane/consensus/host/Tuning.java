@@ -62,8 +62,6 @@ public final class Tuning {
   /** Each block costs a collector a message from every node. */
   public static final int NODES_PER_INTERVAL_MS = 10;
 
-  // Dissemination. journal/block-dissemination.md has the measurements.
-
   // Escalation.
 
   /** Limits a node's escalations to 16 Mbit/s. */
