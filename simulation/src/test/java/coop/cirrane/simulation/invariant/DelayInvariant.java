@@ -142,12 +142,15 @@ public final class DelayInvariant {
     }
   }
 
+  void onProposalRequested(ReplicaStatus status, Statement statement) {
+    if (Views.getWindow(status.view()) < statement.window()) {
+      earlyWindows.add(new Window(status.epoch(), statement.window()));
+    }
+  }
+
   void onProposed(SimulatedNode node, Snapshot snapshot, Statement statement) {
     Window proposedWindow = new Window(snapshot.epoch(), statement.window());
     if (!honestProposals.containsKey(proposedWindow)) {
-      if (node.getStatus().view() < statement.view()) {
-        earlyWindows.add(proposedWindow);
-      }
       cluster
           .getEvents()
           .schedule(VOTE_DELAY_MS, () -> checkWindow(node, snapshot, proposedWindow));
