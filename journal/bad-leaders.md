@@ -1,5 +1,7 @@
 # Bounding a bad leader
 
+This is the design of release 0.2.0. [window-clock.md](window-clock.md) and [leader-handoff.md](leader-handoff.md) say what replaced it, and why.
+
 ## Problem
 
 A review showed that one node with 9% of the weight, breaking no signing rule, raised the simulated p99 to 58 s, and a third of the

@@ -16,6 +16,8 @@ garbage collection or compilation, so it is about half as slow as machines are.
 | `HEAVIEST_NODES` | 510 / 1,738 | 173 nodes each send and receive 346 votes per view and verify their own aggregates |
 | **`ZONE_COLLECTORS`** | 253 / 385 | One wide-area hop and one local hop per phase; 12 messages per voter and view |
 
+The two routings that lost were removed. The last commit that has them is `c5ecb29`.
+
 Collectors change with each view and vote kind, so a dead one delays one view, and the next finalization covers it.
 On machines, a finalization follows its notarization by 54 ms at the median.
 

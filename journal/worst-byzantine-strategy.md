@@ -28,7 +28,17 @@ processor costs, one seed. A run has 5 to 20 faulty windows, so the p99 is close
   15, 26 and 30.
 - A pace of the timeout less 220 ms kept windows longer than 260, 280 or 320 ms did.
 
-`DELAYING_LEADER` is the row with 26%. docs/simulation.md has its figures against the current pacemaker.
+## Against the window's clock
+
+Since [window-clock.md](window-clock.md), nothing that a leader proposes changes the length of its window, so there is little to search. This list is by
+reasoning; only the first row was run for 1,000 windows.
+
+| Strategy | Effect |
+| --- | --- |
+| Heartbeats and no block | 1.9 s per window, and each counts as a failure, so the fourth in a row and later ones take longer. This is `DELAYING_LEADER` |
+| Blocks that omit some inputs | The same time, but a notarization lowers the timeout |
+| Silence | Raises the timeout as fast, for 0.6 s of delay instead of 1.9 |
+| Voiding the successor's window | One window in 64 |
 
 ## Not tried
 

@@ -140,14 +140,14 @@ class LeaderChangeTest extends ClusterTest {
 
   @Test
   void isolatedFailuresBetweenShortWindowsDoNotRaiseTheTimeout() {
-    ClusterOptions options = new ClusterOptions(4, List.of(10, 10, 10, 23, 23, 24));
+    ClusterOptions options = new ClusterOptions(5, List.of(11, 11, 11, 22, 22, 23));
     for (int index = 0; index < 3; index++) {
       options.setBehavior(index, new StallsAfterHonestLeader());
     }
     start(options);
     isFaultActive = true;
 
-    while (getWindow() < 40) {
+    while (getWindow() < 100) {
       assertProposalPasses();
       assertEquals(MIN_TIMEOUT_MS, cluster.getNode(5).getStatus().viewTimeoutMs());
       if (cluster.getLeader().isHonest()) {

@@ -1,0 +1,60 @@
+# A change of leader without a gap
+
+## Problem
+
+With windows of at most 1.5 s ([window-clock.md](window-clock.md)), a tenth of all proposals meets a change of leader, so its cost is in the p99.
+
+| End of the window | Gap before the next block |
+| --- | --- |
+| By its views | The last block's way to its notarization: 136 ms on average on 600 machines, against an interval of 45 |
+| By time, if the leader nullifies once its last block is final | That, a finalization, the leader's vote and a nullification: three rounds and a hop |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Wait for the certificate | The gap above |
+| Spread the next block unsigned, and sign it after the notarization | The signature still needs a hop, and no ballot can be cast before it |
+| Fill the remaining views with empty blocks | Up to 30 blocks per window for every node to store and sign, just when cores are short |
+| Extend the last block at once, and let voters notarize that block late | A new voting rule, and two blocks in one view still void the next window |
+| **Extend it at once, and stop doing so for 64 windows after a loss** | Chosen |
+
+A leader that extends a block which is never notarized has lost its window, since a second block for that view would be an offense. An earlier
+version removed the early start for that reason ([bad-leaders.md](bad-leaders.md)). If every faulty leader could void its successor, a run of faulty windows would
+continue with probability 0.55 instead of 0.33. Distrusting only the culprit fails, because hundreds of nodes can be faulty. Suspending it for all
+leaders bounds the loss at one window in 64, and the most that an attacker gains is the old gap.
+
+This weakens a promise: `LOST_WINDOW` now excuses that one window.
+
+## A window that ends by time
+
+The successor must know that the last block gets no child. The leader's word is not enough, since proposing after its own nullify vote is no offense.
+A nullification of the next view is. The leader therefore signs `NULLIFY(u + 1)` together with its last block `u`, and nodes follow at once while they
+go on notarizing and finalizing up to `u`. The nullification forms while the block travels, and both kinds of window then end alike.
+
+The signing rules always allowed this vote. Only the voting rules were narrower, and the three models that have nullify votes pass with the wider
+one. The rules for a restart already assumed that a leader may propose one window early.
+
+Announcing the end several views ahead was not built. Nodes tell from their own clock when to send their inputs to both leaders.
+
+## Results
+
+| Measurement | Waiting | Early start |
+| --- | --- | --- |
+| Cost model, 64 nodes, independent votes at 3,000/s for 15 s: longest gap between commits | 106 ms | 67 ms |
+| The same: p99; longest | 319; 374 ms | 313; 348 ms |
+| The same at 7/s for 300 s: p99 | 229 ms | 223 ms |
+| 126 machines, unanimous: mean time before a window's first block, and before other blocks | Not run | 53 and 44 ms |
+
+The gain in the model is smaller than expected. Its notarization takes 70 ms, and a leader must get and verify the last block either way. It was not
+measured by itself on machines, where a notarization takes twice as long.
+
+An absent leader still costs a round of nullify votes: with the three heaviest nodes paused, the mean time before a first block was 117 ms. Its
+successor would have to propose two windows early, which the rules for a restart exclude.
+
+## What failed
+
+- Under overload, a successor started early while the other nodes were timing out, and voided its own window. That also suspended the early start for 96 s. It
+  now waits if its own clock is near the limit, or if a third of the weight has nullified the last block's view.
+- Nodes send their inputs to the next leader from the last block on, one round before they enter its window. The completion of a rejoin had followed that
+  same change, and came one window late.
