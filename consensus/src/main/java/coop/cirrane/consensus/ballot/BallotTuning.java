@@ -26,9 +26,6 @@ final class BallotTuning {
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
-  /** The longest wait before unrecorded ballots are sent again within one window. */
-  static final long MAX_RESEND_DELAY_MS = 2_000;
-
   /** The weight of the newest sample in a moving average. */
   static final double SMOOTHING = 0.25;
 

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.LateBallots;
@@ -79,7 +80,7 @@ final class LateBallotSender {
           targets.streamLeadersAfter(sentWindow, context.schedule),
           new Message.LateVote(context.getEpochNumber(), record));
       sentWindow = targets.lastWindow();
-      resendMs = context.getNowMs() + BallotTuning.MAX_RESEND_DELAY_MS;
+      resendMs = context.getNowMs() + Tuning.MAX_RESEND_DELAY_MS;
     }
   }
 

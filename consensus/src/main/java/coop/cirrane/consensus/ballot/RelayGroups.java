@@ -25,8 +25,6 @@ final class RelayGroups {
   /** A relay then spends a few percent of its core, and a leader hears about 12 of them. */
   private static final int MAX_GROUP_SIZE = 50;
 
-  private static final int MAX_DRAW_COUNT = 16;
-
   private final EpochContext context;
   private final Schedule.Zone zone;
 
@@ -87,7 +85,7 @@ final class RelayGroups {
     int[] relays = new int[2 * groupCount];
     Arrays.fill(relays, -1);
     for (int index = 0; index < relays.length; index++) {
-      for (int draw = 0; draw < MAX_DRAW_COUNT && relays[index] < 0; draw++) {
+      for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT && relays[index] < 0; draw++) {
         int nodeIndex = zone.roleSampler().sample(random.nextLong());
         if (groupIndexes[nodeIndex] >= 0
             && nodeIndex != context.schedule.getLeader(window)

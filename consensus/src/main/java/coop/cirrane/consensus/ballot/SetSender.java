@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.BallotLeaf;
@@ -114,7 +115,7 @@ final class SetSender {
   boolean isBehind() {
     return getLagMs() > 0
         || context.getNowMs() - Math.max(lastResendMs, lastWithdrawalMs)
-            < BallotTuning.MAX_RESEND_DELAY_MS;
+            < Tuning.MAX_RESEND_DELAY_MS;
   }
 
   void addSet(SharedSet shared) {
@@ -168,14 +169,14 @@ final class SetSender {
       lastResendMs = nowMs;
       lastResendWindow = targets.currentWindow();
       resendDelayMs =
-          Math.max(resendDelayMs, Math.min(2 * resendDelayMs, BallotTuning.MAX_RESEND_DELAY_MS));
+          Math.max(resendDelayMs, Math.min(2 * resendDelayMs, Tuning.MAX_RESEND_DELAY_MS));
     }
     return List.of();
   }
 
   private boolean isResendDue(SentSet sent, LedgerState tip) {
     long nowMs = context.getNowMs();
-    return nowMs - sent.sentMs >= BallotTuning.MAX_RESEND_DELAY_MS
+    return nowMs - sent.sentMs >= Tuning.MAX_RESEND_DELAY_MS
         ? isUnrecorded(sent, tip)
         : isOverdue(sent, nowMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
   }

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
  */
 public final class Disseminator {
   private static final int TURN_COUNT = 3;
-  private static final int MAX_DRAW_COUNT = 16;
 
   private static final class Gateway {
     final int nodeIndex;
@@ -100,7 +99,7 @@ public final class Disseminator {
 
   /** Prefers a node that is no gateway yet. Returns this node only if the zone has no other. */
   private int drawGateway(Schedule.Zone zone) {
-    for (int draw = 0; draw < MAX_DRAW_COUNT; draw++) {
+    for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT; draw++) {
       int nodeIndex = zone.roleSampler().sample(context.nextRandomLong());
       if (nodeIndex != context.selfIndex
           && !context.isIgnored(nodeIndex)

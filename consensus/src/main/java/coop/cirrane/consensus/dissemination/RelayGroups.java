@@ -23,8 +23,6 @@ final class RelayGroups {
   /** Its relay is drawn by weight, since most members may be faulty. */
   static final int BACKUP_PATH = 1;
 
-  private static final int MAX_DRAW_COUNT = 16;
-
   /** Most quorums wait for a node with this multiple of the mean weight, so it rarely forwards. */
   private static final int EXEMPT_WEIGHT_FACTOR = 8;
 
@@ -111,7 +109,7 @@ final class RelayGroups {
       return primaryIndex;
     }
     RandomGenerator random = schedule.createGenerator(Schedule.Purpose.RELAYS, view);
-    for (int draw = 0; draw < MAX_DRAW_COUNT; draw++) {
+    for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT; draw++) {
       int nodeIndex = group.sampler().sample(random.nextLong());
       if (nodeIndex != primaryIndex && nodeIndex != leaderIndex) {
         return nodeIndex;

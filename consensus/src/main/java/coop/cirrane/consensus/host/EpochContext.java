@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
  * runs after the epoch is closed.
  */
 public final class EpochContext {
-  private static final int MAX_PEER_DRAW_COUNT = 16;
 
   public final ReplicaContext replica;
   public final Epoch epoch;
@@ -158,7 +157,7 @@ public final class EpochContext {
       }
       // An ignored peer's answer would be dropped. After a fork, all peers may be ignored.
       if (!getNodeId(peer).equals(replica.identity().nodeId())
-          && (!isIgnored(peer) || drawCount >= MAX_PEER_DRAW_COUNT)) {
+          && (!isIgnored(peer) || drawCount >= Schedule.MAX_DRAW_COUNT)) {
         return peer;
       }
     }

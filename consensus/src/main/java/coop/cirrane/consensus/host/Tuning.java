@@ -12,6 +12,9 @@ public final class Tuning {
   /** The resolution of every timeout. */
   public static final long TICK_INTERVAL_MS = 40;
 
+  /** The resolution of a wait that a tick would prolong too much: for a block, or for a budget. */
+  public static final long POLL_INTERVAL_MS = 5;
+
   /** A tick that is later than this shows that the process itself was stopped or starved. */
   public static final long MAX_TICK_DELAY_MS = 250;
 
@@ -29,9 +32,6 @@ public final class Tuning {
   /** For this long before a window's end, inputs go to the next leader too: a hop each way. */
   public static final long HANDOFF_MS = 250;
 
-  /** The same, for a window that ends by its views. */
-  public static final int HANDOFF_VIEW_COUNT = 5;
-
   /** A faulty leader can void one window of an honest successor in this many. */
   public static final int EARLY_START_PAUSE_WINDOW_COUNT = 64;
 
@@ -44,7 +44,10 @@ public final class Tuning {
   /** The highest timeout, and so the longest message delay under which commits are certain. */
   public static final long MAX_TIMEOUT_MS = 5_000;
 
-  /** After this many windows without a block, the next leader leads even if it is slow. */
+  /**
+   * After this many windows without a block, the next leader leads even if it is slow, and proposes
+   * even without work, which shortens its successor's justification.
+   */
   public static final int MAX_SKIPPED_WINDOW_COUNT = 4;
 
   /** A rejoin ends no younger window, so that rejoin records cannot shorten honest windows. */
@@ -131,8 +134,8 @@ public final class Tuning {
   /** How long a rejoin record is resent. By then its node has signed a newer one. */
   public static final long REJOIN_LIFETIME_MS = 3_000;
 
-  /** Caps the backoff of a vote's resends, so that a healed network recovers within it. */
-  public static final long MAX_VOTE_RESEND_MS = 2_000;
+  /** Caps the backoff of resent votes and ballots, so that a healed network recovers within it. */
+  public static final long MAX_RESEND_DELAY_MS = 2_000;
 
   // Reads.
 
@@ -194,7 +197,7 @@ public final class Tuning {
         CLAIM_FORWARD_DELAY_MS + 2 * CLAIM_FORWARD_INTERVAL_MS < CLAIM_RETENTION_MS,
         "a claim must be forwarded three times before it expires");
     checkState(
-        MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest view must allow several requests");
+        MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest timeout must allow several requests");
     checkState(SYNC_EPOCH_HINT_DELAY_MS > TICK_INTERVAL_MS, "ticks start the catch-up");
     checkState(BARRIER_TIMEOUT_MS + MAX_TICK_DELAY_MS < 3_000, "a barrier must end within 3 s");
     checkState(
@@ -205,7 +208,7 @@ public final class Tuning {
         "a rejoin record must outlast its replacement");
     checkState(SUBMISSION_RESEND_MS > MAINTENANCE_INTERVAL_MS, "the maintenance resends proposals");
     checkState(
-        MAX_VOTE_RESEND_MS < MAX_TIMEOUT_MS, "a vote must be resent within the longest view");
+        MAX_RESEND_DELAY_MS < MAX_TIMEOUT_MS, "a vote must be resent within the longest timeout");
     checkState(
         RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,
         "a repeated rejoin record must have time to commit");

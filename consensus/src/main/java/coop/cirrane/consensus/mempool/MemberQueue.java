@@ -25,9 +25,6 @@ final class MemberQueue {
   private static final int BURST_IN_FLIGHT_COUNT = 1_024;
   private static final int MIN_QUEUE_LIMIT = 32;
 
-  /** The queue holds this time at the drain rate, and a burst of any size for an interval. */
-  private static final long QUEUE_TIME_MS = 1_500;
-
   /** An interval without an opened proposal is a stall, which extends the queue up to this time. */
   private static final long MAX_STALL_MS = 10_000;
 
@@ -89,8 +86,12 @@ final class MemberQueue {
     return size() == 0 && nowMs - progressMs > IDLE_TIMEOUT_MS;
   }
 
+  /** The queue holds a window's time at the drain rate, and a burst of any size for an interval. */
   boolean isFull(long nowMs) {
-    return size() >= MIN_QUEUE_LIMIT + scaleDrainRate(QUEUE_TIME_MS) + computeStallAllowance(nowMs)
+    return size()
+            >= MIN_QUEUE_LIMIT
+                + scaleDrainRate(Tuning.WINDOW_WORK_MS)
+                + computeStallAllowance(nowMs)
         && isDelayed(nowMs);
   }
 
@@ -156,7 +157,7 @@ final class MemberQueue {
    */
   Iterable<Pending> releaseWaiting(long nowMs) {
     int count =
-        (int) (Math.max(drainRate, intervalOpenedCount) * QUEUE_TIME_MS / RATE_INTERVAL_MS)
+        (int) (Math.max(drainRate, intervalOpenedCount) * Tuning.WINDOW_WORK_MS / RATE_INTERVAL_MS)
             + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
     while (!waiting.isEmpty() && inFlight.size() < count) {
       inFlight.add(waiting.removeFirst());

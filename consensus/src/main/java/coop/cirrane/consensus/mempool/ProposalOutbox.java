@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * leader once, and again only with a growing delay.
  */
 final class ProposalOutbox {
-  private static final long MAX_BYTE_COUNT = 16 << 20;
+
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
 
   private final ReplicaContext replica;
@@ -72,7 +72,7 @@ final class ProposalOutbox {
     long nowMs = replica.getNowMs();
     String memberId = signed.proposal().memberId();
     MemberQueue queue = queuesByMember.computeIfAbsent(memberId, _ -> new MemberQueue(nowMs));
-    if (queue.getByteCount() >= MAX_BYTE_COUNT - byteCount) {
+    if (queue.getByteCount() >= ProposalPool.MAX_QUEUED_BYTES - byteCount) {
       return refuse(
           "this node's queue holds "
               + size()

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * See journal/fair-admission.md.
  */
 public final class ProposalPool {
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  /** The same for a leader's pool and for an accepting node's queue. */
+  static final long MAX_QUEUED_BYTES = 16 << 20;
+
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
 
   /** Leaves the other half of a body to ballots. */

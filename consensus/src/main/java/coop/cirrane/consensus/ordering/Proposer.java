@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -28,10 +29,6 @@ import org.jspecify.annotations.Nullable;
  * Builds this node's blocks while it leads, only when there is work, and without waiting for votes.
  */
 public final class Proposer {
-  /** After this many nullified windows an empty block shortens the next leader's justification. */
-  private static final int MAX_EMPTY_WINDOW_COUNT = 4;
-
-  private static final long POLL_INTERVAL_MS = 5;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -204,7 +201,7 @@ public final class Proposer {
     if (nowMs < workDueMs) {
       if (workDueMs != Long.MAX_VALUE) {
         // A ballot or proposal that arrives meanwhile can make a block due earlier.
-        scheduleWakeUp(Math.min(workDueMs - nowMs, POLL_INTERVAL_MS));
+        scheduleWakeUp(Math.min(workDueMs - nowMs, Tuning.POLL_INTERVAL_MS));
       }
       return;
     }
@@ -230,7 +227,7 @@ public final class Proposer {
     }
     hasContent |= ballotPool.takeLateBallots(builder, parent);
     if (!hasContent && !isRequired) {
-      scheduleWakeUp(POLL_INTERVAL_MS); // The block may have refused what was due.
+      scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
       ExecutedBlock executed = builder.build();
       pacer.onBlockBuilt(executed.block(), nowMs);
@@ -249,7 +246,8 @@ public final class Proposer {
             && parentView > certificates.getFinalizedView()
             && pacemaker.getIdleMs() >= pacemaker.getTimeoutMs() / 2;
     return isFinalizationLate
-        || Views.getWindow(view) - Views.getWindow(parentView + 1) >= MAX_EMPTY_WINDOW_COUNT;
+        || Views.getWindow(view) - Views.getWindow(parentView + 1)
+            >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
   }
 
   private void scheduleWakeUp(long delayMs) {

@@ -286,7 +286,7 @@ public final class Voter {
         waitMs = Math.min(waitMs, pacemaker.getWaitMs());
       }
       long delayMs = pacemaker.getTimeoutMs() * (sent.attempt + 1) / 2;
-      if (waitMs >= Math.min(Tuning.MAX_VOTE_RESEND_MS, delayMs)) {
+      if (waitMs >= Math.min(Tuning.MAX_RESEND_DELAY_MS, delayMs)) {
         sent.attempt++;
         sent.sentMs = context.getNowMs();
         context.send(routes.streamVoteRecipients(statement, sent.attempt), sent.vote);

@@ -128,7 +128,8 @@ public final class Pacemaker {
   /** Requires that {@link #updateView} has followed the current view. */
   public LeaderTargets computeTargets() {
     long endView = Math.min(Views.getFirstView(window.number + 1), window.votes.getLeaderView());
-    long handoffView = Views.getFirstView(window.number + 1) - Tuning.HANDOFF_VIEW_COUNT;
+    long handoffView =
+        Views.getFirstView(window.number + 1) - Tuning.HANDOFF_MS / Tuning.MAX_BLOCK_INTERVAL_MS;
     boolean isComplete = view >= endView || isExecuted(endView - 1);
     boolean isNearEnd =
         isComplete

@@ -25,7 +25,10 @@ import java.util.stream.IntStream;
 public final class Schedule {
   private static final int MAX_ZONE_COUNT = 8;
   private static final int COLLECTORS_PER_ZONE = 2;
-  private static final int MAX_DRAW_COUNT = 16;
+
+  /** Bounds every search for a suitable node by random draws. It is part of the schedule. */
+  public static final int MAX_DRAW_COUNT = 16;
+
   private static final int LEADER_CACHE_SIZE = 8;
   private static final int MAX_QUORUM_NODE_PERCENT = 25;
   private static final int HEAVY_WEIGHT_PERCENT = 80;

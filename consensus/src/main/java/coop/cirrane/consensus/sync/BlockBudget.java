@@ -110,7 +110,7 @@ public final class BlockBudget {
     }
   }
 
-  private static long countBytes(Block block) {
+  static long countBytes(Block block) {
     return BLOCK_OVERHEAD_BYTES + (long) block.getBodyByteCount();
   }
 }

@@ -8,7 +8,6 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
@@ -32,11 +31,10 @@ public final class BlockServer {
   private static final int MAX_CONCURRENT_READ_COUNT = 2;
   private static final long MAX_RECENT_BYTES = 4 << 20;
   private static final int MAX_RECENT_COUNT = 2 * Views.WINDOW_LENGTH;
-  private static final long BLOCK_OVERHEAD_BYTES = 512;
 
   private static final long BYTES_PER_MS = 32_000;
   private static final long PEER_BYTES_PER_MS = 16_000;
-  private static final long POLL_INTERVAL_MS = 5;
+
   private static final long BURST_MS = 250;
   private static final int MAX_REQUESTS_PER_PEER = 8;
 
@@ -112,7 +110,7 @@ public final class BlockServer {
       replica
           .host()
           .schedule(
-              POLL_INTERVAL_MS,
+              Tuning.POLL_INTERVAL_MS,
               () -> {
                 isWakeUpScheduled = false;
                 serveRequests();
@@ -141,7 +139,7 @@ public final class BlockServer {
   private void sendBlock(String peerId, Digest blockHash, BlockTree tree) {
     SignedBlock signed = findBlock(blockHash, tree);
     if (signed != null) {
-      charge(peerId, countBytes(signed.block()));
+      charge(peerId, BlockBudget.countBytes(signed.block()));
       replica.send(
           peerId, new Message.BlockProposal(signed.block().header().epoch(), signed, List.of()));
     }
@@ -159,7 +157,7 @@ public final class BlockServer {
                   peerId,
                   segment.stream()
                       .flatMap(found -> found.blocks().stream())
-                      .mapToLong(BlockServer::countBytes)
+                      .mapToLong(BlockBudget::countBytes)
                       .sum());
               sendChain(peerId, segment);
               serveRequests();
@@ -173,7 +171,7 @@ public final class BlockServer {
 
   /** An empty reply costs as much as an empty block. */
   private void charge(String peerId, long byteCount) {
-    long cost = Math.max(byteCount, BLOCK_OVERHEAD_BYTES);
+    long cost = Math.max(byteCount, BlockBudget.BLOCK_OVERHEAD_BYTES);
     Snapshot snapshot = replica.getFinalizedState().epoch().snapshot();
     int peerIndex = snapshot.indexOf(peerId);
     long meanWeight = Math.ceilDiv(snapshot.totalWeight(), snapshot.nodeCount());
@@ -184,9 +182,5 @@ public final class BlockServer {
     busyUntilMsByPeer.put(
         peerId,
         busyUntilMsByPeer.getOrDefault(peerId, nowMs) + Math.ceilDiv(cost, PEER_BYTES_PER_MS));
-  }
-
-  private static long countBytes(Block block) {
-    return BLOCK_OVERHEAD_BYTES + block.getBodyByteCount();
   }
 }
