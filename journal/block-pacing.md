@@ -27,7 +27,6 @@ One run each, at 3,000/s.
 | 126, unanimous | 25.7 | 15 ms | 42 ms | 51 ms |
 | 126, webhook, with slower collectors on three fifths of the nodes | 10.0 | Not recorded | 126 ms | 137 ms |
 | 600, unanimous (`6174876`) | 15.9 | 32 ms | 71 ms | 65 ms |
-PACEROWS
 
 In the second and third row the median node had time to spare, and the leader set the pace. Its profile at 600 nodes showed causes outside the building itself:
 

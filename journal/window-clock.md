@@ -54,7 +54,7 @@ The cost model with the 64-node table, relays and 45 ms blocks; one seed. The fa
 | --- | --- | --- | --- | --- | --- | --- |
 | 6/s | 9% | 1,061 | 167 ms | 2.2 s | 4.5 s | 2.1 s over 150 s |
 | 6/s | 33% | 994 | 187 ms | 6.4 s | 10.7 s | 4.2 s over 150 s, which has too few windows for the long runs |
-PEAKROWS
+| 3,000/s | 9% | 40 | 274 ms | 2.6 s | 3.2 s | Over 1% had no outcome |
 
 On 126 one-core machines at 3,000/s, one run each, p50 / p99 in ms. The second build also had packed batches, so the gain is not this change's alone.
 
