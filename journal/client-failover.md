@@ -88,6 +88,9 @@ now twice the receipts less 20 times the *offered* proposals, so it applies only
 Giving up halfway to the deadline first reported `overloaded` even when a node had accepted a copy and crashed. In a fault test the ledger decided
 6 of 83 such proposals. The client now gives up only if every copy was refused, and a timeout reports an unknown result otherwise.
 
+After a power loss of 126 nodes under load, clients sent their whole backlog to cold nodes that were still recovering, and each proposal cost a
+signature check before its refusal. A proposal for a node that is not ready now needs a retry token, and such a node refuses before the check.
+
 The limit of this: a client that has only a backlog still uses all spare capacity. In a run of five nodes, such a client kept another
 client of the same members slow for 13 s after its own load had ended, until its calls timed out.
 

@@ -216,6 +216,13 @@ final class ReceiptTracker implements StreamPool.Listener {
       }
       return;
     }
+    if (cause == null && pending.proposal != null && !connection.isReady()) {
+      // After an outage, the whole backlog would otherwise go to a node that is still recovering.
+      cause = ResendBudget.Cause.RETRY;
+      if (!budget.hasToken(cause)) {
+        return;
+      }
+    }
     if (cause != null) {
       budget.spendToken(cause);
     }

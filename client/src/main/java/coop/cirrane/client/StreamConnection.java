@@ -69,6 +69,7 @@ final class StreamConnection {
   private boolean isOpen;
   private boolean isSilent;
   private boolean isBehind;
+  private boolean isReady;
   private boolean lacksUpgrade;
   private long silentSinceNs;
   private long reportedLedgerSize;
@@ -117,6 +118,11 @@ final class StreamConnection {
         || (isBehind && nowNs - progressTimeNs > DOWN_INTERVAL_NS);
   }
 
+  /** Returns whether the node accepted proposals at its last pong. */
+  boolean isReady() {
+    return isReady;
+  }
+
   boolean isBehind() {
     return isBehind;
   }
@@ -126,7 +132,8 @@ final class StreamConnection {
   }
 
   void applyPong(StreamFrame.Pong pong, long expectedLedgerSize) {
-    isBehind = !pong.isReady() || pong.localLedgerSize() < expectedLedgerSize;
+    isReady = pong.isReady();
+    isBehind = !isReady || pong.localLedgerSize() < expectedLedgerSize;
     if (!isBehind || (pong.isReady() && pong.localLedgerSize() > reportedLedgerSize)) {
       progressTimeNs = System.nanoTime();
     }

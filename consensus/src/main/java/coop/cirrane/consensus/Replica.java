@@ -154,15 +154,21 @@ public final class Replica {
     return getLoop().getInstance().isLeaderSoon();
   }
 
-  private Optional<Rejection> submitToOutbox(Function<Outbox, Optional<Rejection>> addItem) {
+  /** Returns why this node refuses every submission at present, if it does. */
+  public Optional<Rejection> checkAvailability() {
     ReplicaStatus.Phase phase = getLoop().getInstance().getPhase();
     return phase == ReplicaStatus.Phase.READY
-        ? getLoop().computeInStep(() -> addItem.apply(getLoop().getShared().outbox))
+        ? Optional.empty()
         : Optional.of(
             new Rejection(
                 Rejection.Code.UNAVAILABLE,
                 "this node accepts no submissions while it is "
                     + phase.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private Optional<Rejection> submitToOutbox(Function<Outbox, Optional<Rejection>> addItem) {
+    return checkAvailability()
+        .or(() -> getLoop().computeInStep(() -> addItem.apply(getLoop().getShared().outbox)));
   }
 
   /** Runs {@code onResult} outside any step, so that it may call this replica. */

@@ -2,6 +2,7 @@ package coop.cirrane.node.api;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
@@ -88,6 +89,9 @@ final class ProposalIntake implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("api-intake").daemon().unstarted(this::processQueue);
 
+  /** Whether the replica was not ready at its last answer. Only {@link #thread} uses it. */
+  private boolean mayBeUnavailable = true;
+
   ProposalIntake(
       NodeAccess node,
       ReplicaGateway gateway,
@@ -157,11 +161,34 @@ final class ProposalIntake implements AutoCloseable {
   private void processQueue() {
     try {
       while (true) {
-        processTurns(queue.takeTurns(PROPOSALS_PER_REPLICA_TASK));
+        List<List<Submission>> turns = queue.takeTurns(PROPOSALS_PER_REPLICA_TASK);
+        if (!mayBeUnavailable || !refuseIfUnavailable(turns)) {
+          processTurns(turns);
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** A node that recovers or catches up needs its core, so it checks no signature to refuse. */
+  private boolean refuseIfUnavailable(List<List<Submission>> turns) throws InterruptedException {
+    List<Submission> submissions = turns.stream().flatMap(List::stream).toList();
+    try {
+      Optional<ApiError> error =
+          gateway.call(Replica::checkAvailability).get().map(ApiErrors::fromRejection);
+      mayBeUnavailable = error.isPresent();
+      if (mayBeUnavailable) {
+        for (Submission submission : submissions) {
+          if (!finishIfDecided(submission)) {
+            finish(submission, error);
+          }
+        }
+      }
+    } catch (ExecutionException | RejectedExecutionException e) {
+      finishAll(submissions, Objects.requireNonNullElse(e.getCause(), e));
+    }
+    return mayBeUnavailable;
   }
 
   /** Waits for the replica, so that a backlog stays in the fair queue and out of the replica's. */
@@ -228,6 +255,8 @@ final class ProposalIntake implements AutoCloseable {
     for (int index = 0; index < submissions.size(); index++) {
       Submission submission = submissions.get(index);
       Admission admission = admissions.get(index);
+      mayBeUnavailable =
+          admission.error().filter(error -> error.code() == ErrorCode.UNAVAILABLE).isPresent();
       if (admission.mayBeDecided() && finishIfDecided(submission)) {
         continue;
       }

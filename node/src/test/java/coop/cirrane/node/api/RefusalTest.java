@@ -13,8 +13,10 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
+import coop.cirrane.node.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.http.HttpResponse;
@@ -26,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -220,6 +223,37 @@ class RefusalTest {
                 .statusCode());
         HttpResponse<String> response = limited.post(0, "/v1/proposals", governance);
         assertEquals(2, response.statusCode() / 100, response.body());
+      }
+    }
+  }
+
+  @Test
+  void aRecoveringNodeChecksNoSignatureAndGetsFewOfAClientsProposals(@TempDir Path directory)
+      throws IOException {
+    try (ApiCluster restarted = new ApiCluster(directory)) {
+      restarted
+          .createClient(restarted.getUrl(0))
+          .propose(restarted.createProposal("key", "1"), TIMEOUT)
+          .join();
+      NodeConfig config = restarted.getNode(0).getConfig();
+      IntStream.range(0, 5).forEach(restarted::stopNode);
+      try (CirraneNode node = CirraneNode.start(config)) {
+        SignedProposal forged =
+            new SignedProposal(
+                restarted.createProposal("key", "2").proposal(),
+                restarted.createProposal("key", "3").signature());
+        assertEquals(503, restarted.post(0, "/v1/proposals", forged).statusCode());
+
+        CirraneClient client = restarted.createClient(restarted.getUrl(0));
+        assertTrue(client.connect().join());
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                _ -> client.propose(restarted.createProposal("key", "4"), Duration.ofMillis(300)))
+            .toList()
+            .forEach(result -> assertEquals(ErrorCode.UNAVAILABLE, getError(result).code()));
+        double refusedCount =
+            node.getMeterRegistry().get("cirrane.api.proposals.refused").counter().count();
+        assertTrue(refusedCount < 500, "refused: " + refusedCount);
       }
     }
   }
