@@ -58,3 +58,7 @@ through `jdk.internal.module.Modules`. If a later JDK removes that method, the n
 
 Until C2 has compiled it, vector code allocates an object per operation and is far slower than the library. A low-priority thread
 therefore repeats a trial of both, and switches after three wins in a row, which took 3 to 4 s on an idle core.
+
+The trial first gave up after 300 rounds, about a minute. Nodes that restarted into a load had not compiled the arithmetic by then, and
+kept the library for good. It now backs off for 20 minutes. It also compiles the hashes and lookups before it switches
+([cold-start.md](cold-start.md)), and an inversion is shared among 256 signatures instead of 64.

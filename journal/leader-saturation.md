@@ -1,5 +1,10 @@
 # The leader's core under rules version 2
 
+**Correction.** This entry blames the leader's 600 ballot sets, which is only a part of the cause. The same build was as slow on 126
+nodes, where sets cost little ([regression-since-0.1.0.md](regression-since-0.1.0.md)). Most of the loss came from defenses that added
+work in overload, from blocks that were decoded again, and from cold code. The rules under "Causes" and `LoadSignal` are gone
+([window-clock.md](window-clock.md), [ballot-path.md](ballot-path.md)).
+
 ## Problem
 
 Ballot sets, the new pacemaker and checks before proposing all met their targets in the cost model. Their first run on machines

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.crypto.comb.CombTable;
 import coop.cirrane.crypto.comb.CombVerifier;
 import coop.cirrane.crypto.comb.VectorModule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,7 +35,6 @@ public final class KnownKeyScheme implements SignatureScheme {
   /** A pass over all lanes costs about as much as the library takes for one signature. */
   private static final int MIN_CHUNK_SIZE = 2;
 
-  private static final int MAX_TRIAL_COUNT = 300;
   private static final int REQUIRED_WIN_COUNT = 3;
   private static final int WARM_UP_CHUNK_COUNT = 60;
 
@@ -58,18 +58,20 @@ public final class KnownKeyScheme implements SignatureScheme {
   }
 
   /**
-   * Times both verifiers until the compiled arithmetic has won repeatedly, or for about a minute.
-   * It then builds the tables and uses them. Without vector instructions the arithmetic never wins.
+   * Times both verifiers until the compiled arithmetic has won repeatedly, or until {@code
+   * timeout}. It then builds the tables and uses them. Without vector instructions the arithmetic
+   * never wins.
    */
   @CanIgnoreReturnValue
-  public boolean enableTablesIfFaster() throws InterruptedException {
+  public boolean enableTablesIfFaster(Duration timeout) throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
     VectorModule.load();
     Ed25519PrivateKey signer = Ed25519PrivateKey.fromSeed(new byte[32]);
     byte[] message = new byte[96];
     Ed25519Check check = new Ed25519Check(signer.getPublicKey(), message, signer.sign(message));
     CombVerifier verifier = new CombVerifier();
     for (int trialCount = 0, winCount = 0; winCount < REQUIRED_WIN_COUNT; trialCount++) {
-      if (trialCount == MAX_TRIAL_COUNT) {
+      if (System.nanoTime() - deadlineNs > 0) {
         return false;
       }
       long startNs = System.nanoTime();
@@ -80,7 +82,8 @@ public final class KnownKeyScheme implements SignatureScheme {
           "a valid signature was refused");
       // The trial leaves out about half of the work: the hashes, the lookups and the encoding.
       winCount = 2 * (middleNs - startNs) < System.nanoTime() - middleNs ? winCount + 1 : 0;
-      Thread.sleep(trialCount); // The compiler needs the core.
+      // The compiler needs the core, and on a saturated node it can take minutes.
+      Thread.sleep(winCount > 0 ? 1 : trialCount * trialCount / 8);
     }
     // Until its hashes and lookups are compiled too, the verifier is slower than the library.
     List<CombVerifier.Check> checks =

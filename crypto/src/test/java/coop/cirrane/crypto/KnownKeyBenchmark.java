@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import coop.cirrane.crypto.comb.CombTable;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,7 +32,11 @@ class KnownKeyBenchmark {
     KnownKeyScheme scheme = new KnownKeyScheme();
     scheme.setKnownKeys(Lists.transform(checksByKey, checks -> checks.getFirst().key()));
     Stopwatch stopwatch = Stopwatch.createStarted();
-    System.out.println("tables in use: " + scheme.enableTablesIfFaster() + ", after " + stopwatch);
+    System.out.println(
+        "tables in use: "
+            + scheme.enableTablesIfFaster(Duration.ofMinutes(1))
+            + ", after "
+            + stopwatch);
     Microbenchmark.printCost(
         "600 signatures, library",
         ROUND_COUNT / 4,

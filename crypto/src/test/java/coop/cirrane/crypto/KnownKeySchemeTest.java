@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -80,14 +81,14 @@ class KnownKeySchemeTest {
     KnownKeyScheme scheme = new KnownKeyScheme();
     scheme.setKnownKeys(List.of(known.getFirst().key()));
     for (int round = 0; round < 2; round++) {
-      List<Ed25519Check> valid = new ArrayList<>(Collections.nCopies(70, known.getFirst()));
+      List<Ed25519Check> valid = new ArrayList<>(Collections.nCopies(270, known.getFirst()));
       valid.add(unknown.getFirst());
       assertTrue(scheme.verifyAllEd25519(valid));
       for (Ed25519Check invalid : List.of(known.get(1), unknown.get(1))) {
         assertFalse(
             scheme.verifyAllEd25519(Stream.concat(valid.stream(), Stream.of(invalid)).toList()));
       }
-      scheme.enableTablesIfFaster();
+      scheme.enableTablesIfFaster(Duration.ofMinutes(1));
       scheme.enableTables();
     }
   }

@@ -66,6 +66,9 @@ public final class CirraneNode implements AutoCloseable {
   /** Enough to sign the nullify vote that ends a leader's window, and to send it. */
   private static final Duration YIELD_TIME = Duration.ofMillis(100);
 
+  /** A node that starts into a load can take minutes to compile the verifier. */
+  private static final Duration TABLE_TRIAL_TIMEOUT = Duration.ofMinutes(20);
+
   private final KnownKeyScheme scheme = new KnownKeyScheme();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final SigningService signer;
@@ -232,7 +235,7 @@ public final class CirraneNode implements AutoCloseable {
               try {
                 LOG.info(
                     "lists of Ed25519 signatures are verified with {}",
-                    scheme.enableTablesIfFaster()
+                    scheme.enableTablesIfFaster(TABLE_TRIAL_TIMEOUT)
                         ? "comb tables"
                         : "the library, which is faster on this CPU");
               } catch (InterruptedException | IllegalStateException e) {

@@ -24,6 +24,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,7 +76,7 @@ class LeaderBenchmark {
     KnownKeyScheme scheme = new KnownKeyScheme();
     scheme.setKnownKeys(
         Lists.transform(chain.getState().epoch().snapshot().nodes(), NodeInfo::ed25519Key));
-    boolean usesTables = scheme.enableTablesIfFaster();
+    boolean usesTables = scheme.enableTablesIfFaster(Duration.ofMinutes(1));
     leader = new LeaderFixture(chain, scheme);
     unusedShare = network.getBlsSigner(TestNetwork.getNodeId(0)).sign(new byte[1]);
     long setCount = 0;
