@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.rules.Action;
@@ -14,9 +15,9 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,15 +37,14 @@ final class WebhookClient {
           .getFactory()
           .rebuild()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
   private final WebhookEndpoint endpoint;
   private final HttpPoster poster;
 
-  record Answer(Digest itemId, Action action) {}
-
   /** The answers of one response, and the items that a later response will answer. */
-  record Votes(List<Answer> answers, Set<Digest> laterIds) {}
+  record Votes(Map<Digest, Action> answers, Set<Digest> laterIds) {}
 
   /** The webhook has asked for a pause, so the request's content is not the cause. */
   static final class RetryAfterException extends RuntimeException {
@@ -109,6 +109,7 @@ final class WebhookClient {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
           if (parser.nextToken() == JsonToken.START_OBJECT && name.equals("votes")) {
+            checkArgument(votes == null, "the response has two objects named votes");
             votes = readVotes(parser, body.length / VOTE_BYTES);
           } else {
             parser.skipChildren();
@@ -123,16 +124,19 @@ final class WebhookClient {
   }
 
   private static Votes readVotes(JsonParser parser, int expectedCount) throws IOException {
-    var votes = new Votes(new ArrayList<>(expectedCount), HashSet.newHashSet(expectedCount / 2));
+    var votes = new Votes(HashMap.newHashMap(expectedCount), HashSet.newHashSet(expectedCount / 2));
     for (String id = parser.nextFieldName(); id != null; id = parser.nextFieldName()) {
       parser.nextToken();
       String vote = parser.getText();
       if (vote.equals(LATER)) {
         votes.laterIds().add(Digest.fromHex(id));
       } else {
-        votes
-            .answers()
-            .add(new Answer(Digest.fromHex(id), Action.parse("a vote", vote, Action.MANUAL)));
+        // A proposal that was sent twice can get two answers, which must then be equal.
+        Action action = Action.parse("a vote", vote, Action.MANUAL);
+        Action earlier = votes.answers().put(Digest.fromHex(id), action);
+        if (earlier != null && earlier != action) {
+          throw new IOException("the response has two different votes on " + id);
+        }
       }
     }
     return votes;

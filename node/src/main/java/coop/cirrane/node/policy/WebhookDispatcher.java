@@ -327,7 +327,7 @@ final class WebhookDispatcher {
   }
 
   private void onResponse(Call call, Votes votes) {
-    votes.answers().forEach(answer -> pending.addAnswer(answer.itemId(), answer.action()));
+    votes.answers().forEach(pending::addAnswer);
     castChoices();
     error = null;
     window.onSuccess(thread.getElapsedMs());

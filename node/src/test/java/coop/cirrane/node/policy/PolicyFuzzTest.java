@@ -71,6 +71,15 @@ class PolicyFuzzTest {
   }
 
   @Test
+  void acceptsAWebhookResponseThatRepeatsAVote() throws IOException {
+    String body =
+        "{\"votes\": {\"ID\": \"no\", \"ID\": \"no\"}}".replace("ID", Digest.ZERO.toHex());
+    assertEquals(
+        Map.of(Digest.ZERO, Action.NO),
+        WebhookClient.parseVotes(200, body.getBytes(UTF_8)).answers());
+  }
+
+  @Test
   void parsesOrRefusesAMutatedWebhookResponse() {
     Fuzzer.fuzzDocument(
         Json.toBytes(Map.of("votes", Map.of(Digest.ZERO.toHex(), "no"))),
@@ -79,8 +88,7 @@ class PolicyFuzzTest {
         input -> {
           try {
             assertTrue(
-                WebhookClient.parseVotes(200, input).answers().stream()
-                    .map(WebhookClient.Answer::action)
+                WebhookClient.parseVotes(200, input).answers().values().stream()
                     .allMatch(Action.NO::equals));
           } catch (IOException expected) {
             // The dispatcher treats invalid JSON as a failed request.
