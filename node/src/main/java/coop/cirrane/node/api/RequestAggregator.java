@@ -5,6 +5,7 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
@@ -33,7 +34,9 @@ final class RequestAggregator extends HttpObjectAggregator {
         new ApiError(
             ErrorCode.TOO_LARGE,
             "the request body must have at most " + maxContentLength() + " bytes");
-    context.writeAndFlush(HttpConnection.encodeResponse(ApiResponse.createError(error)));
+    FullHttpResponse response = HttpConnection.encodeResponse(ApiResponse.createError(error));
+    HttpUtil.setKeepAlive(response, false); // The close would otherwise cut off a later request.
+    context.writeAndFlush(response);
     context.executor().schedule(() -> context.close(), 1, TimeUnit.SECONDS);
   }
 }

@@ -539,7 +539,9 @@ class HttpApiTest {
             ' ');
     assertEquals(
         200, cluster.post(0, "/v1/proposals?wait_ms=" + ApiLimits.MAX_WAIT_MS, body).statusCode());
-    assertError(ErrorCode.TOO_LARGE, cluster.post(0, "/v1/proposals", body + " "));
+    HttpResponse<String> tooLarge = cluster.post(0, "/v1/proposals", body + " ");
+    assertError(ErrorCode.TOO_LARGE, tooLarge);
+    assertEquals(Optional.of("close"), tooLarge.headers().firstValue("connection"));
     assertError(
         ErrorCode.BAD_REQUEST,
         cluster.post(0, "/v1/proposals?wait_ms=" + (ApiLimits.MAX_WAIT_MS + 1), proposal));
