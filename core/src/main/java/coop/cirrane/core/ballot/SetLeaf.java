@@ -56,12 +56,16 @@ public final class SetLeaf implements BallotProof {
     return epochId.equals(source.verifiedEpochId) && isForBatch(openingHash);
   }
 
-  /** Requires that the attestation is valid for this leaf's {@link #toSignedBytes} in the epoch. */
-  public void markVerified(EpochId epochId) {
-    source.verifiedEpochId = epochId;
+  /**
+   * Requires that the attestation is valid for this leaf's {@link #toSignedBytes} of the arguments.
+   */
+  public void markVerified(EpochId epochId, Digest openingHash) {
+    if (isForBatch(openingHash)) {
+      source.verifiedEpochId = epochId;
+    }
   }
 
-  public boolean isForBatch(Digest openingHash) {
+  private boolean isForBatch(Digest openingHash) {
     return source.set.getOpeningHash(leafIndex).equals(openingHash);
   }
 

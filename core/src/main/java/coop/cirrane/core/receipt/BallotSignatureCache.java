@@ -76,8 +76,8 @@ final class BallotSignatureCache {
           return false;
         }
       }
-      if (proof instanceof SetLeaf leaf && leaf.isForBatch(openingHash)) {
-        leaf.markVerified(epochId);
+      if (proof instanceof SetLeaf leaf) {
+        leaf.markVerified(epochId, openingHash);
       }
     }
     return unfinished.stream().allMatch(BallotSignatureCache::awaitResult);
@@ -88,10 +88,9 @@ final class BallotSignatureCache {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
-              boolean isValid = validChecks.contains(fingerprint);
-              if (!isValid && check.getAsBoolean()) {
+              boolean isValid = check.getAsBoolean();
+              if (isValid) {
                 validChecks.add(fingerprint);
-                return true;
               }
               return isValid;
             });

@@ -152,13 +152,13 @@ final class EpochChainVerifier {
         headResults
             .asMap()
             .computeIfAbsent(head, _ -> new FutureTask<>(() -> head.verify(scheme, epoch)));
+    signatureCheck.run(); // Returns at once if some thread has started it.
     Runnable awaitResult =
         () ->
             check(
                 requireNonNull(Futures.getUnchecked(signatureCheck)),
                 "the head at height %s lacks a valid finalization by a commit quorum",
                 header.height());
-    signatureCheck.run(); // Returns at once if some thread has started it.
     if (signatureCheck.isDone()) {
       awaitResult.run();
     }

@@ -17,6 +17,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
+import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
@@ -24,8 +26,10 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LeafProof;
+import coop.cirrane.core.ballot.SetLeaf;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -40,7 +44,6 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -283,7 +286,12 @@ class ForgedReceiptTest {
                 last.number(), last.snapshot().hash(), new MerkleTree(List.of(receipt.entry()))));
 
     ReceiptBundle bundle = new ReceiptBundle(transitions, head, receipt.toBundle().groups());
-    assertEquals(epoch.snapshot(), verifier.verify(bundle).getFirst().snapshot());
+    VerifiedReceipt verified = verifier.verify(bundle).getFirst();
+    assertEquals(epoch.snapshot(), verified.snapshot());
+    if (!startsAtTheEntry) {
+      LateBallot late = new LateBallot(1, signLeaf(receipt.openingHeader().computeHash(), 3), null);
+      assertEquals(Choice.YES, verifier.verifyLateBallots(verified, List.of(late)).get(3));
+    }
   }
 
   /** The second thread finds the check running, and must still get its result. */
@@ -291,24 +299,55 @@ class ForgedReceiptTest {
   void aThreadThatSharesARunningCheckRefusesItsInvalidSignature() throws Exception {
     signBallots = _ -> List.of(signSheet(OTHER_HASH, 1, 0, 1, 2));
     Receipt receipt = createReceipt();
+    assertBothThreadsRefuse(
+        scheme -> {
+          BallotSignatureCache cache = new BallotSignatureCache(scheme);
+          return () ->
+              cache.verifyAll(epoch, receipt.openingHeader().computeHash(), receipt.ballots());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aThreadThatSharesTheCheckOfAnInvalidHeadRefusesIt(boolean isInBundle) throws Exception {
+    ReceiptBundle valid = createReceipt().toBundle();
+    Head head =
+        new Head(valid.head().header(), valid.head().signers(), signHead(epoch).signature());
+    assertBothThreadsRefuse(
+        scheme -> {
+          ReceiptVerifier verifier = new ReceiptVerifier(scheme, first.genesis());
+          return () -> {
+            try {
+              if (isInBundle) {
+                verifier.verify(new ReceiptBundle(List.of(), head, valid.groups()));
+              } else {
+                verifier.verifyHead(head, List.of());
+              }
+              return true;
+            } catch (VerificationException e) {
+              return false;
+            }
+          };
+        });
+  }
+
+  /** The first thread's first signature check lasts until the second thread waits or has ended. */
+  private static void assertBothThreadsRefuse(
+      Function<SignatureScheme, Callable<Boolean>> createVerification) throws Exception {
     CompletableFuture<Void> isCheckRunning = new CompletableFuture<>();
     CompletableFuture<Void> mayCheckEnd = new CompletableFuture<>();
-    SignatureScheme blockingScheme =
-        (SignatureScheme)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {SignatureScheme.class},
-                (_, method, arguments) -> {
-                  isCheckRunning.complete(null);
-                  mayCheckEnd.join();
-                  return method.invoke(SCHEME, arguments);
-                });
-    BallotSignatureCache cache = new BallotSignatureCache(blockingScheme);
     Callable<Boolean> verify =
-        () -> cache.verifyAll(epoch, receipt.openingHeader().computeHash(), receipt.ballots());
+        createVerification.apply(
+            Reflection.newProxy(
+                SignatureScheme.class,
+                (_, method, arguments) -> {
+                  if (isCheckRunning.complete(null)) {
+                    mayCheckEnd.join();
+                  }
+                  return method.invoke(SCHEME, arguments);
+                }));
     FutureTask<Boolean> firstResult = new FutureTask<>(verify);
     FutureTask<Boolean> secondResult = new FutureTask<>(verify);
-
     Thread.ofPlatform().daemon().start(firstResult);
     isCheckRunning.join();
     Thread second = Thread.ofPlatform().daemon().start(secondResult);
@@ -316,9 +355,93 @@ class ForgedReceiptTest {
       Thread.onSpinWait();
     }
     mayCheckEnd.complete(null);
-
     assertFalse(firstResult.get());
     assertFalse(secondResult.get());
+  }
+
+  private static List<VerifiedReceipt> verifyWithSets(
+      ReceiptVerifier verifier, Receipt receipt, List<BallotSet> sets) {
+    ReceiptBundle bundle = receipt.toBundle();
+    var group =
+        new ReceiptBundle.Group(
+            receipt.openingHeader(), List.of(), bundle.groups().getFirst().items());
+    SharedBallots block =
+        verifier.decodeSharedBallots(BlockBody.ofBallotSets(sets, List.of()).encode());
+    return verifier.verify(
+        new ReceiptBundle(bundle.transitions(), bundle.head(), List.of(group)),
+        List.of(List.of(block)));
+  }
+
+  @Test
+  void sharedBallotsProveWhatTheirLeavesProve() {
+    signBallots = hash -> List.of(signLeaf(hash, 0), signLeaf(hash, 1), signLeaf(hash, 2));
+    Receipt receipt = createReceipt();
+    Digest hash = receipt.openingHeader().computeHash();
+    List<BallotSet> sets =
+        List.of(
+            signSet(OTHER_HASH, 3),
+            signSet(hash, 0),
+            signSet(hash, 1),
+            signSet(hash, 2),
+            signSet(hash, 3));
+    ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
+    assertEquals(receipt, verifyWithSets(verifier, receipt, sets).getFirst().toReceipt());
+    assertEquals(
+        receipt, verifier.verify(receipt.toBundle(), List.of(List.of())).getFirst().toReceipt());
+    assertRefused(
+        "do not give the weights", other -> verifyWithSets(other, receipt, sets.subList(0, 3)));
+    BallotSet forged = new BallotSet(2, sets.get(3).leaves(), sets.get(2).signature());
+    assertThrows(
+        VerificationException.class,
+        () -> verifyWithSets(verifier, receipt, List.of(sets.get(1), sets.get(2), forged)));
+  }
+
+  @Test
+  void aValidSetSaysNothingAboutAnotherEpochOrBatch() {
+    BallotSignatureCache cache = new BallotSignatureCache(SCHEME);
+    BallotSet set = signSet(OTHER_HASH, 0);
+    for (BallotProof leaf : List.of(new SetLeaf.Source(set).getLeaf(0), set.proveLeaf(0))) {
+      assertTrue(cache.verifyAll(epoch, OTHER_HASH, List.of(leaf)));
+      assertFalse(cache.verifyAll(createNextEpoch(epoch), OTHER_HASH, List.of(leaf)));
+      assertFalse(cache.verifyAll(epoch, Digest.ZERO, List.of(leaf)));
+    }
+  }
+
+  @Test
+  void aLateBallotMustBeSignedForTheDecisionInItsEpochOrALaterOne() {
+    Digest hash = createReceipt().openingHeader().computeHash();
+    LateBallot earlier = new LateBallot(0, signLeaf(hash, 3), null);
+    epoch = createNextEpoch(first);
+    ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
+    VerifiedReceipt verified = verifier.verify(createReceipt());
+    assertEquals(hashedChoices, verifier.verifyLateBallots(verified, List.of()));
+    assertEquals(
+        ChoiceVector.create(4, _ -> Choice.YES),
+        verifier.verifyLateBallots(verified, List.of(new LateBallot(1, signLeaf(hash, 3), null))));
+    for (LateBallot invalid : List.of(earlier, new LateBallot(1, signLeaf(OTHER_HASH, 3), null))) {
+      assertThrows(
+          VerificationException.class,
+          () -> verifier.verifyLateBallots(verified, List.of(invalid)));
+    }
+  }
+
+  @Test
+  void aLateBallotOfVersion1MustBeASheet() {
+    useVersion1();
+    Receipt receipt = createReceipt();
+    Digest hash = receipt.openingHeader().computeHash();
+    ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
+    VerifiedReceipt verified = verifier.verify(receipt);
+    assertEquals(
+        Choice.YES,
+        verifier
+            .verifyLateBallots(verified, List.of(new LateBallot(0, signSheet(hash, 1, 3), null)))
+            .get(3));
+    assertThrows(
+        VerificationException.class,
+        () ->
+            verifier.verifyLateBallots(
+                verified, List.of(new LateBallot(0, signLeaf(hash, 3), null))));
   }
 
   private void useVersion1() {
@@ -379,15 +502,17 @@ class ForgedReceiptTest {
   }
 
   private LeafProof signLeaf(Digest openingHash, int signerIndex) {
+    return signSet(openingHash, signerIndex).proveLeaf(0);
+  }
+
+  private BallotSet signSet(Digest openingHash, int signerIndex) {
     List<BallotLeaf> leaves =
         List.of(
             new BallotLeaf(openingHash, SparseChoices.of(ChoiceVector.create(1, _ -> Choice.YES))));
-    BallotSet set =
-        new BallotSet(
-            signerIndex,
-            leaves,
-            getEd25519Key(signerIndex).sign(BallotSet.toSignedBytes(epoch.id(), leaves)));
-    return set.proveLeaf(0, set.buildTree());
+    return new BallotSet(
+        signerIndex,
+        leaves,
+        getEd25519Key(signerIndex).sign(BallotSet.toSignedBytes(epoch.id(), leaves)));
   }
 
   private void assertValid() {
