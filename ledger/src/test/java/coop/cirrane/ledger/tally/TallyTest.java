@@ -103,6 +103,15 @@ class TallyTest {
   }
 
   @Test
+  void countsASparseLeafThatSpansTheLargestBatch() {
+    ChoiceVector choices = TestNetwork.parseChoices("-------n".repeat(512));
+    Tally tally = createChild(4_096);
+    tally.addNewBallots(3, SparseChoices.of(choices));
+    assertEquals(choices, tally.getChoices(3));
+    assertEquals(4, tally.getWeight(4_095, Choice.NO));
+  }
+
+  @Test
   void evictsTheTablesBeyondTheLimitAndKeepsAUsedOne() {
     int size = 4_096;
     int tableByteCount = size * Choice.values().length * Integer.BYTES + 4 * (size / 4);
