@@ -72,6 +72,14 @@ independent ones. The delayed step followed a pause whose receipts were still be
 A faulty signer cannot use that pause to hide a conflict, since it cannot make an honest node's own ballots late. Pausing while the chain
 records the *signer's* backlog would have allowed that.
 
+## The second run at 600 nodes
+
+One run at `88c3603`, on another cluster with more stolen CPU time and with other JVM options, so it does not compare with the first. The p50
+and p99 were 629 and 1,341 ms under unanimous votes, 931 and 2,860 ms under independent ones, and 1,782 and 4,216 ms under delayed ones. All miss
+their targets. Held ballots took the three heaviest nodes at most 31 ms of a second, also under delayed votes. The ballot pool was 37% of the
+CPU time of building blocks. Proposals waited for their opening block as much longer as for their ballots: a change of leader took 192 ms,
+and nodes that led for the first time needed 80 to 135 ms per block, against 15 to 45 for the others.
+
 ## What a faulty signer can make a leader do
 
 | Input | Before | Now |
@@ -92,6 +100,18 @@ Credit by decisions bounds the faulty node and never delays the honest one in th
 Adding the keys of 420 signers was a fifth of a certificate's check. `BlsKeyTable` remembers the sums of the subsets of six
 consecutive keys. One check took 1,502 to 1,542 us before and 1,256 to 1,292 us after (thread CPU time on a pinned core of a loaded
 machine, three alternating rounds). The rest is the pairing.
+
+## Not built
+
+| Idea | Estimate | Why not |
+| --- | --- | --- |
+| The lightest 15% of the weight keeps its token pace even when it aggregates | 7,300 sets a second in place of 12,000, with the same leaves | Blocs and pauses need those nodes, 170 ms later. |
+| No shares while a node's sets are recorded whole | 5 ms of each second on every node, and half of a leader's ballot bytes | Nodes that agree again would never find out, without a rule for probing. |
+| The next leader drops recorded sets during the handoff | Up to 3,000 fewer sets in its first plan | Only a final state is safe for that, and it lags by nearly the whole handoff. |
+| A leaf that covers a run of batches, or more tokens for light nodes | The largest gains that remain | Both change signed bytes or the validity of blocks. |
+
+The `ballot` package grew from 2,116 lines to 2,532, and `evidence` from 1,870 to 2,082. The relays moved into `ballot`, and the
+limits on padding, tally reads and late records are new.
 
 ## Wrong guesses
 
