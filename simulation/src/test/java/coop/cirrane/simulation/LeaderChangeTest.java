@@ -71,9 +71,9 @@ class LeaderChangeTest extends ClusterTest {
         .toList();
   }
 
-  /** A window ends by its views at 45 ms, and by its time at 100 ms. */
+  /** A window ends by its views at 45 ms, and otherwise by its time. */
   @ParameterizedTest(name = "blockIntervalMs={0}")
-  @CsvSource({"45, 55", "100, 100"})
+  @CsvSource({"45, 55", "55, 55", "100, 100"})
   void aChangeOfLeaderLeavesNoGapBetweenBlocks(int blockIntervalMs, long maxGapMs) {
     start(createOptions(1, 9).setConfig(Configs.createWithInterval(blockIntervalMs)));
     long height = getCommittedHeight();

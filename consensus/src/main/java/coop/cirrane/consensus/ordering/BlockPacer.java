@@ -52,12 +52,24 @@ final class BlockPacer {
   }
 
   /** Each unnotarized block beyond the pipeline depth adds one interval. */
-  long getSpacingMs(long unnotarizedCount) {
+  private long getSpacingMs(long unnotarizedCount) {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     if (excessCount > 0) {
       return (1 + excessCount) * getBlockIntervalMs();
     }
     return isLastBlockSmall ? getBlockIntervalMs() / 2 : getBlockIntervalMs();
+  }
+
+  /** Returns the likely time from a block that is built now to the next, which may be the build. */
+  long estimateSpacingMs(long unnotarizedCount) {
+    long spacingMs = Math.max(1, getSpacingMs(unnotarizedCount));
+    return isLastBlockSmall
+        ? spacingMs
+        : Math.max(spacingMs, Math.min(context.getNowMs() - lastBuiltMs, Tuning.HANDOFF_MS));
+  }
+
+  boolean isLastBlockSmall() {
+    return isLastBlockSmall;
   }
 
   /** Returns how long the oldest of this node's unnotarized blocks has waited. */

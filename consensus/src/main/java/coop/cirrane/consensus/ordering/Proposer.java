@@ -117,7 +117,7 @@ public final class Proposer {
       voter.nullify(currentView, "the parent of this node's first block was not notarized");
     } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
       return;
-    } else if (pacemaker.isLeaderTimeOver(0, pacer.getNotarizationWaitMs())) {
+    } else if (isTimeOver(window)) {
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {
       extendBlock(previous.view(), previous.hash(), view, view - currentView);
@@ -129,6 +129,13 @@ public final class Proposer {
           view,
           0);
     }
+  }
+
+  /** An announced end is worth a short delay, since an earlier one needs a second nullification. */
+  private boolean isTimeOver(long window) {
+    boolean isEndAnnounced = voter.hasNullified(Views.getLastView(window));
+    return pacemaker.isLeaderTimeOver(
+        isEndAnnounced ? -Tuning.HANDOFF_MS / 2 : 0, pacer.getNotarizationWaitMs());
   }
 
   private boolean hasSafeFirstBlock() {
@@ -207,13 +214,9 @@ public final class Proposer {
     }
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    long endView = planEndView(view, unnotarizedCount);
     // The next leader lacks the ballots that were sent before the handoff began.
-    boolean isLastView = view == Views.getLastView(Views.getWindow(view));
-    boolean isLastBlock =
-        isLastView
-            || (Views.getWindow(view) == certificates.getCurrentWindow()
-                && pacemaker.isLeaderTimeOver(
-                    pacer.getSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs()));
+    boolean isLastBlock = endView == view + 1;
     boolean hasContent =
         ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
     hasContent |= mempool.takeOtherItems(builder);
@@ -232,11 +235,34 @@ public final class Proposer {
       ExecutedBlock executed = builder.build();
       pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);
-      if (isLastBlock && !isLastView) {
-        // The nullification then forms while the block travels.
-        voter.nullify(view + 1, Pacemaker.HANDOVER_REASON);
+      if (endView <= Views.getLastView(Views.getWindow(view))) {
+        voter.nullify(endView, Pacemaker.HANDOVER_REASON);
       }
     }
+  }
+
+  /**
+   * Returns the first view of the window that this node will not use, as far as it is known when
+   * the block at {@code view} is built. A busy leader names it a few blocks ahead, so that the
+   * nullification exists when its successor gets the last block.
+   */
+  private long planEndView(long view, long unnotarizedCount) {
+    long window = Views.getWindow(view);
+    long endView = view + 1;
+    while (Views.getWindow(endView) == window && !voter.hasNullified(endView)) {
+      endView++;
+    }
+    if (window != certificates.getCurrentWindow() || Views.getWindow(endView) == window) {
+      return endView;
+    }
+    long spacingMs = pacer.estimateSpacingMs(unnotarizedCount);
+    long maxBlockCount = pacer.isLastBlockSmall() ? 1 : 1 + Tuning.HANDOFF_MS * 2 / 3 / spacingMs;
+    for (long blockCount = 1; blockCount <= maxBlockCount; blockCount++) {
+      if (pacemaker.isLeaderTimeOver(blockCount * spacingMs, pacer.getNotarizationWaitMs())) {
+        return Math.min(endView, view + blockCount);
+      }
+    }
+    return endView;
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */

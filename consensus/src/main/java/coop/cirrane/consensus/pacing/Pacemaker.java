@@ -96,14 +96,15 @@ public final class Pacemaker {
   }
 
   /**
-   * Returns whether a leader must stop proposing before {@code delayMs} have passed.
+   * Returns whether a leader must stop proposing before {@code delayMs} have passed. A negative
+   * delay extends its time, but not that of the last notarization.
    *
    * @param notarizationMs how long its last block will probably wait for a notarization
    */
   public boolean isLeaderTimeOver(long delayMs, long notarizationMs) {
-    long workMs = clock.getWorkMs() + delayMs;
-    return workMs >= timeout.getLeaderLimitMs()
-        || workMs + notarizationMs >= getLastNotarizationMs()
+    long workMs = clock.getWorkMs();
+    return workMs + delayMs >= timeout.getLeaderLimitMs()
+        || workMs + Math.max(0, delayMs) + notarizationMs >= getLastNotarizationMs()
         || (windowToEnd >= window.number
             && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
   }
