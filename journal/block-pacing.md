@@ -16,7 +16,7 @@ blocks, for 0.09 core. But a fixed short interval feeds an overload, since every
 
 By arithmetic, with 45 ms and a depth of 4, notarizations after up to 180 ms keep the interval, 360 ms give 90 ms, and 675 ms give 135 ms.
 
-The token bucket that let four blocks follow quickly at a low rate is gone. Half an interval after a block under 2 KiB does the same.
+The token bucket that let four blocks follow quickly at a low rate is gone. Half an interval after a block under 2 KiB does the same. A quarter gave no better p99 in the cost model at 7/s: 231 against 230 ms.
 
 ## On machines
 
@@ -36,7 +36,7 @@ In the second and third row the median node had time to spare, and the leader se
 | Heartbeats and clock probes were a fifth of the extra CPU time of leading. A heartbeat takes 25 ms, and one fell on each window's first blocks | Upcoming leaders send one a second, not 2.5. Progress replaces or postpones them, and a busy leader probes no clock |
 | It planned its ballots at every wake-up, for 8% of its building time | Only once a block is allowed, and no proposal makes one due |
 
-These three were not measured apart.
+These three were not measured apart. The next run at 600 nodes was on a cluster with more stolen CPU time and had other JVM flags, so it shows no gain: 15.8 blocks/s and 30 ms per build.
 
 ## Overload
 

@@ -35,7 +35,10 @@ go on notarizing and finalizing up to `u`. The nullification forms while the blo
 The signing rules always allowed this vote. Only the voting rules were narrower, and the three models that have nullify votes pass with the wider
 one. The rules for a restart already assumed that a leader may propose one window early.
 
-Announcing the end several views ahead was not built. Nodes tell from their own clock when to send their inputs to both leaders.
+That sufficed for 126 nodes, whose windows mostly end by their views. On 600 machines blocks came every 57 ms, so nearly every window ended by time, and the
+first block of a window followed after 192 ms on average. The leader's vote takes 25 ms to send to 600 nodes, and a round of votes follows. A busy leader therefore
+names its end up to about 170 ms ahead, from the spacing of its blocks, and may then take 125 ms longer to reach it. In the cost model with 55 ms blocks, that
+cut the longest gap between commits from 83 to 63 ms. An idle leader names no view ahead, since it might have no work to fill it.
 
 ## Results
 
@@ -51,6 +54,10 @@ measured by itself on machines, where a notarization takes twice as long.
 
 An absent leader still costs a round of nullify votes: with the three heaviest nodes paused, the mean time before a first block was 117 ms. Its
 successor would have to propose two windows early, which the rules for a restart exclude.
+
+Short windows have a cost that the model lacks. At 600 nodes, about half of the windows of a run of minutes have a leader that has never led, whose code is cold. Eight such
+leaders needed 80 to 135 ms per block, where repeated ones needed 15 to 45, and made 4 to 15 blocks in their windows. Not tried: a leader that finds itself much slower than
+its predecessor could end its window early. Drawing leaders only from the 20 heaviest nodes would keep them warm, but 33% of the weight could then lead 73% of the windows.
 
 ## What failed
 

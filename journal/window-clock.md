@@ -55,6 +55,7 @@ The cost model with the 64-node table, relays and 45 ms blocks; one seed. The fa
 | 6/s | 9% | 1,061 | 167 ms | 2.2 s | 4.5 s | 2.1 s over 150 s |
 | 6/s | 33% | 994 | 187 ms | 6.4 s | 10.7 s | 4.2 s over 150 s, which has too few windows for the long runs |
 | 3,000/s | 9% | 40 | 274 ms | 2.6 s | 3.2 s | Over 1% had no outcome |
+| 3,000/s | 33% | 36 | 1.1 s | 4.6 s | 6.0 s | Over 1% had no outcome |
 
 On 126 one-core machines at 3,000/s, one run each, p50 / p99 in ms. The second build also had packed batches, so the gain is not this change's alone.
 
@@ -64,6 +65,9 @@ On 126 one-core machines at 3,000/s, one run each, p50 / p99 in ms. The second b
 | Independent | 405 / 573 | 365 / 563 |
 | A random 1% stalls each second | 366 / 598 | 327 / 486 |
 | Webhook | 2,332 / 7,069 | 852 / 2,485 |
+
+The sweep of release 0.2.0 failed 27 of 100,050 seeds on delays, lost windows or work. This design failed none of 13,000. The scenario of a seed has changed
+with the list of behaviors, so the old seeds' passing proves little.
 
 The price: a leader that omits one input now keeps its window for 2 s, where the monitors ended it after 1.2 s if the leader was careless.
 
