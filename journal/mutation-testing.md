@@ -43,3 +43,16 @@ expects a refusal. But a hash or a signature refuses each such change first, so 
 
 The remaining survivors change only speed, memory, the text of a refusal, or nothing. Each module's `surviving-mutants.txt`
 gives the reasons.
+
+## Recovery
+
+`recovery` was tested only through the simulator, in another module, and two of its guards could be deleted without a failing test.
+
+| Option | Verdict |
+| --- | --- |
+| Mutate it against the simulator's tests | Not tried. Those tests take about 20 s together, and each survivor runs all of them. A cluster also cannot place an answer one round before a timeout. |
+| **A fixture with one real ledger and signer, whose peers and clock the test plays** | The tests take 1 s. |
+
+With the first 84 such tests, 30 unexplained mutants survived, of 1,083 in the three packages. Seventeen led to a test, or to the removal of a guard that nothing
+could observe. The other 13 save work or memory, repeat an earlier guard, or are tests that the compiler adds to a pattern. The
+run takes 10 to 11 minutes of CPU time, so CI gives it a quarter of the cores, beside the other checks.

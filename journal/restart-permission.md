@@ -67,3 +67,15 @@ waits through a stall signs one record a second. A 1% node replayed those, used 
 | Take a record only from its signer's connection | A faulty leader still puts old ones into its own blocks. |
 | A time in the nonce | A node with a wrong clock could not rejoin an idle ledger. |
 | **The signer's finalized view in the nonce** | One commit makes all earlier records obsolete, for 8 bytes of state per node. No signed format changes, and 192 bits stay random. |
+
+## Why the model and the simulator had missed all three
+
+Both started every node with a journal, and damaged a ledger and its journal only together. `VolumeScenario`, `first-start.pml` and the new
+transitions of `barrier.pml` and `resume.pml` now find each fault when its fix is removed. What went wrong on the way:
+
+- Random partitions rarely cut off exactly the damaged node, a lagging one and the faulty one. The scenario now chooses that side itself.
+- A lost *nullify* vote shows nothing: the resumed node signs the same vote again. No violation appeared in 500 seeds until the lost vote was a notarize vote.
+- The faulty node's own replica noticed the votes of its other disk and stopped, which left more than a third without a journal. It now ignores them.
+- Two hours of nullified windows took up to 340 s to simulate, since each abandoned block leaves a ballot set that every tick visits. The hours of an
+  outage therefore pass with one running node, after up to 11 minutes of such windows.
+- Keeping the audit across an epoch change also kept the wait for silent peers' ballots, which delayed proposals by 6 s in the next epoch. A sweep found it.
