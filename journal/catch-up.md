@@ -87,3 +87,69 @@ A reserved rate per peer would need no queue, but 600 peers could spend their re
 server now queues requests and serves them by start-time fair queueing. A peer that was idle goes first, which suits catch-up, since it
 changes its server often. The weight is the peer's plus the mean, so faulty nodes get at most two-thirds of a server even if they are
 nearly all nodes.
+
+## The second pass: 14 s on real processes
+
+The cost model had promised 3 s. `bin/measure-catch-up` pauses a 22% node of five for 30 s at 3,000/s, on one core, with blocks every 60 ms. On a
+loaded machine it needed 13.8 s to catch up and 16.2 s until the backlog was decided, with the core busy throughout. On 126 machines, executing and
+committing segments was only 27% of a returning node's profile.
+
+| Share of the 13 s | Work |
+| --- | --- |
+| 35% | Executing and committing segments |
+| 18% | Compilers, since the node took paths that it had never taken |
+| 15% | Messages about new blocks: certificates, votes to collect, blocks to execute |
+| 8% | Garbage collection |
+| 6% | The policy, on proposals of which nine in ten were decided a moment later |
+
+The cost that grows with the backlog was thus the smaller part. The rest grows with the *duration*: a node that follows the chain spends half a core
+on that, and each second of it makes the catch-up longer. So a node that is far behind now stops taking part (`EpochContext.isReplaying`).
+
+| Change | Why |
+| --- | --- |
+| Drop votes, ballots, submissions, claims, notarizations and old blocks | It can use none of them in time. It keeps new blocks, so the end of the replay needs no fetch by hash. |
+| Ask the policy only about batches that are open 6 s after their opening | See below |
+| Up to five peers, for overlapping ranges | At 600 nodes with independent votes, 21 s were about 100 segments of 1 MiB, and one peer serves 16 MB/s. The ranges are guessed from the last segment and overlap by 12%, so the request format stays. |
+| Ask a second peer after 120 ms, if the core is idle | The timeout is four times the last reply's delay, which the node's own backlog inflates. At 600 nodes a returning node allocated nothing for 1.2 s, probably for that reason. |
+
+### Figures
+
+Seconds from the resume until the backlog is decided, in three runs each on an otherwise idle machine with 32 cores, three networks at a time.
+The second column also has the faster execution and storage of packed batches.
+
+| Votes | Release 0.2.0 | With all changes |
+| --- | --- | --- |
+| `unanimous` | 6.8, 5.3, 5.8 | 3.3, 3.0, 3.6 |
+| `independent` | 7.2, 5.6, 6.0 | 3.1, 4.7, 4.9 |
+| `delayed` | 25.0, 17.7, over 25 | 13.6, 12.6, 9.8 |
+
+| `independent`, with one change removed | Caught up | Backlog decided |
+| --- | --- | --- |
+| None removed | 2.9, 4.6, 4.4 | 3.1, 4.7, 4.9 |
+| The node takes part throughout | 3.9, 3.2, 5.2 | 3.9, 4.1, 5.4 |
+| It casts no ballot before it has caught up | 2.2, 1.9, 1.9 | 3.6, 3.5, 3.2 |
+| Two segments ahead, in place of five | 2.9, 3.1, 6.0 | 3.3, 3.3, 6.0 |
+
+The runs of one build differ by more than the builds do, so on five local nodes no single change shows a gain. Several sources cannot gain
+over a loopback link. The 1.9 s of the third row, 31 us per entry in all threads, is the nearest that the replay has come to execution alone.
+
+In the simulator, with two of six peers silent and 12 MB to fetch, the second request took eight seeds from 0.3 to 3.2 s down to 0.4 to 0.7 s.
+
+### When to cast the ballots
+
+| Option | Result |
+| --- | --- |
+| On every replayed batch, as before | The policy sees all 90,000 proposals, and a webhook is asked about them. |
+| After the replay | The quickest replay, and no worse on five nodes. But on 126 machines a pause of 21 s then took about 4 s of replay and 5 s more, in which receipts arrived at no more than about 7,400/s: every node must execute the backlog's decisions beside its usual load. |
+| **During the replay, on batches that are still open after 6 s** | The other nodes decide the backlog meanwhile. Chosen for large clusters; it was not measured there by itself. |
+| Open proposals first, and the decided ones of a batch later | Not built. The batch closes in between, and each later choice becomes a late record of 33 bytes that every node looks up, in place of 2 bits. |
+| Before the replay, from the blocks alone | Not built. Rules and webhooks read current values, and a node must catch up before it votes. |
+
+A replaying node cannot see its sets being recorded. It therefore resends none and counts none as overdue, or it would slow its own pace.
+
+### What is left
+
+On machines, one run each, with a pause of about 20 s: 4.6 s until the backlog was decided on 126 nodes with unanimous votes, and 10.4 s on 600 with
+independent ones. There the core is busy throughout and the profile is flat: 31% segments, 12% garbage collection, 11% compilers, 7% index writes
+in the background, and the new blocks. Under `delayed` a locally measured node, 30 s after its start, still ran much of the execution in
+code of the first compiler, at 90 us per entry. A warm-up that includes a replay is the next thing to try.
