@@ -57,6 +57,16 @@ The rules on the replica thread add about 5. So the budget of 40 is missed there
 system calls, 8 read and write the items, 5 apply the answers and 3 parse them. We attribute the gap to the warm loop to code that
 the optimizing compiler has not reached and to cold caches after each wake-up, and did not separate the two.
 
+## The whole node
+
+Five nodes with weights of 24, 24, 24, 24 and 4, each on one core of an otherwise idle AMD EPYC machine, with a loopback webhook
+without TLS and 100,000 proposals awaiting manual votes. Commit `a5e6ca10` includes the work on all other paths. In three runs of
+40 s at 7,000/s after 25 s of the same load, no proposal failed. The p99 from the deciding answer was 277, 282 and 305 ms, and
+the median node used 127 to 130 us per proposal, against 106 to 114 under unanimous votes.
+
+Single runs on a loaded machine and earlier commits: 9,000/s offered gave 7,660 decisions a second, with no gap over 150 ms, and
+an epoch change at 3,000/s left a gap of 93 ms.
+
 ## What we did not do
 
 | Option | Why not |
