@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the breaches of each promise. Thread-safe. */
 public final class Violations {
-  private static final int MAX_EXAMPLE_COUNT = 5;
+  private static final int MAX_EXAMPLE_COUNT = 100;
 
   private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
   private final List<String> examples = new ArrayList<>();

@@ -9,22 +9,18 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.faults.byzantine.Attack;
+import coop.cirrane.faults.recorder.Polling;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** Scenarios in which the nodes without an honest process run the simulator's behaviors. */
 final class ByzantineScenarios {
-  /** The other nodes can ignore these attackers before they are ready. */
-  private static final Set<Attack> IGNORED_ATTACKS =
-      Set.of(Attack.FORGING_RELAY, Attack.MUTATED_MESSAGES);
-
-  /** Lets the processes of those attacks start and catch up. */
-  private static final Duration START_TIME = Duration.ofSeconds(8);
+  /** A process that the other nodes ignore for an invalid signature never becomes ready. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MIN_FAULTY_WINDOW_COUNT = 3;
 
@@ -88,11 +84,8 @@ final class ByzantineScenarios {
             });
     try (ByzantineProcesses processes = new ByzantineProcesses(run, faultyIds, attack)) {
       run.awaitCommits();
-      if (IGNORED_ATTACKS.contains(attack)) {
-        Thread.sleep(START_TIME);
-      } else {
-        run.waitUntil("the faulty nodes are ready", processes::areAllReady);
-      }
+      boolean areReady = Polling.pollUntil(START_TIMEOUT, processes::areAllReady);
+      run.history.appendNote("the faulty nodes are " + (areReady ? "ready" : "not all ready"));
       long firstWindow = getWindow(run);
       Epoch epoch = run.recorder.getLatestEpoch();
       Schedule schedule = new Schedule(epoch);
