@@ -31,7 +31,8 @@ final class LateBallotSender {
   }
 
   void signIfDue() {
-    if (isSigning || record != null || choices.isEmpty()) {
+    // Rules version 1 has no late records. It copies an open proposal, which is asked about again.
+    if (isSigning || record != null || choices.isEmpty() || context.epoch.isVersion1()) {
       return;
     }
     List<LateBallots.Item> items = new ArrayList<>();
