@@ -1,5 +1,6 @@
 package coop.cirrane.core.api;
 
+import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

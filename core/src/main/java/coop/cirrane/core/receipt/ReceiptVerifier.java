@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.ChoiceVector;

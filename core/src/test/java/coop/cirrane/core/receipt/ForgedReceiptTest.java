@@ -18,7 +18,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotRecord;

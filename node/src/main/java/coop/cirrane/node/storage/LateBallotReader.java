@@ -1,6 +1,5 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
@@ -10,6 +9,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.receipt.BallotColumn;
+import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
 import java.nio.ByteBuffer;

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
@@ -15,6 +14,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;

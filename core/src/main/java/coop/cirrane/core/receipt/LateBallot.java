@@ -1,4 +1,4 @@
-package coop.cirrane.core.api;
+package coop.cirrane.core.receipt;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;

@@ -1,12 +1,13 @@
-package coop.cirrane.core.receipt;
+package coop.cirrane.core.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.api.LateBallot;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.core.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 
