@@ -137,3 +137,9 @@ another: on average 2 at the leader, 4 at a gateway and 12 at a relay, at roughl
 | **Each relay sends to half of the group** | 2 + 4 + 6 | Chosen. The second relay already had the block, so this costs no byte |
 
 The leader now also sends to the other regions first.
+
+The gain is not shown. The next run of 600 nodes had 49 and 65 ms for the same interval, but on another cluster with more CPU steal, with other
+compiler settings and with further changes. Sending the whole block over both paths (`MIN_ANNOUNCED_BYTES` at its maximum) was not measured either.
+
+With one sending relay, 600 nodes had a p99 of 778 ms under `stall` and 755 ms without it. The busiest node's peak over a second was 134 Mbit/s
+under `unanimous`, and 366 under `independent`, in which the cluster was briefly overloaded.

@@ -90,6 +90,16 @@ Blocks now come twice as often, so 128 per block would have let a flood double t
 Five nodes on five cores, `independent`, 3,000/s plus 20,000/s for 15 s, one run on a loaded machine: 12,700 decisions a second, no
 nullified window, and a mean of 207 ms from a block's arrival to its commit.
 
+126 one-core nodes in three regions, one run each of 13 to 40 s, with other changes of the same build:
+
+| Load | Result |
+| --- | --- |
+| One member adds 12,000/s | The others' p99 is 526 ms, against 484 without it. The flood gets 1,260 decisions/s |
+| `delayed` at 9,000/s | 4,290 decisions/s, but no recovery within 13 s. The [client's retries](client-failover.md#third-design) were changed afterwards |
+| `unanimous` at 10,000/s | 8,600 decisions/s in blocks of about 1,000. Building one took the leader 69 ms, half of it for signatures |
+
+Checking signatures as they arrive would shorten that build, and was not tried.
+
 ### Proposals go directly
 
 Single proposals used to pass through the node's block relay while the cluster was loaded. That cost 20 ms of linger and a signature

@@ -104,3 +104,8 @@ small frames likewise left only at the end of that turn. Results and deferred ac
 Bundling proposals at relays was estimated and not built. The leader gets about 2,400 proposal messages a second. A group of 25 nodes has only 110
 proposals a second, so its relay would bundle nothing within 10 ms. Two relays per region would leave 600 messages and save about 5% of the
 leader's core, for 8 ms more on every proposal.
+
+## Two handshakes per pair
+
+Both ends of a pair dial, and one connection is then closed. With warm nodes the first dial wins long before the second starts. When 600 cold nodes
+start together, handshakes take seconds, and the median node made 1,002 to 1,063 of them in three runs, not 599.
