@@ -40,6 +40,10 @@ first block of a window followed after 192 ms on average. The leader's vote take
 names its end up to about 170 ms ahead, from the spacing of its blocks, and may then take 125 ms longer to reach it. In the cost model with 55 ms blocks, that
 cut the longest gap between commits from 83 to 63 ms. An idle leader names no view ahead, since it might have no work to fill it.
 
+It did not close the gap on machines. On a further cluster of 600, which lost much CPU time to other tenants, the mean was 170 ms against a spacing of 56 ms, and 239 against 61 before, with other
+JVM flags. So a change of leader is nearly free at 126 nodes, and not at 600. The likely cause is the successor itself, which gets every node's unrecorded inputs and nullify vote while its code is
+cold. That was not confirmed by a profile.
+
 ## Results
 
 | Measurement | Waiting | Early start |

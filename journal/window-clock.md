@@ -66,7 +66,7 @@ On 126 one-core machines at 3,000/s, one run each, p50 / p99 in ms. The second b
 | A random 1% stalls each second | 366 / 598 | 327 / 486 |
 | Webhook | 2,332 / 7,069 | 852 / 2,485 |
 
-The sweep of release 0.2.0 failed 27 of 100,050 seeds on delays, lost windows or work. This design failed none of 13,000. The scenario of a seed has changed
+The sweep of release 0.2.0 failed 27 of 100,050 seeds on delays, lost windows or work. This design failed none of 18,000. The scenario of a seed has changed
 with the list of behaviors, so the old seeds' passing proves little.
 
 The price: a leader that omits one input now keeps its window for 2 s, where the monitors ended it after 1.2 s if the leader was careless.
