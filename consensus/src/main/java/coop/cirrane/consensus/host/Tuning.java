@@ -56,8 +56,11 @@ public final class Tuning {
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
-  /** Lets the 32 views of a window end before its time does. */
-  public static final long MAX_BLOCK_INTERVAL_MS = 45;
+  /** At 600 nodes, 45 ms saturated the leader and doubled the p99 (journal/block-pacing.md). */
+  public static final long MAX_BLOCK_INTERVAL_MS = 75;
+
+  /** {@link #HANDOFF_MS} for a window that ends by its views. */
+  public static final int HANDOFF_VIEW_COUNT = 5;
 
   /** After a smaller block, of a few proposals or aggregates, half of the interval suffices. */
   public static final int HALF_INTERVAL_BLOCK_BYTES = 2 << 10;

@@ -129,8 +129,7 @@ public final class Pacemaker {
   /** Requires that {@link #updateView} has followed the current view. */
   public LeaderTargets computeTargets() {
     long endView = Math.min(Views.getFirstView(window.number + 1), window.votes.getLeaderView());
-    long handoffView =
-        Views.getFirstView(window.number + 1) - Tuning.HANDOFF_MS / Tuning.MAX_BLOCK_INTERVAL_MS;
+    long handoffView = Views.getFirstView(window.number + 1) - Tuning.HANDOFF_VIEW_COUNT;
     boolean isComplete = view >= endView || isExecuted(endView - 1);
     boolean isNearEnd =
         isComplete
