@@ -103,3 +103,34 @@ no violation in 256,667 submissions, 31 epochs and 128 offenses. Its history too
 The 10 s deadline and the closing epoch each let a lost ballot pass unnoticed. A bound on the expired share was
 rejected, because the right share depends on the faults: 0.1% to 3% in four runs. `no_lost_ballots` instead names a node
 that demonstrably voted throughout, and the tallies of pending proposals are checked before the closing epoch.
+
+## Webhook ballots, and two faults of the client
+
+The load had only rules, which repeat their choices, so `chosen_once` could not see a webhook that is asked twice. `--delayed-rate`
+adds the delayed pattern, and on half of those keys the webhook inverts one answer in ten. In a `random` run with ten lost journals
+the chain then held 59 second choices, all of nodes that had lost one. Runs with kills and boundaries alone held none.
+
+The simulator has no client, and passed while real processes failed for two reasons in the client's new retry budget:
+
+| Fault | Seen as | Fix |
+| --- | --- | --- |
+| A retry that succeeded cost as much as a refused one, and a first `unavailable` drew on the failover budget | After an outage, 3,190 pending proposals drained at 6 a second on an idle cluster. `random`, `rollback` and `kill_all` failed `recovery` | A successful retry pays for two more |
+| The client gave up with `overloaded` although a crashed node had accepted the proposal | 171 of 1,223 such refusals had an outcome in the ledger, on 7 nodes with a kill of all | It keeps waiting, or reports an unknown result. The same run then had none |
+
+The second was found only because the checker accepts that refusal on a condition: a final one must have no outcome.
+
+## Two checks that had been relaxed
+
+| Check | Was the first form wrong? | Now |
+| --- | --- | --- |
+| `no_lost_ballots` counted the margin from the epoch's start | Yes: a boundary voids all ballots. But the change left an expiry within 5 s of a boundary unchecked | Such an expiry needs the ballot in any epoch, if an earlier one lasted for the margin |
+| `WORK` let unused signature checks carry over for about a second | Not for today's code: the first form passed 3,500 seeds and the scripted tests | The first form |
+
+`byzantine_leaders` once proved no double vote, because on a loaded machine the attackers were still starting while the other
+nodes skipped their three windows. An attack now begins when its processes are ready, or after 30 s.
+
+## Packed batches against the released ledger
+
+One seeded generator built 24 chains of 400 blocks with the jar of `a46afe3` and with packed batches: 4 to 73 nodes, sparse and dense
+sets, conflicts, abandoned forks, restarts, and in half of them memory limits of a few KB. All block hashes and all answers of the
+block builder were equal, and so were the decoders' verdicts on 96,000 mutated bodies.
