@@ -5,22 +5,28 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.api.VersionStatus;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +54,34 @@ class CharterStatusTest {
     TestSupport.waitUntil(
         "budget_bytes is " + budgetBytes,
         () -> getJson("/v1/quotas", QuotaStatus.class).budgetBytes() == budgetBytes);
+  }
+
+  /** Stands in for a later release, since this one withholds yes on a version that it lacks. */
+  private static void castYesPastThePolicy(CirraneNode node, SignedProposal proposal) {
+    TestSupport.waitUntil(
+        "the node casts its ballot on the open proposal",
+        () -> {
+          var isOpen = new CompletableFuture<Boolean>();
+          node.runOnReplica(
+              replica -> {
+                Optional<OpenPosition> position =
+                    node.getLedger().getFinalizedState().findOpenPosition(proposal.id());
+                position.ifPresent(
+                    open ->
+                        replica.castBallots(
+                            List.of(
+                                new DeferredChoice(
+                                    proposal.id(),
+                                    open.openingHash(),
+                                    open.position(),
+                                    proposal.proposal().deadlineMs(),
+                                    Choice.YES))));
+                isOpen.complete(position.isPresent());
+              });
+          // The other nodes' ballots may have passed it, which stops this node.
+          return node.getTermination().isDone()
+              || isOpen.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+        });
   }
 
   @Test
@@ -91,7 +125,15 @@ class CharterStatusTest {
               getJson("/v1/version", VersionStatus.class)
                   .readiness()
                   .equals(List.of(new VersionStatus.Readiness(2, 90))));
-      changeCharter("rules_version", "{\"rules_version\":3}");
+      SignedProposal upgrade =
+          cluster.createProposal(
+              cluster.getMemberKey(1),
+              ProposalType.CHARTER_CHANGE,
+              "rules_version",
+              "{\"rules_version\":3}",
+              600_000);
+      var _ = cluster.post(0, "/v1/proposals", upgrade);
+      IntStream.range(0, 4).forEach(index -> castYesPastThePolicy(cluster.getNode(index), upgrade));
       Object failure =
           assertThrows(
                   ExecutionException.class,
