@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Decides when to dial which peer. Dials start at a limited rate, heaviest peer first, so that cold
@@ -24,19 +23,10 @@ final class Dialer {
   /** A restarted peer dials this node itself, so a long backoff only delays a healed partition. */
   private static final long MAX_BACKOFF_MS = 3_000;
 
-  /** In this time after its start, a node may leave the dialing to its lighter peers. */
-  private static final long START_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
-
-  /** With fewer unconnected peers, two handshakes per pair cost too little to wait. */
-  private static final int MIN_DEFERRED_PEER_COUNT = 64;
-
   private final ReplicaThread thread;
   private final Consumer<Peer> dial;
   private List<Peer> peersByWeight = List.of();
   private boolean isScheduled;
-  private final long startTimeNs = System.nanoTime();
-  private long lastAcceptTimeNs = startTimeNs;
-  private Predicate<Peer> isLighter = _ -> false;
 
   Dialer(ReplicaThread thread, Consumer<Peer> dial) {
     this.thread = thread;
@@ -51,20 +41,6 @@ final class Dialer {
     sorted.sort(Comparator.comparingInt(peer -> -peer.weight));
     peersByWeight = sorted;
     scheduleDials(0);
-  }
-
-  /** Orders the peers against this node, so that of two starting nodes the lighter one dials. */
-  void setLocalNode(String nodeId, int weight) {
-    isLighter =
-        peer ->
-            peer.weight > 0
-                && (peer.weight < weight
-                    || (peer.weight == weight && peer.id.compareTo(nodeId) > 0));
-  }
-
-  /** Notes that a peer's own dial has succeeded. */
-  void onAccepted() {
-    lastAcceptTimeNs = System.nanoTime();
   }
 
   /** Plans the next dial after a failed dial or a lost connection. */
@@ -95,12 +71,6 @@ final class Dialer {
           duePeers.add(peer);
         }
       }
-    }
-    // Cold handshakes take seconds, in which both ends of most pairs would start one.
-    if (duePeers.size() >= MIN_DEFERRED_PEER_COUNT
-        && nowNs - startTimeNs < START_PERIOD_NS
-        && nowNs - lastAcceptTimeNs < TimeUnit.MILLISECONDS.toNanos(MAX_BACKOFF_MS)) {
-      duePeers.removeIf(isLighter);
     }
     if (hasWaitingPeer) {
       scheduleDials(duePeers.isEmpty() ? MIN_BACKOFF_MS : INTERVAL_MS);

@@ -63,7 +63,6 @@ public final class PeerTransport implements AutoCloseable {
 
   private final ReplicaThread thread;
   private final Digest ledgerId;
-  private final String nodeId;
   private final long incarnation = new SecureRandom().nextLong();
   private final OutboundQueue.Totals outboundTotals = new OutboundQueue.Totals();
   private final PeerTable peers;
@@ -93,7 +92,6 @@ public final class PeerTransport implements AutoCloseable {
       throws IOException {
     this.thread = thread;
     this.ledgerId = ledgerId;
-    this.nodeId = nodeId;
     peers = new PeerTable(nodeId, outboundTotals);
     sockets = new PeerSockets(thread.getEventLoop());
     tls = new PeerTls(key, peers::isKnownKey);
@@ -131,8 +129,6 @@ public final class PeerTransport implements AutoCloseable {
   public void setSnapshot(Snapshot snapshot) {
     peers.setSnapshot(snapshot);
     duplicateGuard.setTotalWeight(snapshot.totalWeight());
-    int localIndex = snapshot.indexOf(nodeId);
-    dialer.setLocalNode(nodeId, localIndex < 0 ? 0 : snapshot.getWeight(localIndex));
     dialer.setPeers(peers.getAll());
   }
 
@@ -219,8 +215,6 @@ public final class PeerTransport implements AutoCloseable {
     metrics.handshakeCount.increment();
     if (connection.dialedPeer != null) {
       peer.isDialing = false;
-    } else {
-      dialer.onAccepted();
     }
     duplicateGuard.onEstablished(peer, connection);
   }
