@@ -27,7 +27,7 @@ public final class Tuning {
   public static final int UPCOMING_WINDOW_COUNT = 2;
 
   /** A leader stops after this much work. With one timeout, it is what a faulty window costs. */
-  public static final long WINDOW_WORK_MS = 2_000;
+  public static final long WINDOW_WORK_MS = 1_500;
 
   /** For this long before a window's end, inputs go to the next leader too: a hop each way. */
   public static final long HANDOFF_MS = 250;
