@@ -38,6 +38,32 @@ In the second and third row the median node had time to spare, and the leader se
 
 These three were not measured apart. The next run at 600 nodes was on a cluster with more stolen CPU time and had other JVM flags, so it shows no gain: 15.8 blocks/s and 30 ms per build.
 
+## The interval at 600 nodes
+
+The interval was first capped at 45 ms, so that a window's 32 views end before its time. 600 nodes never kept that pace. All rows are
+from one cluster, in this order, one run each. Cells are p50 / p99 in ms.
+
+| Build | Before the load | First load | Unanimous | Independent | Blocks/s | Gap at a handoff, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 45 ms, compilers at nice 10 (`c2366390`) | 45 s | 1,724 / refusals | 753 / 1,803 | 1,336 / 2,942 (a sixth of the recordings) | 14.5 | 239 |
+| 0.1.0, 85 ms | 45 s | p99 696 | 461 / 1,217 | 638 / 970 | 10.9 | |
+| 45 ms, nice 3 (`3f9dad64`) | 70 s | 640 / 2,569 | 542 / 1,328 | 1,568 / 3,848 | 16.9 | 170 |
+| The same with 75 ms | 70 s | 517 / 1,524 | 423 / 684 | 2,711 / 9,630 | 12.6 | 101 |
+| **75 ms as the default (`954fdd30`)** | 70 s | 700 / 2,142 | 424 / 1,131 | 491 / 688 | 12.5 | 127 |
+| `a46afe3`, 85 ms | 70 s | 1,282 / 7,774 | 532 / 971 | 898 / 2,911 | 10.0 | |
+
+The guess was that a shorter interval only costs CPU time, which the median node has. But every batch costs the leader a ballot set from
+each of 600 nodes, so at 45 ms its queue never emptied: a proposal waited 221 ms for its opening block, against 139 at 75 ms. The cap is
+now 75 ms. Only the third and fourth row differ in the interval alone, and under independent votes they point the other way; the last run of
+that pattern came after 20 s more of load. Three machines lost up to 43% of their time to other tenants, and one held a heavy node.
+
+Not tried on machines:
+
+- Batches every 75 ms with blocks every 45 (`batch_interval_ms`).
+- Windows of 2 s, which end by their views more often (`813487fa`, removed again). A faulty window would cost 2.4 s.
+- Fewer first-time leaders. They built a block in 80 to 135 ms, and repeat leaders in 15 to 35. Cold code is the likely cause.
+- Less to send per block. A node sent 430 to 490 Mbit/s in the worst second of each backlog, which is about what these machines can.
+
 ## Overload
 
 Seven unnotarized blocks of 1,280 proposals take a cold node longer than a window lasts, so they would be executed and then abandoned. The opening window

@@ -35,6 +35,16 @@ vote patterns. It is the network that trains the startup cache, so no second sta
 - **Raising the compilers' priority.** They then take the time from the replica, and blocks queue instead.
 - **Eager compilation** failed as it had before, now without a second option beside it. We did not find out why.
 
+## At 600 nodes
+
+The start itself takes a slow machine's core for 30 s: the genesis keys, about 1,050 TLS handshakes where 599 would do, the rejoin and the
+comb tables. After 45 or 55 s most nodes had not finished their warm-up, and after 70 s all but 20 had.
+[block-pacing.md](block-pacing.md) has the runs. All are slower than 0.1.0 on new nodes, and we do not know why that release needs no warm-up.
+
+The compilers now run at nice 3 after all. With 45 s before the load, nice 10 led to refusals and nice 3 to a p99 of 2.8 s, but on different
+clusters, so this is weak evidence against the single run above. Letting only the lighter node of a pair dial should save 40% of the
+handshakes (`4c4e7cd0`, not measured and removed again).
+
 ## Cost
 
 About 20 s of CPU time, 25 MB of scratch files and 60 MB of resident memory after each start of an idle node. A node that starts into

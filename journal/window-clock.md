@@ -59,7 +59,7 @@ The cost model with the 64-node table, relays and 45 ms blocks; one seed. The fa
 
 On 126 one-core machines at 3,000/s, one run each, p50 / p99 in ms. The second build also had packed batches, so the gain is not this change's alone.
 
-| Votes | Before (`c5335cf`) | After (`2ab0b18`) |
+| Votes | Before (`c5335cf`) | After (`1c90fe6`, with the warm-up) |
 | --- | --- | --- |
 | Unanimous | 348 / 508 | 323 / 442 |
 | Independent | 405 / 573 | 365 / 563 |
