@@ -134,3 +134,14 @@ nodes skipped their three windows. An attack now begins when its processes are r
 One seeded generator built 24 chains of 400 blocks with the jar of `a46afe3` and with packed batches: 4 to 73 nodes, sparse and dense
 sets, conflicts, abandoned forks, restarts, and in half of them memory limits of a few KB. All block hashes and all answers of the
 block builder were equal, and so were the decoders' verdicts on 96,000 mutated bodies.
+
+## The main job under faults, on 18 machines
+
+| Run | Result | Cause |
+| --- | --- | --- |
+| `bacfa02` | 66 final refusals that the ledger contradicted, and 3,112 proposals without a receipt | Two faults of the client's new retry budget, both fixed |
+| `04b6a80b` | Seven rolled-back nodes served nothing at the end | The script had restored their old data without a sync, and the power cut of all machines emptied the files. The nodes exited and named `ledger-id` |
+| The same, with that sync | No violation | |
+
+In the last two runs `bench` counted 170 and 154 wrong outcomes. It assumes the genesis thresholds, and `record` had raised one from 75% to
+78%. In the last run all 154 were of that type and epoch, and a recount at 78% left none.
