@@ -52,10 +52,15 @@ final class PendingProposal {
     sendTimeNs = nowNs;
   }
 
-  /** Returns whether the client has waited for longer than remains until the deadline. */
+  /**
+   * Returns whether the client has waited for longer than remains until the deadline. A proposal
+   * that was late from the start cannot open, so only its final refusal or its receipt is awaited.
+   */
   boolean isPastHalfOfLifetime(long nowNs) {
-    return proposal != null
-        && proposal.proposal().deadlineMs()
-            < System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(nowNs - creationTimeNs);
+    if (proposal == null) {
+      return false;
+    }
+    long remainingMs = proposal.proposal().deadlineMs() - System.currentTimeMillis();
+    return Math.abs(remainingMs) < TimeUnit.NANOSECONDS.toMillis(nowNs - creationTimeNs);
   }
 }

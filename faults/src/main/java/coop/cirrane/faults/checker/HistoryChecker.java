@@ -83,8 +83,6 @@ public final class HistoryChecker {
             decidedIds.add(refusal.proposalId());
           }
         });
-    history.forEachAnswer(
-        Answer.Overloaded.class, (_, refusal) -> decidedIds.add(refusal.proposalId()));
     for (Event.Submission submission : history.listEvents(Event.Submission.class)) {
       violations.check(
           decidedIds.contains(submission.proposalId()),

@@ -2,6 +2,7 @@ package coop.cirrane.faults.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -127,19 +129,20 @@ public final class Submitter implements AutoCloseable {
         new Event.Submission(
             startNs, signed.id(), proposal.firstType(), proposal.changes().getFirst().key()));
     pendingIds.add(signed.id());
-    return requireNonNull(clientsByMemberId.get(proposal.memberId()))
+    CirraneClient client = requireNonNull(clientsByMemberId.get(proposal.memberId()));
+    return client
         .propose(signed, DEADLINE)
+        .exceptionallyCompose(failure -> settleOverload(client, signed, startNs, failure))
         .whenComplete(
             (receipt, failure) -> {
-              long endNs = history.getTimeNs();
               history.append(
                   new Event.Reply(
                       startNs,
-                      endNs,
+                      history.getTimeNs(),
                       "",
                       failure == null
                           ? NodeReader.describeReceipt(receipt, history)
-                          : describeFailure(signed, endNs - startNs, failure)));
+                          : describeFailure(signed, Throwables.getRootCause(failure))));
               pendingIds.remove(signed.id());
               if (failure == null) {
                 listeners.forEach(listener -> listener.accept(startNs, receipt));
@@ -147,20 +150,38 @@ public final class Submitter implements AutoCloseable {
             });
   }
 
-  private static Answer describeFailure(SignedProposal signed, long waitedNs, Throwable failure) {
+  /**
+   * Records a refusal for overload, and submits again at the deadline. Only a receipt or a refusal
+   * for the deadline shows that the cluster has not lost the proposal.
+   */
+  private CompletableFuture<VerifiedReceipt> settleOverload(
+      CirraneClient client, SignedProposal signed, long startNs, Throwable failure) {
     long remainingMs = signed.proposal().deadlineMs() - System.currentTimeMillis();
-    ErrorCode code = failure instanceof ApiException refusal ? refusal.getError().code() : null;
-    if (code == ErrorCode.DEADLINE_PASSED && remainingMs < MAX_BLOCK_TIME_LEAD_MS) {
-      return new Answer.DeadlinePassed(signed.id());
+    long endNs = history.getTimeNs();
+    if (!hasCode(failure, ErrorCode.OVERLOADED)
+        || remainingMs > TimeUnit.NANOSECONDS.toMillis(endNs - startNs)) {
+      return CompletableFuture.failedFuture(failure);
     }
-    boolean isUnsettled = String.valueOf(failure.getMessage()).startsWith("the result is unknown");
-    if ((code == ErrorCode.OVERLOADED || isUnsettled)
-        && remainingMs <= TimeUnit.NANOSECONDS.toMillis(waitedNs)) {
-      return new Answer.Overloaded(
-          signed.id(),
-          !isUnsettled && !signed.proposal().changes().getFirst().key().equals(RACE_KEY));
-    }
-    return new Answer.Unavailable("propose " + signed.id(), failure.toString());
+    boolean isFinal = !signed.proposal().changes().getFirst().key().equals(RACE_KEY);
+    history.append(
+        new Event.Reply(startNs, endNs, "", new Answer.Overloaded(signed.id(), isFinal)));
+    // A leader whose clock is behind could open the proposal shortly after its deadline.
+    Executor afterDeadline =
+        CompletableFuture.delayedExecutor(
+            remainingMs + MAX_BLOCK_TIME_LEAD_MS, TimeUnit.MILLISECONDS);
+    return CompletableFuture.completedFuture(signed)
+        .thenComposeAsync(late -> client.propose(late, DEADLINE), afterDeadline);
+  }
+
+  private static boolean hasCode(Throwable failure, ErrorCode code) {
+    return failure instanceof ApiException refusal && refusal.getError().code() == code;
+  }
+
+  private static Answer describeFailure(SignedProposal signed, Throwable failure) {
+    long remainingMs = signed.proposal().deadlineMs() - System.currentTimeMillis();
+    return hasCode(failure, ErrorCode.DEADLINE_PASSED) && remainingMs < MAX_BLOCK_TIME_LEAD_MS
+        ? new Answer.DeadlinePassed(signed.id())
+        : new Answer.Unavailable("propose " + signed.id(), failure.toString());
   }
 
   public long getPendingCount() {

@@ -149,6 +149,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void refusalForOverloadDoesNotSettleASubmission() {
+    fixture.events.add(new Event.Submission(0, OTHER_HASH, TYPE, "key"));
+    fixture.addReply(new Answer.Overloaded(OTHER_HASH, true));
+    assertBroken(Promise.RECOVERY);
+  }
+
+  @Test
   void catchesAnOutcomeAfterAFinalRefusalForOverload() {
     Digest id = fixture.passProposal(TYPE, "refused", "1").proposalId();
     fixture.addReply(new Answer.Overloaded(id, false));

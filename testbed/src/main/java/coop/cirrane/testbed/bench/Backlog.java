@@ -1,6 +1,8 @@
 package coop.cirrane.testbed.bench;
 
 import com.google.common.base.Throwables;
+import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.Proposal;
@@ -10,8 +12,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -41,7 +48,7 @@ record Backlog(
     int count = (int) Math.ceil(totalCount * share - 1e-6);
     progress.accept("Submitting " + count + " proposals that await manual votes");
     var lastError = new AtomicReference<String>("none");
-    submitAll(count, endNs, lastError);
+    submitAll(count, Set.of(), endNs, lastError);
     long growthNs = System.nanoTime();
     int highestCount = 0;
     for (int openCount = countOpenProposals();
@@ -57,19 +64,23 @@ record Backlog(
         growthNs = System.nanoTime();
       } else if (System.nanoTime() - growthNs > RESUBMISSION_DELAY.toNanos()) {
         // A node refuses for good, or loses in a restart, a proposal that no block holds.
-        submitAll(count, endNs, lastError);
+        submitAll(count, fetchOpenIds(), endNs, lastError);
         growthNs = System.nanoTime();
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private void submitAll(int count, long endNs, AtomicReference<String> lastError)
+  private void submitAll(
+      int count, Set<Digest> openIds, long endNs, AtomicReference<String> lastError)
       throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
     for (int index = 0; index < count && System.nanoTime() - endNs < 0; index += SET_SIZE) {
       LoadGenerator.Submitter submitter = submitters.get(index / SET_SIZE % submitters.size());
       for (SignedProposal proposal : signSet(submitter, index, Math.min(count, index + SET_SIZE))) {
+        if (openIds.contains(proposal.id())) {
+          continue;
+        }
         permits.acquire();
         submitter
             .client()
@@ -104,6 +115,36 @@ record Backlog(
               0));
     }
     return SignedProposal.signAll(ledgerId, proposals, submitter.signer());
+  }
+
+  /** Returns the open proposals of this shard's members. A failed request omits the rest of one. */
+  private Set<Digest> fetchOpenIds() {
+    Set<Digest> openIds = ConcurrentHashMap.newKeySet();
+    Map<String, CompletableFuture<?>> listingsByMember = new HashMap<>();
+    for (LoadGenerator.Submitter submitter : submitters) {
+      listingsByMember.computeIfAbsent(
+          submitter.member().memberId(),
+          _ -> collectOpenIds(submitter, 0, openIds).exceptionally(_ -> false));
+    }
+    listingsByMember.values().forEach(CompletableFuture::join);
+    return openIds;
+  }
+
+  private static CompletableFuture<Boolean> collectOpenIds(
+      LoadGenerator.Submitter submitter, long cursor, Set<Digest> openIds) {
+    String memberId = submitter.member().memberId();
+    return submitter
+        .client()
+        .listOpenProposals(
+            new EntryQuery(cursor, ApiLimits.MAX_PAGE_SIZE, false, memberId, null, null, null),
+            STATUS_TIMEOUT)
+        .thenCompose(
+            page -> {
+              page.proposals().forEach(item -> openIds.add(item.proposalId()));
+              return page.nextCursor() == null
+                  ? CompletableFuture.completedFuture(true)
+                  : collectOpenIds(submitter, page.nextCursor(), openIds);
+            });
   }
 
   /** Returns 0 if the node does not answer. */

@@ -46,7 +46,7 @@ final class ScenarioReport {
         300,
         100);
     addWorst(15, List.copyOf(results.resultsByStep().keySet()), "peak_resident_mb", 768, 400);
-    addLatency(16, "stall", 800, 500);
+    addLatency(16, Step.STALL, 800, 500);
     addField(17, Step.OVERLOAD, "decisions per second", "/decisions_per_second", 3_000, 9_000);
     addField(17, Step.AFTER_OVERLOAD, "time to recovery, ms", "/recovery_ms", 5_000, 0);
   }
@@ -148,7 +148,7 @@ final class ScenarioReport {
     results.resultsByStep().forEach((name, result) -> describeStages(stages, name, result));
     ArrayNode events = json.putArray("events");
     results.events().stream()
-        .filter(event -> event.kind() != RunLog.Kind.ERROR && !event.step().equals("stall"))
+        .filter(event -> event.kind() != RunLog.Kind.ERROR && !event.step().equals(Step.STALL))
         .forEach(
             event ->
                 events

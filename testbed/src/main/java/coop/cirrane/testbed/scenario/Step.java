@@ -11,6 +11,7 @@ record Step(
     String name, VotePattern votes, double rate, Fault fault, long startMs, long durationMs) {
   static final int KILL_COUNT = 3;
   static final String PEAK_PREFIX = "peak-";
+  static final String STALL = "stall";
   static final String OVERLOAD = "overload";
   static final String AFTER_OVERLOAD = "after-overload";
 

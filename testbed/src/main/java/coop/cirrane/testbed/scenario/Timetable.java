@@ -46,7 +46,10 @@ record Timetable(
   /** When a proposal without a receipt fails, in every step. */
   static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(70);
 
-  /** A step at the time scale 1. {@code gapSeconds} without load follow it. */
+  /**
+   * A step at the time scale 1. {@code gapSeconds} without load follow it, so that its last
+   * proposals are decided before the next fault or rate begins.
+   */
   private record Template(
       String name, VotePattern votes, double rate, Fault fault, int seconds, int gapSeconds) {}
 
@@ -66,22 +69,22 @@ record Timetable(
     VotePattern delayed = VotePattern.DELAYED;
     List<Template> templates =
         Lists.newArrayList(
-            new Template("cold", unanimous, rate, Fault.NONE, 30, 5),
-            new Template("unanimous", unanimous, rate, Fault.NONE, 30, 2),
-            new Template("blocs", VotePattern.BLOCS, rate, Fault.NONE, 25, 2),
-            new Template("independent", VotePattern.INDEPENDENT, rate, Fault.NONE, 25, 3),
+            new Template("cold", unanimous, rate, Fault.NONE, 30, 2),
+            new Template("unanimous", unanimous, rate, Fault.NONE, 30, 1),
+            new Template("blocs", VotePattern.BLOCS, rate, Fault.NONE, 25, 1),
+            new Template("independent", VotePattern.INDEPENDENT, rate, Fault.NONE, 25, 2),
             new Template("mean-rate", unanimous, MEAN_RATE, Fault.NONE, 30, 1),
-            new Template("throttle", unanimous, rate, Fault.THROTTLE, 25, 5),
-            new Template("delay", unanimous, rate, Fault.DELAY, 20, 5),
-            new Template("stall", unanimous, rate, Fault.STALL, 25, 4),
-            new Template("kill-leader", unanimous, rate, Fault.KILL_LEADER, 33, 12),
-            new Template("pause-unanimous", unanimous, rate, Fault.PAUSE, 50, 4),
-            new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 4),
-            new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 4),
-            new Template("flood", unanimous, rate, Fault.FLOOD, 25, 10),
+            new Template("throttle", unanimous, rate, Fault.THROTTLE, 25, 2),
+            new Template("delay", unanimous, rate, Fault.DELAY, 20, 2),
+            new Template(Step.STALL, unanimous, rate, Fault.STALL, 25, 2),
+            new Template("kill-leader", unanimous, rate, Fault.KILL_LEADER, 33, 6),
+            new Template("pause-unanimous", unanimous, rate, Fault.PAUSE, 50, 1),
+            new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 1),
+            new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 2),
+            new Template("flood", unanimous, rate, Fault.FLOOD, 25, 2),
             new Template("delayed", delayed, rate, Fault.NONE, 40, 0),
-            new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 12),
-            new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 14),
+            new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 7),
+            new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 12),
             new Template(Step.OVERLOAD, delayed, OVERLOAD_FACTOR * rate, Fault.NONE, 20, 0),
             new Template(Step.AFTER_OVERLOAD, delayed, rate, Fault.NONE, 20, 12));
     for (int peakRate : options.peakRates) {
