@@ -30,13 +30,14 @@ public final class KnownKeyScheme implements SignatureScheme {
   private static final SignatureScheme LIBRARY = NativeSignatureScheme.INSTANCE;
 
   /** Shares an inversion well, and bounds the work that follows a forged signature. */
-  private static final int CHUNK_SIZE = 256;
+  private static final int CHUNK_SIZE = 1_024;
 
   /** A pass over all lanes costs about as much as the library takes for one signature. */
   private static final int MIN_CHUNK_SIZE = 2;
 
   private static final int REQUIRED_WIN_COUNT = 3;
-  private static final int WARM_UP_CHUNK_COUNT = 60;
+  private static final int WARM_UP_LIST_COUNT = 60;
+  private static final int WARM_UP_LIST_SIZE = 250;
 
   /** A table is built when its key first signs. It is empty for an invalid key. */
   private volatile Map<Ed25519PublicKey, Supplier<Optional<CombTable>>> tablesByKey = Map.of();
@@ -87,8 +88,9 @@ public final class KnownKeyScheme implements SignatureScheme {
     }
     // Until its hashes and lookups are compiled too, the verifier is slower than the library.
     List<CombVerifier.Check> checks =
-        Collections.nCopies(CHUNK_SIZE, toCombCheck(createTable(check.key()).orElseThrow(), check));
-    for (int count = 0; count < WARM_UP_CHUNK_COUNT; count++) {
+        Collections.nCopies(
+            WARM_UP_LIST_SIZE, toCombCheck(createTable(check.key()).orElseThrow(), check));
+    for (int count = 0; count < WARM_UP_LIST_COUNT; count++) {
       checkState(verifier.findInvalidIndexes(checks).isEmpty(), "a valid signature was refused");
       Thread.sleep(count);
     }

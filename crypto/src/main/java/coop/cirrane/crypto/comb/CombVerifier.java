@@ -4,12 +4,11 @@ import static coop.cirrane.crypto.comb.CombTable.COLUMN_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 
 import com.google.common.base.Suppliers;
-import com.google.common.primitives.Bytes;
 import java.math.BigInteger;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,8 +20,6 @@ import java.util.function.Supplier;
  */
 public final class CombVerifier {
   private static final int LENGTH = 32;
-  private static final BigInteger GROUP_ORDER =
-      BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
 
   /** One block of 16 teeth takes 4 MB, and halves the base point's additions. Its y is 4/5. */
   private static final Supplier<CombTable> BASE_TABLE =
@@ -36,99 +33,112 @@ public final class CombVerifier {
                           .mod(FieldElement.PRIME)),
                   16));
 
-  /** One entry of the base point's table and two of the key's. */
-  private static final int ADDENDS_PER_COLUMN = 3;
-
-  private static final int ADDEND_COUNT = COLUMN_COUNT * ADDENDS_PER_COLUMN;
+  /** Per column, one entry of the base point's table and two of the key's. */
+  private static final int ADDEND_COUNT = 3 * COLUMN_COUNT;
 
   private final int[][] selectionsByLane = new int[LANE_COUNT][ADDEND_COUNT];
+  private final long[][] keyEntriesByLane = new long[LANE_COUNT][];
   private final Addend addend = new Addend();
   private final Point.Scratch scratch = new Point.Scratch();
+  private final Scalar scalar = new Scalar();
   private final MessageDigest sha512 = createSha512();
+  private final byte[] hash = new byte[2 * LENGTH];
 
   /** Keeps the compiler from removing the reads that prefetch entries. */
   @SuppressWarnings("UnusedVariable")
-  private int prefetchedSum;
+  private long prefetchedSum;
 
   /** One signature. {@code table} is that of {@code publicKey}. */
   public record Check(CombTable table, byte[] publicKey, byte[] message, byte[] signature) {}
 
   /** Returns the indexes of the invalid signatures. */
   public BitSet findInvalidIndexes(List<Check> checks) {
+    CombTable baseTable = BASE_TABLE.get();
     BitSet invalidIndexes = new BitSet();
     List<Point> points = new ArrayList<>();
-    for (int index = 0; index < checks.size(); index++) {
-      invalidIndexes.set(index, !selectAddends(index % LANE_COUNT, checks.get(index)));
-      if (index % LANE_COUNT == LANE_COUNT - 1 || index == checks.size() - 1) {
-        points.add(sumColumns(checks.subList(index - index % LANE_COUNT, index + 1)));
+    for (int firstIndex = 0; firstIndex < checks.size(); firstIndex += LANE_COUNT) {
+      int laneCount = Math.min(LANE_COUNT, checks.size() - firstIndex);
+      for (int lane = 0; lane < laneCount; lane++) {
+        if (!selectAddends(baseTable, lane, checks.get(firstIndex + lane))) {
+          invalidIndexes.set(firstIndex + lane);
+        }
       }
+      // Consecutive reads wait for the memory together. Between additions they would wait in turn.
+      for (int lane = 0; lane < laneCount; lane++) {
+        int[] selections = selectionsByLane[lane];
+        prefetchedSum +=
+            baseTable.prefetchEntries(selections, 0, COLUMN_COUNT)
+                + checks
+                    .get(firstIndex + lane)
+                    .table
+                    .prefetchEntries(selections, COLUMN_COUNT, ADDEND_COUNT);
+      }
+      points.add(sumColumns(baseTable.entries, laneCount));
     }
-    List<byte[]> encodings = Point.encodeAll(points);
+    Point.normalizeAll(points);
+    long[] words = new long[LENGTH / Long.BYTES];
     for (int index = 0; index < checks.size(); index++) {
-      if (!Arrays.equals(encodings.get(index), 0, LENGTH, checks.get(index).signature, 0, LENGTH)) {
+      points.get(index / LANE_COUNT).encodeLane(index % LANE_COUNT, words);
+      if (!startsWith(checks.get(index).signature, words)) {
         invalidIndexes.set(index);
       }
     }
     return invalidIndexes;
   }
 
+  private static boolean startsWith(byte[] bytes, long[] words) {
+    long difference = 0;
+    for (int index = 0; index < words.length; index++) {
+      difference |= words[index] ^ Scalar.readWord(bytes, Long.BYTES * index);
+    }
+    return difference == 0;
+  }
+
   /**
    * Does the arithmetic of one signature per lane without any table, and returns the lane count.
    */
   public int runTrial() {
-    sumColumns(List.of());
+    sumColumns(new long[0], 0);
     return LANE_COUNT;
   }
 
   /** Selects the addends of [S]B - [k]A, and returns whether S is below the group order. */
-  private boolean selectAddends(int lane, Check check) {
-    BigInteger response = readInteger(check.signature, LENGTH, 2 * LENGTH);
+  private boolean selectAddends(CombTable baseTable, int lane, Check check) {
     sha512.update(check.signature, 0, LENGTH);
     sha512.update(check.publicKey);
-    BigInteger challenge =
-        readInteger(sha512.digest(check.message), 0, 2 * LENGTH).mod(GROUP_ORDER);
-    BASE_TABLE
-        .get()
-        .selectEntries(
-            makeOdd(response.min(GROUP_ORDER)), selectionsByLane[lane], 0, ADDENDS_PER_COLUMN);
-    check.table.selectEntries(
-        makeOdd(GROUP_ORDER.subtract(challenge)), selectionsByLane[lane], 1, ADDENDS_PER_COLUMN);
-    // Consecutive reads wait for the memory together. Between additions they would wait in turn.
-    for (int index = 0; index < ADDEND_COUNT; index++) {
-      prefetchedSum += getTable(check, index).prefetchEntry(selectionsByLane[lane][index]);
+    sha512.update(check.message);
+    try {
+      sha512.digest(hash, 0, hash.length);
+    } catch (DigestException e) {
+      throw new AssertionError("hash has the length of a SHA-512 hash", e);
     }
-    return response.compareTo(GROUP_ORDER) < 0;
+    scalar.setNegatedHash(hash);
+    check.table.selectEntries(scalar, selectionsByLane[lane], COLUMN_COUNT);
+    keyEntriesByLane[lane] = check.table.entries;
+    boolean isCanonical = scalar.setResponse(check.signature, LENGTH);
+    baseTable.selectEntries(scalar, selectionsByLane[lane], 0);
+    return isCanonical;
   }
 
   /** No operation mixes lanes, so what an unused lane holds does not matter. */
-  private Point sumColumns(List<Check> checksByLane) {
+  private Point sumColumns(long[] baseEntries, int laneCount) {
     Point sum = new Point();
-    for (int index = ADDEND_COUNT - 1; index >= 0; index--) {
-      for (int lane = 0; lane < checksByLane.size(); lane++) {
-        getTable(checksByLane.get(lane), index)
-            .loadLane(addend, lane, selectionsByLane[lane][index]);
+    for (int column = COLUMN_COUNT - 1; column >= 0; column--) {
+      for (int index = column + COLUMN_COUNT; index < ADDEND_COUNT; index += COLUMN_COUNT) {
+        for (int lane = 0; lane < laneCount; lane++) {
+          addend.loadLane(lane, keyEntriesByLane[lane], selectionsByLane[lane][index]);
+        }
+        sum.add(addend, scratch);
       }
-      sum.add(addend, scratch);
-      if (index > 0 && index % ADDENDS_PER_COLUMN == 0) {
+      for (int lane = 0; lane < laneCount; lane++) {
+        addend.loadLane(lane, baseEntries, selectionsByLane[lane][column]);
+      }
+      sum.addWithoutT(addend, scratch);
+      if (column > 0) {
         sum.addSelf(scratch);
       }
     }
     return sum;
-  }
-
-  private static CombTable getTable(Check check, int addendIndex) {
-    return addendIndex % ADDENDS_PER_COLUMN == 0 ? BASE_TABLE.get() : check.table;
-  }
-
-  /** Both points have the group's order, which is odd, so adding it changes no multiple. */
-  private static BigInteger makeOdd(BigInteger scalar) {
-    return scalar.testBit(0) ? scalar : scalar.add(GROUP_ORDER);
-  }
-
-  static BigInteger readInteger(byte[] littleEndian, int fromIndex, int toIndex) {
-    byte[] bytes = Arrays.copyOfRange(littleEndian, fromIndex, toIndex);
-    Bytes.reverse(bytes);
-    return new BigInteger(1, bytes);
   }
 
   private static MessageDigest createSha512() {

@@ -1,11 +1,9 @@
 package coop.cirrane.crypto.comb;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static coop.cirrane.crypto.comb.FieldElement.LANE_COUNT;
 import static coop.cirrane.crypto.comb.FieldElement.PRIME;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,8 +15,9 @@ final class Point {
       BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(PRIME)).mod(PRIME);
   private static final BigInteger ROOT_OF_MINUS_ONE =
       BigInteger.TWO.modPow(PRIME.shiftRight(2), PRIME);
-  private static final FieldElement TWICE_CURVE_CONSTANT =
-      FieldElement.fromInteger(CURVE_CONSTANT.shiftLeft(1));
+  private static final FieldElement CURVE_ELEMENT = FieldElement.fromInteger(CURVE_CONSTANT);
+  private static final FieldElement HALF =
+      FieldElement.fromInteger(BigInteger.TWO.modInverse(PRIME));
   private static final FieldElement ONE = FieldElement.fromInteger(BigInteger.ONE);
 
   private final FieldElement x = new FieldElement();
@@ -64,38 +63,46 @@ final class Point {
   }
 
   void add(Addend addend, Scratch scratch) {
-    scratch.g.setDifference(y, x).setProduct(scratch.g, addend.difference());
-    scratch.h.setSum(y, x).setProduct(scratch.h, addend.sum());
+    addWithoutT(addend, scratch);
+    t.setProduct(scratch.e, scratch.h);
+  }
+
+  /** Leaves t invalid, which only an addition reads. */
+  void addWithoutT(Addend addend, Scratch scratch) {
+    scratch.g.setDifference(y, x);
+    scratch.h.setSum(y, x);
+    scratch.g.setProduct(scratch.g, addend.difference());
+    scratch.h.setProduct(scratch.h, addend.sum());
     t.setProduct(t, addend.product());
     scratch.e.setDifference(scratch.h, scratch.g);
     scratch.h.setSum(scratch.h, scratch.g);
-    z.setSum(z, z);
     scratch.f.setDifference(z, t);
     scratch.g.setSum(z, t);
     setFromScratch(scratch);
   }
 
   void addSelf(Scratch scratch) {
-    scratch.e.setSum(x, y).setProduct(scratch.e, scratch.e);
+    scratch.e.setSum(x, y);
     x.setProduct(x, x);
     y.setProduct(y, y);
+    scratch.e.setProduct(scratch.e, scratch.e);
     z.setProduct(z, z);
     scratch.h.setSum(x, y);
-    scratch.e.setDifference(scratch.h, scratch.e);
     scratch.g.setDifference(x, y);
+    scratch.e.setDifference(scratch.h, scratch.e);
     scratch.f.setSum(z, z).setSum(scratch.f, scratch.g);
     setFromScratch(scratch);
+    t.setProduct(scratch.e, scratch.h);
   }
 
   private void setFromScratch(Scratch scratch) {
-    x.setProduct(scratch.e, scratch.f);
     y.setProduct(scratch.g, scratch.h);
-    t.setProduct(scratch.e, scratch.h);
+    x.setProduct(scratch.e, scratch.f);
     z.setProduct(scratch.f, scratch.g);
   }
 
   /** Divides x and y by z, with one inversion for all points. Only x and y stay usable. */
-  private static void normalizeAll(List<Point> points) {
+  static void normalizeAll(List<Point> points) {
     FieldElement product = new FieldElement().set(ONE);
     for (Point point : points) {
       point.t.set(product);
@@ -114,32 +121,25 @@ final class Point {
    * Writes the first lanes of {@code points}, which it consumes, to a table from {@code firstIndex}
    * on.
    */
-  static void storeAll(List<Point> points, int[] table, int firstIndex) {
+  static void storeAll(List<Point> points, long[] table, int firstIndex) {
     normalizeAll(points);
     Addend addend = new Addend();
     int entryIndex = firstIndex;
     for (Point point : points) {
-      addend.sum().setSum(point.y, point.x);
-      addend.difference().setDifference(point.y, point.x);
-      addend
-          .product()
-          .setProduct(point.x, point.y)
-          .setProduct(addend.product(), TWICE_CURVE_CONSTANT);
+      addend.sum().setSum(point.y, point.x).setProduct(addend.sum(), HALF);
+      addend.difference().setDifference(point.y, point.x).setProduct(addend.difference(), HALF);
+      addend.product().setProduct(point.x, point.y).setProduct(addend.product(), CURVE_ELEMENT);
       addend.storeFirstLane(table, entryIndex++);
     }
   }
 
-  /** Returns the canonical encodings of all lanes of {@code points}, which it consumes. */
-  static List<byte[]> encodeAll(List<Point> points) {
-    normalizeAll(points);
-    List<byte[]> encodings = new ArrayList<>(points.size() * LANE_COUNT);
-    for (Point point : points) {
-      for (int lane = 0; lane < LANE_COUNT; lane++) {
-        byte[] encoding = point.y.encodeLane(lane);
-        encoding[31] |= (byte) (point.x.encodeLane(lane)[0] << 7);
-        encodings.add(encoding);
-      }
-    }
-    return encodings;
+  /**
+   * Writes the canonical encoding of one lane to four {@code words}. Requires a normalized point.
+   */
+  void encodeLane(int lane, long[] words) {
+    x.encodeLane(lane, words);
+    long signBit = words[0] << 63;
+    y.encodeLane(lane, words);
+    words[3] |= signBit;
   }
 }
