@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -55,13 +56,23 @@ public final class DiskLedgerStore implements LedgerStore {
   private volatile boolean hasUnsyncedBackfill;
   private final LongAdder ballotBlockReadCount = new LongAdder();
   private final Runnable requestRebuild;
+  private final Executor logWriter;
+  private final long recoveredHeight;
 
-  /** {@code requestRebuild} makes the next start rebuild the index. */
+  /**
+   * {@code logWriter} writes appended blocks to the log. {@code requestRebuild} makes the next
+   * start rebuild the index.
+   */
   DiskLedgerStore(
-      Digest ledgerId, SegmentLog log, BufferedDatabase database, Runnable requestRebuild)
+      Digest ledgerId,
+      SegmentLog log,
+      BufferedDatabase database,
+      Executor logWriter,
+      Runnable requestRebuild)
       throws IOException {
     this.requestRebuild = requestRebuild;
     this.log = log;
+    this.logWriter = logWriter;
     this.database = database;
     state = database.getReader(Table.STATE);
     index = database.getReader(Table.INDEX);
@@ -88,11 +99,12 @@ public final class DiskLedgerStore implements LedgerStore {
             manifest.tip().height(),
             Long.MAX_VALUE,
             Long.MAX_VALUE);
+    recoveredHeight = tipAppender.getNextHeight() - 1;
   }
 
-  /** Returns the height of the log's last block. At a start it can be above the manifest's tip. */
-  long getLoggedHeight() {
-    return tipAppender.getNextHeight() - 1;
+  /** Returns the height of the log's last block at the start, when the index can be behind it. */
+  long getRecoveredHeight() {
+    return recoveredHeight;
   }
 
   @Override
@@ -103,8 +115,10 @@ public final class DiskLedgerStore implements LedgerStore {
         "expected height %s, got %s",
         manifest.tip().height() + 1,
         archived.height());
-    if (archived.height() > getLoggedHeight()) {
-      appendRecord(tipAppender, archived);
+    if (archived.height() > recoveredHeight) {
+      writeLog(() -> tipAppender.enqueue(archived.height(), archived));
+      // The database records a failure, which the next append or flush reports.
+      logWriter.execute(() -> writeLog(log::writeQueuedRecords));
     }
     blocks.addRecent(archived);
     recentBatches.addBlock(executed);
@@ -130,7 +144,7 @@ public final class DiskLedgerStore implements LedgerStore {
         archived.height(),
         getContiguousHeight());
     SegmentLog.Appender appender = requireNonNull(backfillAppender);
-    appendRecord(appender, archived);
+    writeLog(() -> appender.append(archived.height(), archived));
     Manifest next = manifest.withGap(Position.of(archived.header()), manifest.getLastMissing());
     if (next.gap().isEmpty()) {
       writeLog(appender::seal);
@@ -184,7 +198,7 @@ public final class DiskLedgerStore implements LedgerStore {
     base.frontier().forEach(node -> rows.add(BlockIndexer.createRow(node)));
     Position contiguous = manifest.getContiguous();
     recentBatches.clear();
-    writeLog(tipAppender::seal);
+    sealTip();
     write(
         changes,
         rows,
@@ -213,7 +227,7 @@ public final class DiskLedgerStore implements LedgerStore {
 
   /** Ends the newest segment file, so that it can be replaced like any other. */
   synchronized void sealSegments() {
-    writeLog(tipAppender::seal);
+    sealTip();
     if (backfillAppender != null) {
       writeLog(backfillAppender::seal);
     }
@@ -225,8 +239,9 @@ public final class DiskLedgerStore implements LedgerStore {
     manifest = next;
   }
 
-  private void appendRecord(SegmentLog.Appender appender, ArchivedBlock archived) {
-    writeLog(() -> appender.append(archived.height(), archived));
+  private void sealTip() {
+    writeLog(log::writeQueuedRecords);
+    writeLog(tipAppender::seal);
   }
 
   private void writeLog(IoTask logWrite) {
@@ -265,6 +280,8 @@ public final class DiskLedgerStore implements LedgerStore {
     }
     Optional<ArchivedBlock> archived = blocks.find(height);
     if (archived.isEmpty()) {
+      // A block that a full disk has kept in the queue needs no rebuild.
+      writeLog(log::writeQueuedRecords);
       requestRebuild.run();
       throw database.recordFailure(
           new StorageException(

@@ -85,6 +85,7 @@ public final class LedgerStorage implements Closeable {
             genesis.ledgerId(),
             log,
             database,
+            flushThread,
             () -> requestRebuild(log.getDirectory().resolveSibling(INDEX_DIRECTORY)));
     ledger = new StateMachine(genesis, scheme, store);
     archive = new DiskLedgerArchive(store, ledger);
@@ -187,7 +188,7 @@ public final class LedgerStorage implements Closeable {
   }
 
   private void replayLog() {
-    long lastHeight = store.getLoggedHeight();
+    long lastHeight = store.getRecoveredHeight();
     for (long height = store.getManifest().tip().height() + 1; height <= lastHeight; height++) {
       String description = "block " + height + " in " + log.getDirectory();
       ArchivedBlock archived =

@@ -93,8 +93,10 @@ final class Scrubber {
     long endHeight = getEndHeight(height, manifest);
     if (findLastDamagedHeight(firstHeight, endHeight) >= firstHeight) {
       store.sealSegments();
+      // After the sync, the file of each block of this manifest exists and bounds the repair.
+      Manifest synced = store.getManifest();
       log.sync();
-      repairSegment(firstHeight, getEndHeight(firstHeight, store.getManifest()));
+      repairSegment(firstHeight, getEndHeight(firstHeight, synced));
     }
     return endHeight;
   }

@@ -177,10 +177,16 @@ class LedgerRecoveryTest {
       // A directory in the place of the next file makes the write fail as a full disk does.
       Files.createDirectory(storage.getLog().getPath(3));
       StorageException failure =
-          assertThrows(StorageException.class, () -> sample.copyTo(storage.getLedger(), 3));
+          assertThrows(
+              StorageException.class,
+              () -> {
+                sample.copyTo(storage.getLedger(), 3);
+                storage.sync();
+              });
       assertTrue(failure.getMessage().contains("free disk space"), failure.getMessage());
       assertThrows(StorageException.class, storage::sync);
       Files.delete(storage.getLog().getPath(3));
+      assertThrows(StorageException.class, () -> sample.copyTo(storage.getLedger(), 4));
     }
     try (LedgerStorage storage = sample.openFilledStorage(directory)) {
       sample.assertComplete(storage);

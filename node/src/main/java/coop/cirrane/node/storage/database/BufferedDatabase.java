@@ -137,7 +137,9 @@ public final class BufferedDatabase {
       log.flush();
     } catch (IOException e) {
       throw recordFailure(
-          new StorageException("cannot sync the block log; the disk is full or failing", e));
+          new StorageException(
+              "cannot sync the block log; free disk space or replace the disk, then restart the node",
+              e));
     }
   }
 

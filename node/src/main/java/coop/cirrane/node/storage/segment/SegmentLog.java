@@ -44,6 +44,7 @@ public final class SegmentLog implements Closeable {
   private final int maxSegmentByteCount;
   private final NavigableMap<Long, Path> files;
   private final List<Appender> appenders = new ArrayList<>();
+  private final WriteQueue writeQueue = new WriteQueue();
 
   /** Serializes syncs, which run without the lock of this object so that appends continue. */
   private final Object syncLock = new Object();
@@ -78,6 +79,9 @@ public final class SegmentLog implements Closeable {
   }
 
   private byte @Nullable [] readFrame(long height, FrameReader reader) throws IOException {
+    if (writeQueue.mayHoldRecord(height)) {
+      writeQueuedRecords();
+    }
     Map.Entry<Long, Path> entry;
     OptionalInt openOffset = OptionalInt.empty();
     synchronized (this) {
@@ -235,11 +239,17 @@ public final class SegmentLog implements Closeable {
     return path.resolveSibling(path.getFileName() + ".orphan");
   }
 
+  /** Writes the records of {@link Appender#enqueue}, without a sync. */
+  public void writeQueuedRecords() throws IOException {
+    writeQueue.writeRecords();
+  }
+
   /**
-   * Makes every record that was appended before the call durable. After a failure every call fails,
-   * because the kernel may have dropped the pages and would report success.
+   * Makes every record that was appended or enqueued before the call durable. After a failure every
+   * call fails, because the kernel may have dropped the pages and would report success.
    */
   public void sync() throws IOException {
+    writeQueuedRecords();
     synchronized (syncLock) {
       if (syncFailure != null) {
         throw new IOException("an earlier sync failed", syncFailure);
@@ -332,6 +342,14 @@ public final class SegmentLog implements Closeable {
         endOffset += frame.limit();
         hasUnsyncedRecords = true;
       }
+    }
+
+    /**
+     * Appends a record at the next read of it, sync or {@link #writeQueuedRecords}. The other
+     * methods of this appender require that this has happened.
+     */
+    public void enqueue(long height, Encodable payload) throws IOException {
+      writeQueue.addRecord(this, height, payload);
     }
 
     /** Returns whether the next record starts a new file. */
