@@ -16,7 +16,7 @@ On one cluster of 600 nodes, release 0.1.0 had a p99 of 540 ms under unanimous v
 
 ## Design
 
-[docs/ballots.md](../docs/ballots.md) has the rules.
+[docs/internals/ballots.md](../docs/internals/ballots.md) has the rules.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

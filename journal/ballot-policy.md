@@ -41,7 +41,7 @@ pair had p99 of 120 / 117 ms.
 ### At saturation
 
 Commit `34bb8d6`, four nodes on one core each of an otherwise idle machine, at 94% to 98% CPU. Three alternating pairs,
-each on a new network; docs/policy.md has every figure. With CEL the median rate was 3% higher at an offered 14,000/s
+each on a new network; docs/members/policy.md has every figure. With CEL the median rate was 3% higher at an offered 14,000/s
 and 8% lower at 20,000/s, and the mean of all runs was 5% lower (5,284 against 5,583/s). Single pairs range from 7%
 higher to 16% lower, so the runs agree with the 2% to 6% of CPU above but are too few to exclude 10%. In each run's first
 seconds, at 3,000/s after 15 s of warmup, p99 was 2,149, 152 and 492 ms without CEL and 1,015, 1,767 and 779 ms with it.

@@ -14,7 +14,7 @@ second, and one core checks 23,000. Three more faults had the same roots:
 ## Design
 
 A *leaf* is a node's new choices on one batch. A *set* is a Merkle tree of up to 256 leaves under one Ed25519 signature. A
-receipt holds the leaf and its path. [docs/ballots.md](../docs/ballots.md) has the rules.
+receipt holds the leaf and its path. [docs/internals/ballots.md](../docs/internals/ballots.md) has the rules.
 
 Computed per node and second, for 600 nodes and 3,000 decisions a second:
 

@@ -24,7 +24,7 @@ measured under different load, not alternately.
 
 ## What the second verifier found
 
-Written from docs/protocol.md alone, it agreed with all 74 proofs and 18 Ed25519 cases on its first run. Comparing it
+Written from docs/reference/protocol.md alone, it agreed with all 74 proofs and 18 Ed25519 cases on its first run. Comparing it
 with the Java verifier afterwards showed what the page left open: the grammar of an address, the length of a reason,
 document limits, a byte order mark, exit codes, and what `--head` compares. The first guess there, equal header hashes,
 was wrong: it is the ledger's size and root. The page now states these, and `verifier-js` follows it.

@@ -19,7 +19,7 @@ Whole-process times of single runs. The command and five nodes shared three core
 ## `cirrane verify`
 
 Whole-process times of `cirrane verify`, over seven runs on three cores of a busy 32-core AMD EPYC VM. The first run
-after an installation also creates a [startup cache](../docs/installation.md#the-launcher).
+after an installation also creates a [startup cache](../docs/operators/installation.md#the-launcher).
 
 | Receipt | Nodes | Median | Range |
 | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ after an installation also creates a [startup cache](../docs/installation.md#the
 ## HTTP routes
 
 Medians of seven `curl -w '%{time_total}'` requests to a six-node loopback devnet with 60,000 entries, on a 32-core AMD EPYC VM
-that other work overloaded. [benchmarking.md](../docs/benchmarking.md) covers the proposal stream.
+that other work overloaded. [benchmarking.md](../docs/internals/benchmarking.md) covers the proposal stream.
 
 | Request | Time | Size |
 | --- | --- | --- |

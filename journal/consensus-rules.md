@@ -33,7 +33,7 @@ justification, so it was chosen.
 
 If a vote waits for the parent's notarization, one view takes a vote-to-certificate round trip (70 ms plus
 about 20 ms of work), and any jitter queues up behind it. Accepting the node's own vote for the parent in
-place of the certificate removes that wait inside a window. The safety argument is in docs/consensus.md.
+place of the certificate removes that wait inside a window. The safety argument is in docs/internals/consensus.md.
 
 ## Leader schedule
 

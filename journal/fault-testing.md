@@ -95,7 +95,7 @@ likely reached nobody. It now sends an empty message to each peer every second. 
 
 ## Twenty minutes on separate machines
 
-A first pass of 21 minutes, on the node code of `5bd71d8` and with the faults that docs/fault-testing.md lists, found
+A first pass of 21 minutes, on the node code of `5bd71d8` and with the faults that docs/internals/fault-testing.md lists, found
 no violation in 256,667 submissions, 31 epochs and 128 offenses. Its history took 467 MB, and under a minute to check.
 
 ## Expiries that could hide lost ballots

@@ -31,7 +31,7 @@ Latencies are p50 / p99 in milliseconds. Those of `delayed` count from the decid
 | 64 | `3486ddc` | Proposals checked while building; fewer sets; 6 nodes per 8 vCPUs instead of 8 | 369 / 577 | 430 / 1,350 | 577 / 2,234; 13 without | 838 / 6,019 |
 | 600 | `d854cc1` | | 1,415 / 3,209 | 4,782 / 14,915 | 62% without | 2,547 / 12,149 |
 | 600 | `d854cc1` | The same nodes, warm | 680 / 3,597 | 2,859 / 9,920 | | |
-| 600 | `4293754` | The three changes below, on another cluster | 476 / 780 | 707 / 1,186 | See [Performance](../docs/performance.md) | 574 / 2,947 |
+| 600 | `4293754` | The three changes below, on another cluster | 476 / 780 | 707 / 1,186 | See [Performance](../docs/reference/performance.md) | 574 / 2,947 |
 
 Only the first row and the last had a backlog of manual proposals under `delayed`.
 

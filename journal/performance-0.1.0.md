@@ -5,7 +5,7 @@ is 500 ms. The p99 is 584 ms with unanimous votes and 973 ms when all nodes vote
 the 80% threshold under independent votes (1,017 ms), and while the heaviest nodes fail (1,144 ms).
 
 Apart from those of the cost model, all figures are measured, with TLS, fsync and all signature checks on, every receipt verified, and no wrong
-outcome. [Simulation](../docs/simulation.md) has the cost model's estimates.
+outcome. [Simulation](../docs/internals/simulation.md) has the cost model's estimates.
 
 ## 600 nodes
 

@@ -38,5 +38,5 @@ two signatures prove any breach of the signing rules.
 | Complete a barrier when it reaches the epoch boundary | The next epoch's quorum need not intersect the old one, and may already have committed more. |
 | Never vote after a restart until a rejoin is final | If a third of the weight restarts at once, no quorum remains to finalize the rejoins. |
 
-The [specification](../docs/specification.md) later reproduced two of these counterexamples:
+The [specification](../docs/internals/specification.md) later reproduced two of these counterexamples:
 `FAULT_NOTARIZATION_NOT_JOURNALED` and `FAULT_BARRIER_ENDS_AT_EPOCH_BOUNDARY`.

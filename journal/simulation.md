@@ -99,7 +99,7 @@ A separate review found seven expectations that had been weakened after a failur
 
 An earlier version ran 100,000 seeds without a safety violation; defects 18 and 19 came from them. Random runs never have
 the load at which leaders check their inputs after proposing, so `--defer-checks` lowers that threshold in a private class
-loader. docs/simulation.md has the latest sweep.
+loader. docs/internals/simulation.md has the latest sweep.
 
 ## Replica settings under the cost model
 
@@ -122,4 +122,4 @@ p50 / p99. The default at the time was a block every 62 ms and a pipeline depth 
 The expectation was that more blocks per second lower the latency. They raise it once sheets differ. The likely
 cause is the busiest core, which is 87 to 92% occupied in those runs, so that every added block adds queueing.
 
-These runs predate the changes to the leader's load, and the present defaults. docs/simulation.md has current figures.
+These runs predate the changes to the leader's load, and the present defaults. docs/internals/simulation.md has current figures.

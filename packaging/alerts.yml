@@ -1,4 +1,4 @@
-# Example Prometheus alerting rules. docs/monitoring.md describes the metrics.
+# Example Prometheus alerting rules. docs/operators/monitoring.md describes the metrics.
 groups:
   - name: cirrane
     rules:

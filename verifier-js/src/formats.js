@@ -1,4 +1,4 @@
-// The layouts of docs/protocol.md. Field order is the order of the binary encoding.
+// The layouts of docs/reference/protocol.md. Field order is the order of the binary encoding.
 import { fromHex, toHex } from "./bytes.js";
 import {
   CHOICES,

@@ -1,4 +1,4 @@
-// The signature rules of docs/cryptography.md on @noble/curves.
+// The signature rules of docs/reference/cryptography.md on @noble/curves.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE, bytesToNumberLE, concatBytes, equalBytes } from "@noble/curves/utils.js";

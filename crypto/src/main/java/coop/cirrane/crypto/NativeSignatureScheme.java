@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The production scheme. docs/cryptography.md states its acceptance rules, which every verifier of
- * the ledger must share.
+ * The production scheme. docs/reference/cryptography.md states its acceptance rules, which every
+ * verifier of the ledger must share.
  */
 public enum NativeSignatureScheme implements SignatureScheme {
   INSTANCE;

@@ -20,7 +20,7 @@ import java.util.List;
 
 /** Signatures on which Ed25519 libraries differ, for the published test vectors. */
 public final class Ed25519EdgeCases {
-  /** One signature, in hex, with the result that docs/cryptography.md requires. */
+  /** One signature, in hex, with the result that docs/reference/cryptography.md requires. */
   public record Case(
       String description, String publicKey, String message, String signature, boolean valid) {}
 

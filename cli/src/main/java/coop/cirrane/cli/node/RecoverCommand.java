@@ -17,13 +17,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * The operator's side of a first start and of a forced recovery. docs/recovery.md is the runbook.
+ * The operator's side of a first start and of a forced recovery. docs/operators/recovery.md is the
+ * runbook.
  */
 @Command(
     name = "recover",
     description = "Show what a recovering node waits for, or let it vote without a journal.",
     footer =
-        "%nForce a node only if a third of the weight has lost its journals. See docs/recovery.md.")
+        "%nForce a node only if a third of the weight has lost its journals. See docs/operators/recovery.md.")
 public final class RecoverCommand implements Callable<Integer> {
   private static final String WARNING =
       "A forced recovery can fork the ledger if more than the tolerated share of the weight lies"

@@ -62,8 +62,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The procedures of docs/operations.md on four real nodes, one with a separate signer. The weights
- * are equal, so a membership change passes only if every node votes.
+ * The procedures of docs/operators/operations.md on four real nodes, one with a separate signer.
+ * The weights are equal, so a membership change passes only if every node votes.
  */
 class OperatorWorkflowTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);

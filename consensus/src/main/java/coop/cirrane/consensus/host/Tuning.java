@@ -182,7 +182,7 @@ public final class Tuning {
    */
   public static final long MAX_COMPARISON_PAUSE_MS = 1_000;
 
-  // Evidence. docs/promises.md states the retention.
+  // Evidence. docs/auditors/promises.md states the retention.
 
   /** How long a node keeps a signed claim, for a conflicting one to arrive. */
   public static final long CLAIM_RETENTION_MS = 30_000;

@@ -5,7 +5,8 @@ import coop.cirrane.core.vote.Views;
 
 /**
  * When a started node, whose journal may be old or lost, may sign again: the section "Restart" of
- * docs/consensus.md, as pure functions. spec/ checks them in rejoin.pml, resume.pml and forced.pml.
+ * docs/internals/consensus.md, as pure functions. spec/ checks them in rejoin.pml, resume.pml and
+ * forced.pml.
  */
 public final class RestartRules {
   /** The weights of one epoch. */

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * When a node may sign: the table "Views and votes" of docs/consensus.md, as pure functions. A
- * caller may withhold a vote that these rules allow, and must sign no other.
+ * When a node may sign: the table "Views and votes" of docs/internals/consensus.md, as pure
+ * functions. A caller may withhold a vote that these rules allow, and must sign no other.
  */
 public final class VotingRules {
   private VotingRules() {}

@@ -12,7 +12,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.util.Comparator;
 import java.util.List;
 
-/** One binary WebSocket message of the proposal stream. docs/api.md lists the layouts. */
+/** One binary WebSocket message of the proposal stream. docs/reference/api.md lists the layouts. */
 public sealed interface StreamFrame extends Encodable {
   static StreamFrame read(ByteReader reader) {
     int maxCount = ApiLimits.MAX_ITEMS_PER_REQUEST;

@@ -26,9 +26,9 @@ import java.nio.file.Path;
 import java.util.Locale;
 
 /**
- * The JSON forms of docs/protocol.md. {@link #MAPPER} reads and writes the ledger's types strictly,
- * also as components of other records, whose names it converts to snake_case. Enum constants are
- * lowercase, and hashes, keys and signatures are lowercase hex.
+ * The JSON forms of docs/reference/protocol.md. {@link #MAPPER} reads and writes the ledger's types
+ * strictly, also as components of other records, whose names it converts to snake_case. Enum
+ * constants are lowercase, and hashes, keys and signatures are lowercase hex.
  */
 public final class Json {
   public static final int FORMAT_VERSION = 1;

@@ -36,8 +36,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Checks receipts, heads and evidence offline, as docs/protocol.md specifies. Every check that
- * fails throws {@link VerificationException}. An instance is thread-safe, and remembers recent
+ * Checks receipts, heads and evidence offline, as docs/reference/protocol.md specifies. Every check
+ * that fails throws {@link VerificationException}. An instance is thread-safe, and remembers recent
  * epochs, heads and ballot records, so that callers should share one.
  */
 public final class ReceiptVerifier {

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Judges each of a list of signatures by its own equation, as docs/cryptography.md states it. The
- * signatures run in the lanes of a vector, and share only the inversion that encodes their points.
- * Not thread-safe.
+ * Judges each of a list of signatures by its own equation, as docs/reference/cryptography.md states
+ * it. The signatures run in the lanes of a vector, and share only the inversion that encodes their
+ * points. Not thread-safe.
  */
 public final class CombVerifier {
   private static final int LENGTH = 32;

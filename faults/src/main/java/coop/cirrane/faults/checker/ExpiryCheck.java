@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * therefore be in the chain in any epoch, provided that one of them was long enough.
  */
 final class ExpiryCheck {
-  /** The margin that docs/ledger.md promises to a ballot while no leader is faulty. */
+  /** The margin that docs/reference/ledger.md promises to a ballot while no leader is faulty. */
   private static final int MIN_LIFETIME_SECONDS = 5;
 
   /** A webhook of the delayed pattern takes up to 5 s, and a response that is retried 10 s. */

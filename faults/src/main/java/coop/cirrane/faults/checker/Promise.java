@@ -1,6 +1,6 @@
 package coop.cirrane.faults.checker;
 
-/** The promises of docs/promises.md that a client history can break. */
+/** The promises of docs/auditors/promises.md that a client history can break. */
 public enum Promise {
   /** Each commit has a valid certificate under its epoch's weights, and none conflict. */
   CERTIFIED_COMMITS,

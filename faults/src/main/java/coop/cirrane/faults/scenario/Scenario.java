@@ -1,6 +1,9 @@
 package coop.cirrane.faults.scenario;
 
-/** A fault schedule, with the network on which it runs. docs/fault-testing.md describes each. */
+/**
+ * A fault schedule, with the network on which it runs. docs/internals/fault-testing.md describes
+ * each.
+ */
 public enum Scenario {
   SMOKE(Shape.SMALL, MixedScenarios::runSmoke),
   WEIGHT_CHANGE(Shape.COOPERATIVE, EpochScenarios::changeWeightWithOpenProposals),

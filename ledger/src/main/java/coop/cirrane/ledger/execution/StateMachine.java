@@ -37,7 +37,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** The ledger's rules over a {@link LedgerStore}. docs/ledger.md describes them. */
+/** The ledger's rules over a {@link LedgerStore}. docs/reference/ledger.md describes them. */
 public final class StateMachine implements Ledger {
   private volatile ChainState finalizedState;
 

@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Turns the changes of the governance types into edits of the snapshot. docs/ledger.md gives their
- * formats. The message of an exception from {@link #applyChanges} becomes an entry's reason, so it
- * is part of the ledger format.
+ * Turns the changes of the governance types into edits of the snapshot. docs/reference/ledger.md
+ * gives their formats. The message of an exception from {@link #applyChanges} becomes an entry's
+ * reason, so it is part of the ledger format.
  */
 public final class Governance {
   private Governance() {}

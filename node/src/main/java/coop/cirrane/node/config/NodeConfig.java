@@ -15,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of node.json; docs/operations.md describes each field. {@link #write} takes a
- * relative path as relative to the file's directory, and {@link #read} returns absolute paths.
+ * The content of node.json; docs/operators/operations.md describes each field. {@link #write} takes
+ * a relative path as relative to the file's directory, and {@link #read} returns absolute paths.
  *
  * @param signer if set, {@code signingKeyFile} and the local journal are not used
  * @param bootstrapPeers addresses to fetch the chain from when the known nodes are not reachable

@@ -35,7 +35,8 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consensus metrics of docs/monitoring.md. The replica thread publishes what a scrape reads.
+ * The consensus metrics of docs/operators/monitoring.md. The replica thread publishes what a scrape
+ * reads.
  */
 public final class NodeMetrics implements ReplicaListener, AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 250;

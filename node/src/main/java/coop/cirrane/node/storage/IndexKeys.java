@@ -4,7 +4,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import java.nio.ByteBuffer;
 
-/** The keys of the index table. docs/storage.md lists their values. */
+/** The keys of the index table. docs/operators/storage.md lists their values. */
 final class IndexKeys {
   static final byte[] MANIFEST = {'M'};
   static final byte[] EMPTY_VALUE = {};

@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches and serves checkpoints, and backfills history. See docs/fast-sync.md. */
+/** Fetches and serves checkpoints, and backfills history. See docs/internals/fast-sync.md. */
 public final class LedgerSync implements AutoCloseable {
   /** The peer transport's channel for {@link #onFrame}. */
   public static final int CHANNEL = 1;

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Authenticated, ordered, lossy frames between this node and every other. All state belongs to the
- * replica thread; only the methods that say so may be called elsewhere. docs/transport.md states
- * the protocol and its limits.
+ * replica thread; only the methods that say so may be called elsewhere. docs/internals/transport.md
+ * states the protocol and its limits.
  */
 public final class PeerTransport implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);

@@ -42,7 +42,7 @@ final class PeakChain {
   private static final int NEVER = Short.MAX_VALUE;
   private static final long MAX_ANSWER_AGE_MS = 8_000;
 
-  /** The vote patterns of docs/benchmarking.md. */
+  /** The vote patterns of docs/internals/benchmarking.md. */
   enum Pattern {
     UNANIMOUS,
     INDEPENDENT,

@@ -1,8 +1,8 @@
 package coop.cirrane.simulation.cluster;
 
 /**
- * Processor time in nanoseconds for one core per node, and disk latency. docs/simulation.md gives
- * the source of each value of {@link #ONE_CORE}.
+ * Processor time in nanoseconds for one core per node, and disk latency.
+ * docs/internals/simulation.md gives the source of each value of {@link #ONE_CORE}.
  *
  * @param ballotRecordNs the cost of applying one ballot record to one proposal
  * @param leafHashNs the cost of a ballot set's leaf in a signature check

@@ -26,7 +26,10 @@ import java.util.stream.IntStream;
  * counts if it is valid and concerns its receiver's current window, or a batch that a block opened.
  */
 final class OffenseObserver {
-  /** The retention that docs/promises.md states, less a margin for the first claim's delivery. */
+  /**
+   * The retention that docs/auditors/promises.md states, less a margin for the first claim's
+   * delivery.
+   */
   private static final long RETENTION_MS = 25_000;
 
   record Offense(String nodeId, long epoch, OffenseKind kind) {

@@ -4,7 +4,7 @@ package coop.cirrane.simulation.invariant;
 public final class Violation extends AssertionError {
   private static final long serialVersionUID = 1;
 
-  /** The invariants. docs/simulation.md defines each. */
+  /** The invariants. docs/internals/simulation.md defines each. */
   public enum Kind {
     FORK,
     INVALID_HEAD,

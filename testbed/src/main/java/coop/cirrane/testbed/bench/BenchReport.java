@@ -27,7 +27,10 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Computes the result of a run from its recording. docs/benchmarking.md defines the fields. */
+/**
+ * Computes the result of a run from its recording. docs/internals/benchmarking.md defines the
+ * fields.
+ */
 public final class BenchReport {
   private static final long SECOND_US = 1_000_000;
   private static final int MAX_LISTED_OUTAGE_COUNT = 20;

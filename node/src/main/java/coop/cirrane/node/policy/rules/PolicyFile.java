@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Parses the YAML policy format of docs/policy.md. */
+/** Parses the YAML policy format of docs/members/policy.md. */
 public final class PolicyFile {
   static final int VERSION = 2;
   private static final int MAX_BYTE_COUNT = 1 << 20;
