@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.evidence.BallotClaims.Source;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
@@ -38,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
- * A holder passes votes that disagree with the chain to the next three leaders, which send them to
- * all nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of the epoch's
- * first windows, on which all holders agree whenever they send.
+ * A holder passes votes that disagree with the chain to three later leaders, which send them to all
+ * nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of the epoch's first
+ * windows, on which all holders agree whenever they send.
  *
  * <p>It outlives its epoch by the retention period, with the leaders of later epochs as its
  * aggregators.
@@ -55,6 +56,9 @@ public final class ClaimExchange {
 
   /** Honest nodes time out alone when leaders are slow, and the aggregators are those leaders. */
   private static final int MAX_CHECKED_NULLIFY_COUNT = 8;
+
+  /** Some honest node times out alone in most windows, and a broadcast to 600 takes 30 ms. */
+  private static final long NULLIFY_BROADCAST_INTERVAL_MS = 2_000;
 
   private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
 
@@ -82,11 +86,12 @@ public final class ClaimExchange {
   private final BallotClaims ballotClaims;
   private final ChainConflicts chainConflicts;
   private final RecentSets recentSets;
-  private final List<SignedClaim> claimsToBroadcast = new ArrayList<>();
+  private final List<OfVote> claimsToBroadcast = new ArrayList<>();
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
   private final int[] checkedCountsBySender;
   private int checkedClaimCount;
   private int checkedNullifyCount;
+  private long lastBroadcastMs = ReplicaContext.NEVER_MS;
 
   /** {@code findPendingBlock} returns the uncommitted block with a hash, or null. */
   public ClaimExchange(
@@ -334,14 +339,12 @@ public final class ClaimExchange {
     checkedNullifyCount = 0;
     releaseEarlyVotes();
     detector.prune(certificates.getCurrentWindow());
-    List<SignedClaim> votes = takeDueVotes();
+    List<OfVote> votes = takeDueVotes();
     send(streamAggregators().filter(nodeIndex -> nodeIndex != context.selfIndex), votes);
     if (isAggregator()) {
       claimsToBroadcast.addAll(0, votes);
     }
-    Lists.partition(claimsToBroadcast, Message.MAX_CLAIM_COUNT)
-        .forEach(part -> send(context.streamPeers(), List.copyOf(part)));
-    claimsToBroadcast.clear();
+    broadcastClaimsIfDue();
     recentSets.runMaintenance(areBallotsLate);
     ballotClaims.runMaintenance();
     List<BallotSet> dueBallots =
@@ -359,11 +362,22 @@ public final class ClaimExchange {
     }
   }
 
+  private void broadcastClaimsIfDue() {
+    boolean isIntervalOver = context.getNowMs() - lastBroadcastMs >= NULLIFY_BROADCAST_INTERVAL_MS;
+    if (claimsToBroadcast.stream()
+        .anyMatch(vote -> isIntervalOver || vote.statement().kind() != VoteKind.NULLIFY)) {
+      lastBroadcastMs = context.getNowMs();
+      Lists.partition(claimsToBroadcast, Message.MAX_CLAIM_COUNT)
+          .forEach(part -> send(context.streamPeers(), part));
+      claimsToBroadcast.clear();
+    }
+  }
+
   /**
    * Signers take turns, so that none can bury another's vote. A signer's votes for blocks that
    * nobody proposed go last, since they are what it would bury its own under.
    */
-  private List<SignedClaim> takeDueVotes() {
+  private List<OfVote> takeDueVotes() {
     long nowMs = context.getNowMs();
     Map<Integer, List<HeldVote>> dueVotesBySigner =
         detector.listDissentingVotes(certificates).stream()
@@ -376,7 +390,7 @@ public final class ClaimExchange {
             .collect(
                 Collectors.groupingBy(
                     held -> held.signerIndex, LinkedHashMap::new, Collectors.toList()));
-    List<SignedClaim> claims = new ArrayList<>();
+    List<OfVote> claims = new ArrayList<>();
     int voteCount = 0;
     int nullifyCount = 0;
     for (HeldVote held : RoundRobin.interleave(dueVotesBySigner.values())) {
@@ -404,9 +418,9 @@ public final class ClaimExchange {
         .filter(nodeIndex -> nodeIndex >= 0);
   }
 
-  private void send(IntStream nodeIndexes, List<SignedClaim> claims) {
+  private void send(IntStream nodeIndexes, List<OfVote> claims) {
     if (!claims.isEmpty()) {
-      context.send(nodeIndexes, new Message.Claims(context.getEpochNumber(), claims));
+      context.send(nodeIndexes, new Message.Claims(context.getEpochNumber(), List.copyOf(claims)));
     }
   }
 }
