@@ -133,7 +133,7 @@ final class EpochInstance {
     relay = new Relay(context, certificates, tree, availability);
     disseminator = new Disseminator(context, relay);
     mempool = new Mempool(context, tree, this::proposeSoon);
-    ballotPool = new BallotPool(context);
+    ballotPool = new BallotPool(context, tree::getTipState, _ -> {});
     ballotRelay = new BallotRelay(context);
     claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
     detector = claimExchange.detector;
@@ -410,10 +410,11 @@ final class EpochInstance {
   }
 
   void signDueVotes() {
-    voter.signDueVotes();
+    // Ballots go first: they take little time, and the check of the block would share their core.
     if (isSigningEnabled()) {
       ballotCaster.castBallots();
     }
+    voter.signDueVotes();
   }
 
   /** Executes one block, and returns whether there was one. */
@@ -576,9 +577,9 @@ final class EpochInstance {
     return context.leadsWithin(certificates.getCurrentWindow(), 1);
   }
 
-  /** Leaves out the current window, whose leader has no time for pairings and broadcasts. */
+  /** Leaves out the nearest windows, whose leaders have no time for pairings and broadcasts. */
   List<String> getUpcomingLeaderIds() {
-    return IntStream.rangeClosed(1, Tuning.UPCOMING_WINDOW_COUNT + 1)
+    return IntStream.rangeClosed(3, 5)
         .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset))
         .mapToObj(context::getNodeId)
         .toList();

@@ -17,6 +17,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.OpenPosition;
@@ -77,6 +78,50 @@ class BallotLoadTest extends ClusterTest {
             .filter(set -> set.signerIndex() != 7)
             .count();
     assertTrue(honestSetCount < 2 * 20, "sets of honest nodes: " + honestSetCount);
+  }
+
+  @Test
+  void nodesSendSharesOnlyWhileTheirSheetsMatch() {
+    boolean[] isUnanimous = {false};
+    start(
+        createOptions(1, 20)
+            .setVotePattern(
+                (index, proposal) ->
+                    isUnanimous[0] || Math.floorMod(proposal.id().word0(), 20) != index
+                        ? Choice.YES
+                        : Choice.NO));
+    int[] shareCount = {0};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Ballots ballots) {
+                ballots.sets().forEach(shared -> shareCount[0] += shared.shares().size());
+              }
+              return true;
+            });
+    submitLargeBatches(8);
+    shareCount[0] = 0;
+    submitLargeBatches(4);
+    assertTrue(shareCount[0] < 10, "shares: " + shareCount[0]);
+
+    isUnanimous[0] = true;
+    submitLargeBatches(6);
+    shareCount[0] = 0;
+    submitLargeBatches(4);
+    assertTrue(shareCount[0] >= 4 * 19, "shares: " + shareCount[0]);
+  }
+
+  private void submitLargeBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      List<SignedProposal> proposals =
+          Stream.generate(
+                  () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))
+              .limit(40)
+              .toList();
+      cluster.getNode(1).execute(replica -> proposals.forEach(replica::submitProposal));
+      cluster.advanceTime(Duration.ofMillis(400));
+    }
   }
 
   @Test

@@ -1,6 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
-import com.google.common.collect.Lists;
+import coop.cirrane.consensus.collect.Bisection;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BatchBallots;
@@ -9,6 +9,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.crypto.BlsSignature;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,66 +40,60 @@ final class AggregateBuilder {
    */
   Map<Sheet, BallotRecord> buildRecords(List<Group> groups) {
     Map<Sheet, BallotRecord> records = new HashMap<>();
-    List<BatchBallots> unverified = new ArrayList<>();
+    List<BatchBallots> sums = new ArrayList<>();
     for (Group group : groups) {
       sumShares(group.sheet(), group.sets())
           .ifPresent(
               record -> {
                 records.put(group.sheet(), record);
-                unverified.add(new BatchBallots(group.sheet().openingHash(), List.of(record)));
+                sums.add(new BatchBallots(group.sheet().openingHash(), List.of(record)));
               });
     }
-    boolean isAllValid =
-        BatchBallots.verifyAll(context.replica.scheme(), context.epoch, unverified);
-    for (Group group : groups) {
-      if (!records.containsKey(group.sheet())
-          || (!isAllValid && !isValid(group.sheet(), group.sets()))) {
-        records.remove(group.sheet());
-        sumShares(group.sheet(), findValidSets(group.sheet(), group.sets()))
-            .filter(record -> isValidRemainder(group.sheet(), record))
+    if (sums.size() < groups.size()
+        || !BatchBallots.verifyAll(context.replica.scheme(), context.epoch, sums)) {
+      records.clear();
+      for (Group group : groups) {
+        findValidSum(group.sheet(), group.sets())
+            .or(
+                () ->
+                    sumShares(group.sheet(), removeInvalidShares(group))
+                        .filter(record -> isValidRemainder(group.sheet(), record)))
             .ifPresent(record -> records.put(group.sheet(), record));
       }
     }
     return records;
   }
 
-  /** Requires that the sum of the shares is invalid. Stops when the block's checks are spent. */
-  private List<PooledSet> findValidSets(Sheet sheet, List<PooledSet> sets) {
-    List<PooledSet> validSets = new ArrayList<>();
-    if (sets.size() == 1) {
-      onInvalidShare.accept(sets.getFirst());
-    } else if (bisectionCheckCount < MAX_BISECTION_CHECK_COUNT) {
-      bisectionCheckCount += 2;
-      for (List<PooledSet> half : Lists.partition(sets, Math.ceilDiv(sets.size(), 2))) {
-        validSets.addAll(isValid(sheet, half) ? half : findValidSets(sheet, half));
-      }
-    }
-    return validSets;
+  /** The result can hold invalid shares once the block's checks are spent. */
+  private List<PooledSet> removeInvalidShares(Group group) {
+    List<PooledSet> invalidSets =
+        Bisection.findInvalidElements(
+            group.sets(),
+            sets ->
+                bisectionCheckCount++ >= MAX_BISECTION_CHECK_COUNT
+                    || findValidSum(group.sheet(), sets).isPresent());
+    invalidSets.forEach(onInvalidShare);
+    return group.sets().stream().filter(pooled -> !invalidSets.contains(pooled)).toList();
   }
 
   private boolean isValidRemainder(Sheet sheet, BallotRecord record) {
     return record.verify(context.replica.scheme(), context.epoch, sheet.openingHash());
   }
 
-  private boolean isValid(Sheet sheet, List<PooledSet> sets) {
+  private Optional<BallotRecord> findValidSum(Sheet sheet, List<PooledSet> sets) {
     return sumShares(sheet, sets)
         .filter(
-            record -> record.verify(context.replica.scheme(), context.epoch, sheet.openingHash()))
-        .isPresent();
+            record -> record.verify(context.replica.scheme(), context.epoch, sheet.openingHash()));
   }
 
   private Optional<BallotRecord> sumShares(Sheet sheet, List<PooledSet> sets) {
-    if (sets.isEmpty()) {
-      return Optional.empty();
+    List<BlsSignature> shares = new ArrayList<>(sets.size());
+    int[] signerIndexes = new int[sets.size()];
+    for (PooledSet pooled : sets) {
+      signerIndexes[shares.size()] = pooled.signerIndex;
+      shares.add(pooled.shared.shares().get(pooled.getSet().findLeafIndex(sheet.openingHash())));
     }
-    NodeSet signers =
-        NodeSet.of(context.getNodeCount(), sets.stream().mapToInt(pooled -> pooled.signerIndex));
-    List<BlsSignature> shares =
-        sets.stream()
-            .map(
-                pooled ->
-                    pooled.shared.shares().get(pooled.getSet().findLeafIndex(sheet.openingHash())))
-            .toList();
+    NodeSet signers = NodeSet.of(context.getNodeCount(), Arrays.stream(signerIndexes));
     return context
         .replica
         .scheme()

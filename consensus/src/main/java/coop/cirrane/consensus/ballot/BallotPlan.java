@@ -8,8 +8,11 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +20,7 @@ import java.util.Map;
 
 /**
  * The waiting sets grouped by batch and choices, for one parent block. It tells when a block is
- * due, and which groups are worth an aggregate. Building it anew costs less than maintaining an
- * index.
+ * due, and which groups are worth an aggregate. It takes further sets until the parent changes.
  */
 final class BallotPlan {
   /** Ballots are recorded this long before a deadline, so that an expired entry counts them. */
@@ -38,6 +40,7 @@ final class BallotPlan {
   /** The sets of distinct signers with one identical leaf. */
   private static final class Group {
     final List<PooledSet> sets = new ArrayList<>(1);
+    final BitSet signerIndexes = new BitSet(0);
     long weight;
   }
 
@@ -46,9 +49,11 @@ final class BallotPlan {
     final Map<SparseChoices, Group> groups = new LinkedHashMap<>();
     long firstReceivedMs = Long.MAX_VALUE;
     long dueMs;
+    boolean hasNewSets;
+    boolean isDecided;
 
     /** Whether no further ballot can join these, so that any block may take them. */
-    boolean isComplete = true;
+    boolean isComplete;
 
     PlannedBatch(Batch batch) {
       this.batch = batch;
@@ -56,52 +61,91 @@ final class BallotPlan {
   }
 
   private final EpochContext context;
-  private final BatchLookup lookup;
-  private final Map<Batch, PlannedBatch> batches = new LinkedHashMap<>();
+  final LedgerState tip;
+  private final Map<Digest, PlannedBatch> batches = new LinkedHashMap<>();
+  private final List<PooledSet> sets;
 
-  /** Requires that the sets of one signer are adjacent. */
-  BallotPlan(EpochContext context, BatchLookup lookup, List<PooledSet> waitingSets) {
+  /** The first so many of {@link #sets} are in their groups. */
+  private int groupedCount;
+
+  /** Takes ownership of {@code waitingSets}. */
+  BallotPlan(EpochContext context, LedgerState tip, List<PooledSet> waitingSets) {
     this.context = context;
-    this.lookup = lookup;
-    waitingSets.forEach(this::addSet);
-    batches.values().forEach(this::computeDueMs);
+    this.tip = tip;
+    sets = waitingSets;
   }
 
-  private void addSet(PooledSet pooled) {
-    pooled.unrecordedLeafCount = 0;
-    for (BallotLeaf leaf : pooled.getSet().leaves()) {
-      Batch batch = lookup.findBatch(leaf.openingHash());
-      if (batch != null && !batch.isTallyLoaded()) {
-        pooled.stopWaiting();
-      } else if (batch != null && batch.lacksBallots(pooled.signerIndex, leaf)) {
-        PlannedBatch planned = batches.computeIfAbsent(batch, PlannedBatch::new);
-        planned.firstReceivedMs = Math.min(planned.firstReceivedMs, pooled.receivedMs);
-        Group group = planned.groups.computeIfAbsent(leaf.choices(), _ -> new Group());
-        if (!group.sets.isEmpty() && group.sets.getLast().signerIndex == pooled.signerIndex) {
-          pooled.stopWaiting();
-        } else {
-          group.sets.add(pooled);
-          group.weight += context.getWeight(pooled.signerIndex);
-          pooled.unrecordedLeafCount++;
-        }
+  /** Reads no state, since {@link #tip} may no longer be valid. */
+  void addSet(PooledSet pooled) {
+    sets.add(pooled);
+  }
+
+  void groupSets() {
+    while (groupedCount < sets.size()) {
+      PooledSet pooled = sets.get(groupedCount++);
+      pooled.unrecordedLeafCount = 0;
+      for (BallotLeaf leaf : pooled.getSet().leaves()) {
+        groupLeaf(pooled, leaf);
       }
     }
-    if (pooled.state == State.WAITING && pooled.unrecordedLeafCount == 0) {
-      pooled.state = State.DONE;
+  }
+
+  private void groupLeaf(PooledSet pooled, BallotLeaf leaf) {
+    PlannedBatch planned =
+        batches.computeIfAbsent(
+            leaf.openingHash(), hash -> tip.findBatch(hash).map(PlannedBatch::new).orElse(null));
+    if (planned == null) {
+      return;
     }
+    if (!planned.batch.isTallyLoaded()) {
+      pooled.stopWaiting();
+    } else if (planned.batch.lacksBallots(pooled.signerIndex, leaf)) {
+      Group group = planned.groups.computeIfAbsent(leaf.choices(), _ -> new Group());
+      if (group.signerIndexes.get(pooled.signerIndex)) {
+        pooled.stopWaiting();
+        return;
+      }
+      group.signerIndexes.set(pooled.signerIndex);
+      group.sets.add(pooled);
+      group.weight += context.getWeight(pooled.signerIndex);
+      pooled.unrecordedLeafCount++;
+      planned.firstReceivedMs = Math.min(planned.firstReceivedMs, pooled.receivedMs);
+      planned.hasNewSets = true;
+    }
+  }
+
+  /** Returns the batches with a group. Whole sets of {@code wholeWeight} count as yes. */
+  private List<PlannedBatch> updateBatches(long wholeWeight) {
+    groupSets();
+    List<PlannedBatch> updated = new ArrayList<>();
+    for (PlannedBatch planned : batches.values()) {
+      if (!planned.groups.isEmpty()) {
+        if (planned.hasNewSets || wholeWeight > 0) {
+          planned.hasNewSets = false;
+          computeDueMs(planned, wholeWeight);
+        }
+        updated.add(planned);
+      }
+    }
+    return updated;
   }
 
   /**
    * Each aggregate costs every node a pairing, and each block a write, so ballots wait for each
    * other unless they decide a proposal. The newest batch that does is due first.
    */
-  private void computeDueMs(PlannedBatch planned) {
+  private void computeDueMs(PlannedBatch planned, long wholeWeight) {
     Batch batch = planned.batch;
     long[] weights = new long[4 * batch.size()];
     planned.groups.forEach((choices, group) -> choices.addWeight(weights, group.weight));
     long totalWeight = context.epoch.snapshot().totalWeight();
     boolean hasOpenBallot = false;
+    int openCount = 0;
+    int decidedCount = 0;
+    planned.isComplete = true;
     for (int position = 0; position < batch.size(); position++) {
+      boolean isOpen = !batch.isDecided(position);
+      openCount += isOpen ? 1 : 0;
       long yesWeight = ChoiceVector.getWeight(weights, position, Choice.YES);
       long dissentWeight =
           ChoiceVector.getWeight(weights, position, Choice.NO)
@@ -114,14 +158,19 @@ final class BallotPlan {
           batch.getRecordedWeight(position, Choice.NO)
               + batch.getRecordedWeight(position, Choice.ABSTAIN);
       planned.isComplete &= yesWeight + dissentWeight >= totalWeight;
-      if (!batch.isDecided(position)) {
+      if (isOpen) {
         hasOpenBallot = true;
         long requiredWeight = batch.getRequiredWeight(position, context.epoch);
-        if (yesWeight >= requiredWeight || totalWeight - dissentWeight < requiredWeight) {
-          planned.dueMs = ReplicaContext.NEVER_MS - batch.openingHeader().height();
-          return;
+        if (yesWeight + wholeWeight >= requiredWeight
+            || totalWeight - dissentWeight < requiredWeight) {
+          decidedCount++;
         }
       }
+    }
+    planned.isDecided = openCount > 0 && decidedCount == openCount;
+    if (decidedCount > 0) {
+      planned.dueMs = ReplicaContext.NEVER_MS - batch.openingHeader().height();
+      return;
     }
     long holdMs =
         planned.isComplete
@@ -136,21 +185,33 @@ final class BallotPlan {
 
   /** Returns when the first batch is due, or {@link Long#MAX_VALUE} if there is none. */
   long getDueMs() {
-    return batches.values().stream()
+    return updateBatches(0).stream()
         .mapToLong(planned -> planned.dueMs)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
+  boolean decidesBatch() {
+    return updateBatches(0).stream().anyMatch(planned -> planned.isDecided);
+  }
+
   /**
-   * Returns the groups to aggregate, of the batches that are due by {@code dueMs}. Their other sets
-   * become whole.
+   * Returns the groups to aggregate, of the batches that are due by {@code dueMs} in a block with
+   * {@code wholeSets}. Their other sets become whole. This ends the plan.
    */
-  List<AggregateBuilder.Group> selectGroups(long dueMs) {
+  List<AggregateBuilder.Group> selectGroups(long dueMs, List<PooledSet> wholeSets) {
+    List<PlannedBatch> dueBatches = updateBatches(sets.isEmpty() ? 0 : sumWeights(wholeSets));
+    dueBatches.sort(Comparator.comparingLong(planned -> planned.dueMs));
+    for (PooledSet pooled : sets) {
+      if (pooled.state == State.WAITING && pooled.unrecordedLeafCount == 0) {
+        pooled.state = State.DONE;
+      } else if (pooled.shared.shares().isEmpty()) {
+        pooled.stopWaiting(); // It gains nothing from waiting once a block is built.
+      }
+    }
     List<AggregateBuilder.Group> candidates = new ArrayList<>();
     int dueCount = 0;
-    for (PlannedBatch planned :
-        batches.values().stream().sorted(Comparator.comparingLong(batch -> batch.dueMs)).toList()) {
+    for (PlannedBatch planned : dueBatches) {
       boolean isDue =
           (planned.dueMs <= dueMs || planned.isComplete) && dueCount++ < MAX_BATCHES_PER_BLOCK;
       boolean isSmall = planned.batch.size() <= BallotTuning.MAX_SMALL_BATCH_SIZE;
@@ -185,5 +246,16 @@ final class BallotPlan {
     candidates.forEach(group -> group.sets().removeIf(pooled -> pooled.state != State.WAITING));
     candidates.removeIf(group -> group.sets().isEmpty());
     return candidates;
+  }
+
+  /** Requires that the sets of one signer are adjacent. */
+  private long sumWeights(List<PooledSet> wholeSets) {
+    long weight = 0;
+    int lastSignerIndex = -1;
+    for (PooledSet pooled : wholeSets) {
+      weight += pooled.signerIndex == lastSignerIndex ? 0 : context.getWeight(pooled.signerIndex);
+      lastSignerIndex = pooled.signerIndex;
+    }
+    return weight;
   }
 }

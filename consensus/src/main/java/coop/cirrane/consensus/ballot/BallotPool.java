@@ -10,7 +10,6 @@ import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -19,17 +18,18 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ballots that wait for this node's blocks: one list of sets per signer. An arrival reads no
- * ledger state, so it is cheap, and the next leader can hold sets for batches that it has yet to
- * see.
+ * ledger state, so the next leader can hold sets for batches that it has yet to see. The current
+ * leader groups, judges and verifies the arrivals while it waits for its next block.
  */
 public final class BallotPool {
   private static final long RETENTION_MS = 5_000;
-
   private static final int MAX_SETS_PER_BLOCK = 1_024;
 
   /**
@@ -41,12 +41,7 @@ public final class BallotPool {
   /** Counts toward that limit for each leaf, whose execution costs more than its few bytes. */
   private static final int LEAF_COST_BYTES = 12;
 
-  /** A sender may make this node read one tally in this time for sets that prove useless. */
-  private static final long TALLY_LOAD_INTERVAL_MS = 5_000;
-
-  private static final int TALLY_LOAD_BURST_COUNT = 8;
-
-  /** What the pool knows of one node, as a signer and as a sender. */
+  /** What the pool knows of one signer. */
   private static final class Peer {
     final List<PooledSet> sets = new ArrayList<>(2);
 
@@ -56,32 +51,37 @@ public final class BallotPool {
     long lastRecordedWindow;
     long retryMs = ReplicaContext.NEVER_MS;
 
-    /** When the useless tally loads of this sender would have ended at one per interval. */
-    long tallyLoadEndMs = ReplicaContext.NEVER_MS;
-
     /** The senders from which an invalid share of this signer came. */
     final BitSet invalidShareSenders = new BitSet(0);
   }
 
   private final EpochContext context;
+  private final Supplier<LedgerState> getTip;
+  private final Consumer<List<BallotSet>> onVerified;
   private final LateRecordPool lateRecords;
+  private final SetJudge judge;
+  private final BatchSpacing batchSpacing = new BatchSpacing();
   private final List<Peer> peers;
 
-  /** Sets that this node verifies while it waits, rather than while it builds a block. */
-  private final List<PooledSet> unverifiedSets = new ArrayList<>();
+  /** The signers that may have a set here. */
+  private final BitSet signerIndexes = new BitSet();
 
-  private boolean isEmpty = true;
-  private boolean wereSharesUseful = true;
+  /** The whole sets for the next run of {@link #prepareSets}. */
+  private final List<PooledSet> unpreparedSets = new ArrayList<>();
 
-  /** The parent for which {@link #dueMs} holds, unless sets have arrived since. */
-  private @Nullable Digest dueTipHash;
+  private @Nullable BallotPlan plan;
+  private boolean isPreparationScheduled;
 
-  private boolean hasNewSets;
-  private long dueMs;
-
-  public BallotPool(EpochContext context) {
+  /**
+   * {@code onVerified} gets valid and useful sets that the next blocks will very likely hold whole.
+   */
+  public BallotPool(
+      EpochContext context, Supplier<LedgerState> getTip, Consumer<List<BallotSet>> onVerified) {
     this.context = context;
+    this.getTip = getTip;
+    this.onVerified = onVerified;
     lateRecords = new LateRecordPool(context);
+    judge = new SetJudge(context);
     peers = Stream.generate(Peer::new).limit(context.getNodeCount()).toList();
   }
 
@@ -90,17 +90,19 @@ public final class BallotPool {
     boolean isLeader = context.isNextBlockOwn();
     for (SharedSet shared : received) {
       PooledSet pooled = new PooledSet(shared, senderIndex, nowMs);
-      if (pooled.signerIndex < peers.size() && admitSet(peers.get(pooled.signerIndex), pooled)) {
-        isEmpty = false;
-        hasNewSets = true;
-        if (isLeader && (shared.shares().isEmpty() || !wereSharesUseful)) {
-          unverifiedSets.add(pooled);
-        }
+      if (pooled.signerIndex >= peers.size() || !admitSet(peers.get(pooled.signerIndex), pooled)) {
+        continue;
+      }
+      signerIndexes.set(pooled.signerIndex);
+      if (pooled.state == State.WAITING && plan != null) {
+        plan.addSet(pooled);
+      } else if (pooled.state == State.WHOLE && isLeader) {
+        unpreparedSets.add(pooled);
       }
     }
-    if (unverifiedSets.size() >= PooledSet.VERIFICATION_CHUNK_SIZE / 2) {
-      PooledSet.verifySignatures(context, unverifiedSets);
-      unverifiedSets.clear();
+    if (isLeader && !isPreparationScheduled) {
+      isPreparationScheduled = true;
+      context.runLater(BallotTuning.LINGER_MS, this::prepareSets);
     }
   }
 
@@ -115,16 +117,21 @@ public final class BallotPool {
         if (pooled.isRelayed() || !held.isRelayed()) {
           return false;
         }
-        held.state = State.DONE; // A relay may have altered the shares, or may get itself ignored.
+        pooled.replaceCopy(held); // A relay may have altered the shares, or may get itself ignored.
+        plan = null;
       }
     }
-    if (!hasSpace(signer, pooled) && pooled.isRelayed()) {
-      PooledSet.verifySignatures(context, signer.sets); // Anyone can send forgeries in its name.
-    }
-    if (signer.invalidShareSenders.get(pooled.senderIndex)) {
+    // In a cluster without shares, sets wait for each other so that they need fewer blocks.
+    if (signer.invalidShareSenders.get(pooled.senderIndex)
+        || (pooled.shared.shares().isEmpty() && BallotTuning.usesShares(context))) {
       pooled.stopWaiting();
     }
-    return hasSpace(signer, pooled) && signer.sets.add(pooled);
+    if (!hasSpace(signer, pooled)) {
+      // Anyone can relay forgeries in the signer's name.
+      PooledSet.verifySignatures(context, pooled.isRelayed() ? signer.sets : List.of());
+      return hasSpace(signer, pooled) && signer.sets.add(pooled);
+    }
+    return signer.sets.add(pooled);
   }
 
   /** A signer has two limits, so that what a relay replays cannot displace its own sets. */
@@ -135,6 +142,36 @@ public final class BallotPool {
       byteCount += held.isRelayed() == pooled.isRelayed() ? held.byteCount : 0;
     }
     return byteCount < BallotTuning.MAX_BYTES_PER_SIGNER / (pooled.isRelayed() ? 3 : 1);
+  }
+
+  /** Does ahead of a block what needs no builder. A set that seems useless is left to the block. */
+  void prepareSets() {
+    isPreparationScheduled = false;
+    LedgerState tip = getTip.get();
+    List<PooledSet> usefulSets = new ArrayList<>();
+    if (tip.epoch().number() == context.getEpochNumber()) {
+      getPlan(tip).groupSets();
+      for (PooledSet pooled : unpreparedSets) {
+        if (pooled.state == State.WHOLE && !pooled.isUseful) {
+          judge.judgeSet(pooled, tip, false);
+          if (pooled.isUseful) {
+            usefulSets.add(pooled);
+          }
+        }
+      }
+    }
+    unpreparedSets.clear();
+    List<PooledSet> validSets = PooledSet.verifySignatures(context, usefulSets);
+    if (!validSets.isEmpty()) {
+      onVerified.accept(validSets.stream().map(PooledSet::getSet).toList());
+    }
+  }
+
+  private BallotPlan getPlan(LedgerState tip) {
+    if (plan == null || !plan.tip.equals(tip)) {
+      plan = new BallotPlan(context, tip, listSets(State.WAITING));
+    }
+    return plan;
   }
 
   /** Takes the sender's own record, in place of an earlier one. */
@@ -149,33 +186,36 @@ public final class BallotPool {
     if (lateRecords.needsBlock()) {
       return ReplicaContext.NEVER_MS;
     }
-    if (isEmpty) {
-      return Long.MAX_VALUE;
-    }
-    if (!tip.blockHash().equals(dueTipHash) || (hasNewSets && dueMs > context.getNowMs())) {
-      dueTipHash = tip.blockHash();
-      hasNewSets = false;
-      dueMs = new BallotPlan(context, new BatchLookup(tip), listSets(State.WAITING)).getDueMs();
-      for (PooledSet pooled : listSets(State.WHOLE)) {
-        dueMs = Math.min(dueMs, peers.get(pooled.signerIndex).retryMs);
-      }
+    long dueMs = getPlan(tip).getDueMs();
+    for (PooledSet pooled : listSets(State.WHOLE)) {
+      dueMs = Math.min(dueMs, peers.get(pooled.signerIndex).retryMs);
     }
     return dueMs;
+  }
+
+  /** Returns whether the waiting sets decide all open proposals of a batch of {@code tip}. */
+  public boolean decidesBatch(LedgerState tip) {
+    return getPlan(tip).decidesBatch();
+  }
+
+  /** Returns the least time between two batches at which their ballots stay affordable. */
+  public long getBatchIntervalMs() {
+    return batchSpacing.getIntervalMs();
   }
 
   /** Lists the sets by signer, and drops those that are done or whose sender is ignored. */
   private List<PooledSet> listSets(State state) {
     List<PooledSet> sets = new ArrayList<>();
-    isEmpty = true;
-    for (Peer signer : peers) {
-      if (!signer.sets.isEmpty()) {
-        signer.sets.removeIf(
-            pooled -> pooled.state == State.DONE || context.isIgnored(pooled.senderIndex));
-        for (PooledSet pooled : signer.sets) {
-          isEmpty = false;
-          if (pooled.state == state) {
-            sets.add(pooled);
-          }
+    for (int index = signerIndexes.nextSetBit(0);
+        index >= 0;
+        index = signerIndexes.nextSetBit(index + 1)) {
+      List<PooledSet> signerSets = peers.get(index).sets;
+      signerSets.removeIf(
+          pooled -> pooled.state == State.DONE || context.isIgnored(pooled.senderIndex));
+      signerIndexes.set(index, !signerSets.isEmpty());
+      for (PooledSet pooled : signerSets) {
+        if (pooled.state == state) {
+          sets.add(pooled);
         }
       }
     }
@@ -187,47 +227,38 @@ public final class BallotPool {
    * was one. The other sets of these batches become due for {@link #takeSets}, which must follow.
    */
   public boolean takeAggregates(BlockBuilder builder, LedgerState tip, long limitMs) {
-    if (isEmpty) {
-      return false;
-    }
-    List<PooledSet> waitingSets = listSets(State.WAITING);
-    BallotPlan plan = new BallotPlan(context, new BatchLookup(tip), waitingSets);
-    int sharedCount = 0;
-    for (PooledSet pooled : waitingSets) {
-      if (pooled.shared.shares().isEmpty()) {
-        pooled.stopWaiting(); // It gains nothing from waiting once a block is built.
-      }
-    }
-    List<AggregateBuilder.Group> groups = plan.selectGroups(limitMs);
+    List<AggregateBuilder.Group> groups = getPlan(tip).selectGroups(limitMs, listSets(State.WHOLE));
+    plan = null;
     Map<Sheet, BallotRecord> records =
         new AggregateBuilder(
                 context,
                 pooled -> peers.get(pooled.signerIndex).invalidShareSenders.set(pooled.senderIndex))
             .buildRecords(groups);
+    boolean hasAggregate = false;
     for (AggregateBuilder.Group group : groups) {
       BallotRecord record = records.get(group.sheet());
       boolean isAdded = record != null && builder.addBallots(group.sheet().openingHash(), record);
+      hasAggregate |= isAdded;
       for (PooledSet pooled : group.sets()) {
         if (record == null || !isAdded || !record.attestation().hasSigner(pooled.signerIndex)) {
           pooled.stopWaiting();
-          continue;
-        }
-        sharedCount++;
-        if (--pooled.unrecordedLeafCount == 0) {
+        } else if (--pooled.unrecordedLeafCount == 0) {
           onRecorded(pooled);
         }
       }
     }
-    wereSharesUseful =
-        sharedCount >= waitingSets.stream().filter(pooled -> pooled.state == State.WHOLE).count();
-    return sharedCount > 0;
+    return hasAggregate;
   }
 
+  /** The signer's other sets may repeat these ballots, so they need a new judgement. */
   private void onRecorded(PooledSet pooled) {
     pooled.state = State.DONE;
     Peer signer = peers.get(pooled.signerIndex);
     signer.lastRecordedSet = pooled;
     signer.lastRecordedWindow = context.getTargets().currentWindow();
+    for (PooledSet other : signer.sets) {
+      other.isJudgementStale = true;
+    }
   }
 
   /**
@@ -235,13 +266,7 @@ public final class BallotPool {
    * so that light nodes neither starve nor crowd out the others.
    */
   public boolean takeSets(BlockBuilder builder, LedgerState tip) {
-    if (isEmpty) {
-      return false;
-    }
     long nowMs = context.getNowMs();
-    BatchLookup batches = new BatchLookup(tip);
-    dueTipHash = null;
-    unverifiedSets.clear();
     List<PooledSet> dueSets = listSets(State.WHOLE);
     dueSets.removeIf(pooled -> peers.get(pooled.signerIndex).retryMs > nowMs);
     dueSets.sort(
@@ -254,13 +279,16 @@ public final class BallotPool {
       if (byteCount >= MAX_SET_BYTES_PER_BLOCK || setCount >= MAX_SETS_PER_BLOCK) {
         break;
       }
-      chunk.forEach(pooled -> dropIfRedundant(pooled, batches));
-      PooledSet.verifySignatures(context, chunk);
       for (PooledSet pooled : chunk) {
-        if (byteCount < MAX_SET_BYTES_PER_BLOCK
-            && takeSet(builder, batches, pooled, backlogBallotCounts)) {
+        if (!pooled.isUseful || pooled.isJudgementStale) {
+          judge.judgeSet(pooled, tip, true);
+          pooled.state = pooled.isUseful ? pooled.state : State.DONE;
+        }
+      }
+      for (PooledSet pooled : PooledSet.verifySignatures(context, chunk)) {
+        if (byteCount < MAX_SET_BYTES_PER_BLOCK && takeSet(builder, pooled, backlogBallotCounts)) {
           byteCount +=
-              pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().leaves().size();
+              pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().getLeafCount();
           setCount++;
         }
       }
@@ -268,64 +296,30 @@ public final class BallotPool {
     return setCount > 0;
   }
 
-  private void dropIfRedundant(PooledSet pooled, BatchLookup batches) {
-    if (!batches.mayAddBallots(pooled.getSet(), mayLoadTallies(pooled.senderIndex))) {
-      pooled.state = State.DONE;
+  private boolean takeSet(BlockBuilder builder, PooledSet pooled, int[] backlogBallotCounts) {
+    Peer signer = peers.get(pooled.signerIndex);
+    if (signer.retryMs > context.getNowMs()
+        || backlogBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
+      return false;
     }
+    if (!builder.addBallotSet(pooled.getSet())) {
+      // It lacks a token, the block lacks space, or another leader has recorded it.
+      signer.retryMs = context.getNowMs() + Tuning.TICK_INTERVAL_MS;
+      pooled.isJudgementStale = true;
+      return false;
+    }
+    backlogBallotCounts[pooled.signerIndex] += pooled.backlogBallotCount;
+    onRecorded(pooled);
+    return true;
   }
 
   /** Returns whether a leader would record an escalated set in a child of {@code tip}. */
   public boolean isSetUseful(int senderIndex, BallotSet set, LedgerState tip) {
-    BatchLookup batches = new BatchLookup(tip);
-    if (set.signerIndex() >= peers.size()
-        || !batches.mayAddBallots(set, mayLoadTallies(senderIndex))) {
-      return false;
+    PooledSet pooled = new PooledSet(new SharedSet(set), senderIndex, context.getNowMs());
+    if (pooled.signerIndex < peers.size()) {
+      judge.judgeSet(pooled, tip, true);
     }
-    BatchLookup.Effect effect = batches.computeEffect(set);
-    if (!effect.isUseful()) {
-      chargeTallyLoads(senderIndex, effect);
-    }
-    return effect.isUseful();
-  }
-
-  private void chargeTallyLoads(int senderIndex, BatchLookup.Effect effect) {
-    Peer sender = peers.get(senderIndex);
-    sender.tallyLoadEndMs =
-        Math.max(sender.tallyLoadEndMs, context.getNowMs())
-            + effect.loadedTallyCount() * TALLY_LOAD_INTERVAL_MS;
-  }
-
-  private boolean mayLoadTallies(int senderIndex) {
-    return peers.get(senderIndex).tallyLoadEndMs
-        < context.getNowMs() + TALLY_LOAD_BURST_COUNT * TALLY_LOAD_INTERVAL_MS;
-  }
-
-  private boolean takeSet(
-      BlockBuilder builder, BatchLookup batches, PooledSet pooled, int[] backlogBallotCounts) {
-    long nowMs = context.getNowMs();
-    Peer signer = peers.get(pooled.signerIndex);
-    if (!mayLoadTallies(pooled.senderIndex)) {
-      dropIfRedundant(pooled, batches); // An earlier set of the chunk may have spent the budget.
-    }
-    if (pooled.state == State.DONE
-        || signer.retryMs > nowMs
-        || backlogBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
-      return false;
-    }
-    BatchLookup.Effect effect = batches.computeEffect(pooled.getSet());
-    if (!effect.isUseful()) {
-      pooled.state = State.DONE;
-      chargeTallyLoads(pooled.senderIndex, effect);
-      return false;
-    }
-    if (!builder.addBallotSet(pooled.getSet())) {
-      signer.retryMs =
-          nowMs + Tuning.TICK_INTERVAL_MS; // It lacks a token, or the block lacks space.
-      return false;
-    }
-    backlogBallotCounts[pooled.signerIndex] += effect.backlogBallotCount();
-    onRecorded(pooled);
-    return true;
+    return pooled.isUseful;
   }
 
   /**
@@ -337,6 +331,7 @@ public final class BallotPool {
 
   public void onCommitted(ExecutedBlock executed) {
     lateRecords.onCommitted(executed);
+    batchSpacing.onCommitted(executed);
   }
 
   /** Drops what no block has taken in time. A signer resends what is still unrecorded. */
@@ -346,8 +341,8 @@ public final class BallotPool {
       signer.sets.removeIf(pooled -> pooled.receivedMs < cutoffMs);
       signer.lastRecordedSet = null;
     }
-    unverifiedSets.clear();
-    dueTipHash = null;
+    plan = null;
+    judge.releaseState();
     if (!context.leadsWithin(context.getTargets().currentWindow(), 1)) {
       lateRecords.clear();
     }

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
  * forwards those that the first does not report as forwarded. See journal/ballot-path.md.
  */
 public final class BallotRelay {
-  private static final long LINGER_MS = 8;
 
   /** Covers the linger time, and a first relay that is executing a block. */
   private static final long BACKUP_DELAY_MS = 70;
@@ -36,6 +35,7 @@ public final class BallotRelay {
   /** The highest window for which a sender has used this node. The sender may be one ahead. */
   private long highestWindow;
 
+  private long bufferedWeight;
   private boolean isFlushScheduled;
   private boolean isBackupScheduled;
 
@@ -84,12 +84,12 @@ public final class BallotRelay {
         }
       }
     }
-    if (bufferedSets.size() >= groups.getMaxGroupSize()) {
+    if (!bufferedSets.isEmpty() && bufferedWeight >= groups.getFlushWeight()) {
       flushSets();
     } else if (!bufferedSets.isEmpty() && !isFlushScheduled) {
       isFlushScheduled = true;
       context.runLater(
-          LINGER_MS,
+          BallotTuning.LINGER_MS,
           () -> {
             isFlushScheduled = false;
             flushSets();
@@ -112,6 +112,7 @@ public final class BallotRelay {
     byteCountsBySender[pooled.senderIndex] += pooled.byteCount;
     if (context.selfIndex == relays.firstIndex()) {
       bufferedSets.add(pooled);
+      bufferedWeight += context.getWeight(pooled.signerIndex);
       backupRelays.set(relays.backupIndex());
     } else {
       backupSets.add(pooled);
@@ -122,6 +123,7 @@ public final class BallotRelay {
     List<SharedSet> forwarded = sendToLeaders(bufferedSets);
     sendMessages(backupRelays.stream(), true, forwarded);
     backupRelays.clear();
+    bufferedWeight = 0;
   }
 
   private void scheduleBackup() {
@@ -129,7 +131,7 @@ public final class BallotRelay {
       isBackupScheduled = true;
       long waitMs = backupSets.getFirst().receivedMs + BACKUP_DELAY_MS - context.getNowMs();
       context.runLater(
-          Math.max(LINGER_MS, waitMs),
+          Math.max(BallotTuning.LINGER_MS, waitMs),
           () -> {
             isBackupScheduled = false;
             long cutoffMs = context.getNowMs() - BACKUP_DELAY_MS;
@@ -147,12 +149,8 @@ public final class BallotRelay {
    * signatures.
    */
   private List<SharedSet> sendToLeaders(List<PooledSet> sets) {
-    PooledSet.verifySignatures(context, sets);
     List<SharedSet> validSets =
-        sets.stream()
-            .filter(pooled -> pooled.state != PooledSet.State.DONE)
-            .map(pooled -> pooled.shared)
-            .toList();
+        PooledSet.verifySignatures(context, sets).stream().map(pooled -> pooled.shared).toList();
     sets.clear();
     LeaderTargets targets = context.getTargets();
     sendMessages(

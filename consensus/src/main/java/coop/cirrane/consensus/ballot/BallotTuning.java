@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
+import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.ledger.BallotLimits;
@@ -26,6 +27,9 @@ final class BallotTuning {
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
+  /** How long a relay or a leader collects sets, whose signatures cost less in one list. */
+  static final long LINGER_MS = 8;
+
   /** The weight of the newest sample in a moving average. */
   static final double SMOOTHING = 0.25;
 
@@ -39,6 +43,10 @@ final class BallotTuning {
   private static final long MAX_OPEN_HOLD_MS = 400;
 
   private BallotTuning() {}
+
+  static boolean usesShares(EpochContext context) {
+    return context.getNodeCount() >= context.replica.config().minBallotGroupSize();
+  }
 
   static boolean isBacklog(BlockHeader opening, LedgerState tip) {
     return opening.timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS;

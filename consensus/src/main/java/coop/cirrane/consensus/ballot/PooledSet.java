@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.ballot;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotSet;
@@ -33,6 +34,12 @@ final class PooledSet {
   /** The leaves that the newest {@link BallotPlan} found unrecorded, and no aggregate has taken. */
   int unrecordedLeafCount;
 
+  /** The results of the newest {@link SetJudge#judgeSet}. */
+  boolean isUseful;
+
+  int backlogBallotCount;
+  boolean isJudgementStale;
+
   private final int signatureHash;
   private boolean isVerified;
 
@@ -43,7 +50,7 @@ final class PooledSet {
     signerIndex = shared.set().signerIndex();
     signatureHash = shared.set().signature().hashCode();
     byteCount = shared.estimateByteCount();
-    state = shared.set().leaves().size() > SharedSet.MAX_SHARE_COUNT ? State.WHOLE : State.WAITING;
+    state = shared.set().getLeafCount() > SharedSet.MAX_SHARE_COUNT ? State.WHOLE : State.WAITING;
   }
 
   BallotSet getSet() {
@@ -66,8 +73,22 @@ final class PooledSet {
     }
   }
 
-  /** Checks each signature once. An invalid set is done, and its sender is ignored. */
-  static void verifySignatures(EpochContext context, List<PooledSet> sets) {
+  /** Takes over from {@code copy}, which holds the same set. */
+  void replaceCopy(PooledSet copy) {
+    copy.state = State.DONE;
+    isVerified = copy.isVerified;
+  }
+
+  boolean verifySignature(EpochContext context) {
+    return isVerified || !verifySignatures(context, List.of(this)).isEmpty();
+  }
+
+  /**
+   * Checks each signature once, and returns the sets that are not done. An invalid set is done, and
+   * its sender is ignored.
+   */
+  @CanIgnoreReturnValue
+  static List<PooledSet> verifySignatures(EpochContext context, List<PooledSet> sets) {
     List<PooledSet> unverifiedSets =
         sets.stream().filter(pooled -> !pooled.isVerified && pooled.state != State.DONE).toList();
     for (List<PooledSet> chunk : Lists.partition(unverifiedSets, VERIFICATION_CHUNK_SIZE)) {
@@ -89,5 +110,6 @@ final class PooledSet {
         }
       }
     }
+    return sets.stream().filter(pooled -> pooled.state != State.DONE).toList();
   }
 }

@@ -32,7 +32,7 @@ final class RelayGroups {
   private final int[] groupIndexes;
 
   private final int groupCount;
-  private final int memberCount;
+  private final long flushWeight;
   private final NavigableMap<Long, int[]> relaysByWindow = new TreeMap<>();
 
   RelayGroups(EpochContext context) {
@@ -46,8 +46,10 @@ final class RelayGroups {
         .forEach(directNodes::set);
     int[] members =
         Arrays.stream(zone.nodesByWeight()).filter(index -> !directNodes.get(index)).toArray();
-    memberCount = members.length;
+    int memberCount = members.length;
     groupCount = Math.ceilDiv(memberCount, MAX_GROUP_SIZE);
+    flushWeight =
+        Arrays.stream(members).mapToLong(context::getWeight).sum() / Math.max(1, 3 * groupCount);
     groupIndexes = new int[context.getNodeCount()];
     Arrays.fill(groupIndexes, -1);
     for (int rank = 0; rank < memberCount; rank++) {
@@ -55,8 +57,9 @@ final class RelayGroups {
     }
   }
 
-  int getMaxGroupSize() {
-    return Math.ceilDiv(memberCount, Math.max(1, groupCount));
+  /** Returns the weight whose sets a relay forwards at once: a third of a group's. */
+  long getFlushWeight() {
+    return flushWeight;
   }
 
   /**

@@ -35,6 +35,11 @@ final class SetSender {
    */
   private static final int MAX_RESENT_SET_COUNT = 2;
 
+  /** Smaller blocs need so many aggregates that their sets cost less whole. */
+  private static final double MIN_MATCH_FRACTION = 0.4;
+
+  private static final int MAX_COMPARED_LEAF_COUNT = 16;
+
   private static final class SentSet {
     final SharedSet shared;
     final long signedMs;
@@ -58,6 +63,11 @@ final class SetSender {
 
   /** The recent fraction of this node's sets that blocks recorded whole, for a token each. */
   private double wholeFraction;
+
+  /** The recent fraction of other nodes' recorded leaves that equal this node's. */
+  private double matchFraction = 1;
+
+  private long lastCommitMs = ReplicaContext.NEVER_MS;
 
   /** When this node's token bucket is full again, by its own estimate. */
   private long bucketFullMs = ReplicaContext.NEVER_MS;
@@ -89,6 +99,11 @@ final class SetSender {
    */
   long getTokenWaitMs() {
     return tokenWaitMs;
+  }
+
+  /** Returns whether so many nodes have lately signed this node's sheets that shares pay. */
+  boolean doSheetsMatch() {
+    return matchFraction >= MIN_MATCH_FRACTION;
   }
 
   /** Returns whether a leader has space for one more set. */
@@ -150,7 +165,7 @@ final class SetSender {
             .filter(sent -> sent.sentWindow < targets.currentWindow() && isUnrecorded(sent, tip))
             .toList();
     if (missedSets.size() > MAX_RESENT_SET_COUNT) {
-      return withdrawSets(missedSets);
+      return withdrawSets(sets.stream().filter(sent -> isUnrecorded(sent, tip)).toList());
     }
     sendSets(missedSets, targets, true);
     long nowMs = context.getNowMs();
@@ -165,7 +180,8 @@ final class SetSender {
     }
     if (!dueSets.isEmpty()) {
       dueSets.forEach(sent -> sent.wasOverdue = true);
-      sendSets(dueSets, targets, false);
+      // The next leader gets them when its window begins, merged if they are many.
+      sendSets(dueSets, new LeaderTargets(targets.currentWindow(), targets.currentWindow()), false);
       lastResendMs = nowMs;
       lastResendWindow = targets.currentWindow();
       resendDelayMs =
@@ -176,9 +192,13 @@ final class SetSender {
 
   private boolean isResendDue(SentSet sent, LedgerState tip) {
     long nowMs = context.getNowMs();
-    return nowMs - sent.sentMs >= Tuning.MAX_RESEND_DELAY_MS
-        ? isUnrecorded(sent, tip)
-        : isOverdue(sent, nowMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
+    if (nowMs - sent.sentMs >= Tuning.MAX_RESEND_DELAY_MS) {
+      return isUnrecorded(sent, tip);
+    }
+    // While late blocks keep coming, only those that were built after the set show a loss.
+    long tipAgeMs = Math.max(0, context.replica.host().getWallTimeMs() - tip.timestampMs());
+    long knownMs = nowMs - lastCommitMs < resendDelayMs ? nowMs - tipAgeMs : nowMs;
+    return isOverdue(sent, knownMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
   }
 
   private List<BallotSet> withdrawSets(List<SentSet> withdrawn) {
@@ -213,19 +233,17 @@ final class SetSender {
           usesRelays && targets.currentWindow() != directWindow);
     }
     for (SentSet sent : due) {
-      sent.sentWindow = targets.lastWindow();
+      sent.sentWindow = Math.max(sent.sentWindow, targets.lastWindow());
       sent.sentMs = context.getNowMs();
     }
   }
 
   void onCommitted(ExecutedBlock executed) {
+    lastCommitMs = context.getNowMs();
     if (sets.isEmpty()) {
       return;
     }
-    List<BallotSet> recordedSets =
-        executed.block().getBody().ballotSets().stream()
-            .filter(set -> set.signerIndex() == context.selfIndex)
-            .toList();
+    List<BallotSet> recordedSets = executed.block().getBody().ballotSets();
     sets.removeIf(
         sent -> {
           if (isUnrecorded(sent, executed.state())) {
@@ -234,6 +252,8 @@ final class SetSender {
           int tokenCount = recordedSets.contains(sent.shared.set()) ? 1 : 0;
           chargeTokens(tokenCount - sent.chargedTokens);
           wholeFraction += BallotTuning.SMOOTHING * (tokenCount - wholeFraction);
+          double matchSample = tokenCount > 0 ? compareLeaves(sent.shared.set(), recordedSets) : 1;
+          matchFraction += BallotTuning.SMOOTHING * (matchSample - matchFraction);
           lastWholeMs = tokenCount > 0 ? context.getNowMs() : lastWholeMs;
           long timeoutMs = context.replica.config().viewTimeoutMs();
           if (!sent.wasOverdue || context.getNowMs() - sent.sentMs < timeoutMs) {
@@ -242,6 +262,26 @@ final class SetSender {
           }
           return true;
         });
+  }
+
+  /**
+   * Returns the fraction of other nodes' leaves that equal the first one of {@code own}. Without
+   * such leaves it returns 1, since the others' ballots are then in aggregates.
+   */
+  private double compareLeaves(BallotSet own, List<BallotSet> recordedSets) {
+    int comparedCount = 0;
+    int matchCount = 0;
+    // A block lists the heavy nodes first, so its last sets are the more typical ones.
+    for (BallotSet other : recordedSets.reversed()) {
+      int leafIndex = other.findLeafIndex(own.getOpeningHash(0));
+      if (leafIndex >= 0 && other.signerIndex() != context.selfIndex) {
+        matchCount += other.getChoices(leafIndex).equals(own.getChoices(0)) ? 1 : 0;
+        if (++comparedCount == MAX_COMPARED_LEAF_COUNT) {
+          break;
+        }
+      }
+    }
+    return comparedCount == 0 ? 1 : (double) matchCount / comparedCount;
   }
 
   /** A batch that {@code state} lacks still counts while its opening block can become final. */

@@ -30,9 +30,9 @@ final class SetSigner {
   /**
    * Every node hashes and executes each leaf, and waiting merges the leaves of one batch. The sum
    * of that work and the wait is least at an interval that grows with the root of nodes times
-   * leaves: 440 ms for 90 leaves from each of 600 nodes. Two leaves wait for nothing.
+   * leaves: 310 ms for 30 leaves from each of 600 nodes. Two leaves wait for nothing.
    */
-  private static final double LEAF_INTERVAL_FACTOR_MS = 1.9;
+  private static final double LEAF_INTERVAL_FACTOR_MS = 2.4;
 
   /** Blocks are usually final within this part of the view timeout. Later ones mean busy cores. */
   private static final double USUAL_FINALITY_FRACTION = 0.4;
@@ -137,12 +137,12 @@ final class SetSigner {
 
   /** Returns whether enough other nodes are likely to sign the same sheets. */
   private boolean isAggregatable() {
-    return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
+    return BallotTuning.usesShares(context)
         && unsignedBatches.size() <= SharedSet.MAX_SHARE_COUNT
         && unsignedBatches.stream()
             .allMatch(
                 own ->
-                    own.signed.countBallots() == 0
+                    (own.signed.countBallots() == 0 && sender.doSheetsMatch())
                         || own.header.batchSize() <= BallotTuning.MAX_SMALL_BATCH_SIZE);
   }
 

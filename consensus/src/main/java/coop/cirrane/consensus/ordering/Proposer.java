@@ -199,7 +199,9 @@ public final class Proposer {
             || isEmptyBlockDue(parentView, view);
     long batchDueMs =
         mempool.proposals.hasProposals()
-            ? lastBatchMs + context.replica.config().batchIntervalMs()
+            ? lastBatchMs
+                + Math.max(
+                    context.replica.config().batchIntervalMs(), ballotPool.getBatchIntervalMs())
             : Long.MAX_VALUE;
     long workDueMs =
         isRequired || batchDueMs <= nowMs || mempool.hasOtherItems()

@@ -89,6 +89,67 @@ class BallotPoolTest {
     assertEquals(Long.MAX_VALUE, leader.pool.getDueMs(chain.getState()));
   }
 
+  @Test
+  void aBatchIsDecidedOnlyWithItsHighestThreshold() {
+    Digest openingHash =
+        chain.openBatch(
+            chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"),
+            chain.createProposal(ProposalType.TARIFF_PARAMETER, "key", "1"));
+    Batch batch = chain.getState().findBatch(openingHash).orElseThrow();
+    long requiredWeight = batch.getRequiredWeight(1, leader.context.epoch);
+    assertTrue(requiredWeight > batch.getRequiredWeight(0, leader.context.epoch) + 10);
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      assertEquals(10L * nodeIndex >= requiredWeight, leader.pool.decidesBatch(chain.getState()));
+      leader.pool.addSets(nodeIndex, List.of(signWithShares(nodeIndex, Map.of(openingHash, "yy"))));
+    }
+  }
+
+  @Test
+  void sharesAndWholeSetsThatDecideTogetherShareABlock() {
+    Digest openingHash = openBatch(20);
+    for (int nodeIndex = 0; nodeIndex < 41; nodeIndex++) {
+      SharedSet shared = signWithShares(nodeIndex, Map.of(openingHash, "y".repeat(20)));
+      leader.pool.addSets(
+          nodeIndex, List.of(nodeIndex < 30 ? shared : new SharedSet(shared.set())));
+    }
+
+    assertEquals(11, commitBlock().ballotSets().size());
+    assertEquals(0, chain.getState().getOpenProposalCount());
+  }
+
+  @Test
+  void onlyValidAndUsefulSetsAreOfferedAheadOfTheBlock() {
+    Digest openingHash = openBatch(20);
+    BallotSet valid = chain.signSet(0, Map.of(openingHash, "y"));
+    BallotSet forged = new BallotSet(1, valid.leaves(), valid.signature());
+    BallotSet useless = chain.signSet(2, Map.of(Digest.ZERO, "y"));
+    for (BallotSet set : List.of(valid, forged, useless)) {
+      leader.pool.addSets(set.signerIndex(), List.of(new SharedSet(set)));
+    }
+
+    leader.pool.prepareSets();
+
+    assertEquals(List.of(valid), leader.verifiedSets);
+    assertEquals(List.of(valid), commitBlock().ballotSets());
+  }
+
+  @Test
+  void batchesAreSpacedByTheLeavesThatEachCosts() {
+    for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+      Digest openingHash = openBatch(20);
+      for (int position = 0; position < 20; position++) {
+        for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+          BallotSet set = chain.signSet(nodeIndex, Map.of(openingHash, "-".repeat(position) + "y"));
+          leader.pool.addSets(nodeIndex, List.of(new SharedSet(set)));
+        }
+        chain.advanceTime(100);
+        commitBlock();
+      }
+      // The pool saw no opening, so all leaves count for one batch.
+      assertEquals(30L * (batchIndex + 1), leader.pool.getBatchIntervalMs());
+    }
+  }
+
   /** Blocs of every size sign sets of up to three leaves, which arrive twice and in any order. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -16,7 +16,6 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.KnownKeyScheme;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.BlockBuilder;
@@ -64,7 +63,6 @@ class LeaderBenchmark {
   private final List<Digest> openingHashes = new ArrayList<>();
   private final int[] lastSignedBlocks = new int[NODE_COUNT];
   private LeaderFixture leader;
-  private BlsSignature unusedShare;
 
   @ParameterizedTest
   @EnumSource
@@ -78,7 +76,6 @@ class LeaderBenchmark {
         Lists.transform(chain.getState().epoch().snapshot().nodes(), NodeInfo::ed25519Key));
     boolean usesTables = scheme.enableTablesIfFaster(Duration.ofMinutes(1));
     leader = new LeaderFixture(chain, scheme);
-    unusedShare = network.getBlsSigner(TestNetwork.getNodeId(0)).sign(new byte[1]);
     long setCount = 0;
     long leafCount = 0;
     for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
@@ -166,7 +163,9 @@ class LeaderBenchmark {
         measure(
             "admit",
             () -> messages.forEach(message -> leader.pool.addSets(relayIndex, message.sets())));
-        measure("due", () -> leader.pool.getDueMs(leader.chain.getState()));
+        measure("prepare", leader.pool::prepareSets);
+        leader.verifiedSets.clear();
+        measure("due", () -> leader.pool.decidesBatch(leader.chain.getState()));
       }
     }
   }
@@ -226,14 +225,12 @@ class LeaderBenchmark {
             leaves,
             network.getEd25519Signer(nodeId).sign(BallotSet.toSignedBytes(epoch.id(), leaves))),
         leaves.stream()
-            .filter(_ -> leaves.size() <= SharedSet.MAX_SHARE_COUNT)
+            .filter(_ -> pattern == Pattern.UNANIMOUS)
             .map(
                 leaf ->
-                    pattern == Pattern.UNANIMOUS
-                        ? network
-                            .getBlsSigner(nodeId)
-                            .sign(leaf.toSheet(BATCH_SIZE).toSignedBytes(epoch.id()))
-                        : unusedShare)
+                    network
+                        .getBlsSigner(nodeId)
+                        .sign(leaf.toSheet(BATCH_SIZE).toSignedBytes(epoch.id())))
             .toList());
   }
 

@@ -13,12 +13,14 @@ import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The pool of the first window's leader over a test chain, whose time is also its clock. */
@@ -27,6 +29,7 @@ final class LeaderFixture {
   final EpochContext context;
   final BallotPool pool;
   final ClaimExchange claims;
+  final List<BallotSet> verifiedSets = new ArrayList<>();
 
   LeaderFixture(TestChain chain, SignatureScheme scheme) {
     this.chain = chain;
@@ -51,7 +54,7 @@ final class LeaderFixture {
             host,
             new ReplicaListener() {});
     context = new EpochContext(replica, epoch, new StepDelays(host, 400), _ -> {});
-    pool = new BallotPool(context);
+    pool = new BallotPool(context, chain::getState, verifiedSets::addAll);
     RetentionClock clock = new RetentionClock();
     claims =
         new ClaimExchange(

@@ -1,0 +1,101 @@
+package coop.cirrane.consensus.ballot;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether a set is worth recording whole, and limits the tally reads that this causes. */
+final class SetJudge {
+  /**
+   * The bytes without a new ballot that a set may have beyond its other bytes. They allow for a few
+   * leaves on abandoned or aggregated batches. The ledger would accept 17 KB of padding per set.
+   */
+  private static final int MAX_WASTED_BYTES = 384;
+
+  /** No encoding of a ballot is longer. */
+  private static final int MAX_BYTES_PER_BALLOT = 4;
+
+  /** A sender may make this node read one tally in this time for sets that prove useless. */
+  private static final long TALLY_LOAD_INTERVAL_MS = 5_000;
+
+  private static final int TALLY_LOAD_BURST_COUNT = 8;
+
+  private final EpochContext context;
+
+  /** By sender, when its useless tally loads would have ended at one per interval. */
+  private final long[] tallyLoadEndMs;
+
+  private final Map<Digest, Optional<Batch>> batches = new HashMap<>();
+
+  /** The state whose views {@link #batches} holds. */
+  private @Nullable LedgerState batchesState;
+
+  SetJudge(EpochContext context) {
+    this.context = context;
+    tallyLoadEndMs = new long[context.getNodeCount()];
+    Arrays.fill(tallyLoadEndMs, ReplicaContext.NEVER_MS);
+  }
+
+  /**
+   * Sets {@link PooledSet#isUseful} if the set adds ballots to {@code state}, without much padding
+   * and within the limit on load. It stops at the first leaf that makes the set useless. Only an
+   * authentic set, and only with {@code mayLoadTallies}, makes it read the store.
+   */
+  void judgeSet(PooledSet pooled, LedgerState state, boolean mayLoadTallies) {
+    if (!state.equals(batchesState)) {
+      batchesState = state;
+      batches.clear();
+    }
+    BallotSet set = pooled.getSet();
+    long loadEndMs = Math.max(tallyLoadEndMs[pooled.senderIndex], context.getNowMs());
+    boolean hasLoadBudget =
+        loadEndMs < context.getNowMs() + TALLY_LOAD_BURST_COUNT * TALLY_LOAD_INTERVAL_MS;
+    int balanceBytes = MAX_WASTED_BYTES;
+    int load = 0;
+    pooled.isUseful = false;
+    pooled.isJudgementStale = false;
+    pooled.backlogBallotCount = 0;
+    for (BallotLeaf leaf : set.leaves()) {
+      Batch batch = batches.computeIfAbsent(leaf.openingHash(), state::findBatch).orElse(null);
+      int newBallotCount = 0;
+      if (batch != null && leaf.fitsBatchSize(batch.size())) {
+        if (!batch.isTallyLoaded()) {
+          if (!mayLoadTallies || !hasLoadBudget || !pooled.verifySignature(context)) {
+            pooled.isUseful = false;
+            break;
+          }
+          loadEndMs += TALLY_LOAD_INTERVAL_MS;
+        }
+        load += batch.getLoad();
+        newBallotCount = batch.countNewBallots(pooled.signerIndex, leaf);
+        pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, leaf.choices(), state);
+      }
+      int byteCount = leaf.choices().getByteCount();
+      int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);
+      balanceBytes += 2 * usefulBytes - byteCount - (newBallotCount == 0 ? Digest.LENGTH : 0);
+      pooled.isUseful |= newBallotCount > 0;
+      if (balanceBytes < 0 || load > BallotTuning.MAX_LOAD_PER_SET) {
+        pooled.isUseful = false;
+        break;
+      }
+    }
+    if (!pooled.isUseful) {
+      tallyLoadEndMs[pooled.senderIndex] = loadEndMs;
+    }
+  }
+
+  /** Lets go of the state, which holds the changes of its block. */
+  void releaseState() {
+    batchesState = null;
+    batches.clear();
+  }
+}
