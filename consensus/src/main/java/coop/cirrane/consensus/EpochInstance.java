@@ -573,10 +573,6 @@ final class EpochInstance {
     return getPhase() != ReplicaStatus.Phase.RECOVERING && !voter.hasNullifiedCurrentView();
   }
 
-  boolean isLeaderSoon() {
-    return context.leadsWithin(certificates.getCurrentWindow(), 1);
-  }
-
   /** Leaves out the nearest windows, whose leaders have no time for pairings and broadcasts. */
   List<String> getUpcomingLeaderIds() {
     return IntStream.rangeClosed(3, 5)

@@ -149,11 +149,6 @@ public final class Replica {
     return getLoop().getInstance().getStatus();
   }
 
-  /** Returns whether this node leads the current window or the next one. */
-  public boolean isLeaderSoon() {
-    return getLoop().getInstance().isLeaderSoon();
-  }
-
   /** Returns why this node refuses every submission at present, if it does. */
   public Optional<Rejection> checkAvailability() {
     ReplicaStatus.Phase phase = getLoop().getInstance().getPhase();

@@ -56,19 +56,14 @@ public final class NodeCommand implements Callable<Integer> {
                 : config.withDataDirectory(dataDirectory.toAbsolutePath()));
 
     node.startTableVerifier();
-    var heapTrimmer = new HeapTrimmer(node);
-    heapTrimmer.start();
+    // On one core, the collector's concurrent marking yields to the replica and the signatures.
+    ThreadPriorities.lowerPriority("G1 Conc", 5);
     Resources resources = new Resources();
     if (!"false".equals(System.getenv(WARM_UP_VARIABLE))) {
       Path scratchDirectory = node.getConfig().dataDirectory().resolve("warm-up");
       for (WarmUpLoad load : ServiceLoader.load(WarmUpLoad.class)) {
         resources
-            .add(
-                new WarmUp(
-                    scratchDirectory,
-                    load,
-                    new ActivitySampler(node),
-                    heapTrimmer::requestCollection))
+            .add(new WarmUp(scratchDirectory, load, new ActivitySampler(node), () -> {}))
             .start();
       }
     }

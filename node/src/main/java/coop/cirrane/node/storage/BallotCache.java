@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * never become work for the garbage collector. Thread-safe.
  */
 final class BallotCache {
-  static final int CHUNK_BYTES = 2 << 20;
+  /** With its header, an array fills two regions of the collector. */
+  static final int CHUNK_BYTES = (2 << 20) - 64;
 
   /** Covers the answers that come seconds late, and the expiry of those that never come. */
   private static final long MIN_AGE_NS = 12_000_000_000L;
