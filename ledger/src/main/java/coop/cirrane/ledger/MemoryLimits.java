@@ -21,7 +21,7 @@ public record MemoryLimits(
     int unindexedPositionCount) {
   /** Each holds at least 40 s of 3,000 proposals and 25 blocks a second, at 600 nodes. */
   public static final MemoryLimits DEFAULT =
-      new MemoryLimits(1 << 17, 24 << 20, 64 << 20, 16 << 20, 32 << 20, 1_024, 1 << 18);
+      new MemoryLimits(1 << 17, 24 << 20, 48 << 20, 16 << 20, 32 << 20, 1_024, 1 << 18);
 
   public MemoryLimits withVersionKeyCount(int keyCount) {
     return new MemoryLimits(

@@ -8,7 +8,9 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.proposal.SignedProposal;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,21 @@ public final class Block implements Encodable {
   /** Returns an equal block that does not keep the decoded body, which is larger, in memory. */
   public Block withoutDecodedBody() {
     return new Block(header, bodyBytes, null);
+  }
+
+  /** Like {@link BlockBody#stripProposals}, but the decoded body tells how much to skip. */
+  public byte[] encodeBodyWithoutProposals() {
+    List<SignedProposal> proposals = getBody().proposals();
+    ByteReader reader = new ByteReader(bodyBytes);
+    BlockBody.skipToProposals(reader);
+    int countOffset = reader.getOffset() - ByteWriter.getCountLength(proposals.size());
+    int endOffset =
+        reader.getOffset() + proposals.stream().mapToInt(SignedProposal::byteCount).sum();
+    return new ByteWriter(countOffset + 1 + bodyBytes.length - endOffset)
+        .writeFixed(bodyBytes, 0, countOffset)
+        .writeCount(0)
+        .writeFixed(bodyBytes, endOffset, bodyBytes.length - endOffset)
+        .toBytes();
   }
 
   public int getBodyByteCount() {

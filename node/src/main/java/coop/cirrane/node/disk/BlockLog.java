@@ -36,6 +36,7 @@ public final class BlockLog implements AutoCloseable {
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_FREE_SEGMENT_COUNT = 8;
   static final int SEGMENT_BYTES = 4 << 20;
+  private static final ScratchWriter RECORD_BUFFER = new ScratchWriter();
 
   private final Path directory;
   private final SecureRandom random = new SecureRandom();
@@ -99,7 +100,7 @@ public final class BlockLog implements AutoCloseable {
       }
       byte[] payload = new byte[length];
       segment.get(payload);
-      if (checksum != computeChecksum(salt, payload)) {
+      if (checksum != computeChecksum(salt, ByteBuffer.wrap(payload))) {
         break;
       }
       blocks.add(ByteReader.decode(payload, SignedBlock::read));
@@ -111,14 +112,12 @@ public final class BlockLog implements AutoCloseable {
   public void append(List<SignedBlock> blocks) throws IOException {
     ActiveSegment segment = active == null || endOffset >= SEGMENT_BYTES ? startSegment() : active;
     for (SignedBlock block : blocks) {
-      byte[] payload = block.encode();
-      write(
-          segment,
-          ByteBuffer.allocate(RECORD_HEADER_BYTES)
-              .putInt(payload.length)
-              .putInt(computeChecksum(segment.salt(), payload))
-              .flip());
-      write(segment, ByteBuffer.wrap(payload));
+      ByteBuffer record = RECORD_BUFFER.take().writeLong(0).write(block).asByteBuffer();
+      ByteBuffer payload = record.slice(RECORD_HEADER_BYTES, record.limit() - RECORD_HEADER_BYTES);
+      record
+          .putInt(0, payload.limit())
+          .putInt(Integer.BYTES, computeChecksum(segment.salt(), payload));
+      write(segment, record);
       recordView(segment.file(), block);
     }
     segment.channel().force(false);
@@ -166,9 +165,8 @@ public final class BlockLog implements AutoCloseable {
     lastViews.merge(file, block.block().header().epochView(), Comparators::max);
   }
 
-  private static int computeChecksum(long salt, byte[] payload) {
-    return Checksums.computeCrc32c(
-        ByteBuffer.wrap(Longs.toByteArray(salt)), ByteBuffer.wrap(payload));
+  private static int computeChecksum(long salt, ByteBuffer payload) {
+    return Checksums.computeCrc32c(ByteBuffer.wrap(Longs.toByteArray(salt)), payload);
   }
 
   @Override

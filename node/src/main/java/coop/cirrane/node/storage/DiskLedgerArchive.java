@@ -351,6 +351,10 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public byte[] readBodyWithoutProposals(long height) {
+    Optional<ArchivedBlock> recent = store.getBlocks().findRecent(height);
+    if (recent.isPresent()) {
+      return recent.get().block().encodeBodyWithoutProposals();
+    }
     byte[] record =
         store.getManifest().holdsBlock(height) ? store.getBlocks().readRecord(height) : null;
     if (record == null) {

@@ -8,6 +8,8 @@ import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.node.disk.StorageException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -202,7 +204,8 @@ public final class RocksDatabase implements AutoCloseable {
   public void write(List<WriteBuffer> buffers, boolean isSynced) {
     run(
         () -> {
-          try (WriteBatch batch = new WriteBatch();
+          try (WriteBatch batch =
+                  new WriteBatch(buffers.stream().mapToInt(WriteBuffer::getByteCount).sum());
               WriteOptions options = new WriteOptions().setDisableWAL(true)) {
             for (int tableIndex = 0; tableIndex < buffers.size(); tableIndex++) {
               addRows(buffers.get(tableIndex), handles.get(tableIndex), batch);
@@ -234,12 +237,17 @@ public final class RocksDatabase implements AutoCloseable {
     for (StateChange.DeleteRange range : buffer.getDeletedRanges()) {
       batch.deleteRange(handle, range.fromKey(), range.toKey());
     }
-    for (int index = 0; index < buffer.getRowCount(); index++) {
-      byte[] value = buffer.getValue(index);
-      if (value == null) {
-        batch.delete(handle, buffer.getKey(index));
-      } else {
-        batch.put(handle, buffer.getKey(index), value);
+    // With arrays, each row would be copied once on the heap and once more by the binding.
+    try (Arena arena = Arena.ofConfined()) {
+      int capacity = buffer.getMaxItemByteCount();
+      ByteBuffer key = arena.allocate(capacity).asByteBuffer();
+      ByteBuffer value = arena.allocate(capacity).asByteBuffer();
+      for (int index = 0; index < buffer.getRowCount(); index++) {
+        if (buffer.copyRow(index, key, value)) {
+          batch.put(handle, key, value);
+        } else {
+          batch.delete(handle, key);
+        }
       }
     }
   }

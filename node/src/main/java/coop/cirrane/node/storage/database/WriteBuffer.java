@@ -175,13 +175,32 @@ final class WriteBuffer {
     return Ints.fromBytes(data[offset], data[offset + 1], data[offset + 2], data[offset + 3]);
   }
 
-  byte[] getKey(int index) {
+  /** Returns the size of the largest key or value. */
+  int getMaxItemByteCount() {
+    int byteCount = 0;
+    for (int offset : offsets) {
+      byteCount = Math.max(byteCount, Math.max(getInt(offset), getInt(offset + Integer.BYTES)));
+    }
+    return byteCount;
+  }
+
+  /** Replaces the contents of both buffers by a row. Returns false for a deletion. */
+  boolean copyRow(int index, ByteBuffer key, ByteBuffer value) {
+    int start = offsets[index] + HEADER_BYTES;
+    int keyLength = getInt(offsets[index]);
+    int valueLength = getInt(offsets[index] + Integer.BYTES);
+    key.clear().put(data, start, keyLength).flip();
+    value.clear().put(data, start + keyLength, Math.max(0, valueLength)).flip();
+    return valueLength != DELETED;
+  }
+
+  private byte[] getKey(int index) {
     int start = offsets[index] + HEADER_BYTES;
     return Arrays.copyOfRange(data, start, start + getInt(offsets[index]));
   }
 
   /** Returns null for a deletion. */
-  byte @Nullable [] getValue(int index) {
+  private byte @Nullable [] getValue(int index) {
     int start = offsets[index] + HEADER_BYTES + getInt(offsets[index]);
     int length = getInt(offsets[index] + Integer.BYTES);
     return length == DELETED ? null : Arrays.copyOfRange(data, start, start + length);
