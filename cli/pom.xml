@@ -13,6 +13,11 @@
   <artifactId>cirrane-cli</artifactId>
   <description>The commands of members, operators and auditors</description>
 
+  <properties>
+    <!-- The tests mostly wait for real nodes. One JVM per eight cores runs them, and at least one. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>coop.cirrane</groupId>
