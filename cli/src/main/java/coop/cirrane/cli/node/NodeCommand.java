@@ -11,9 +11,7 @@ import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Runs one node until a signal or a failure stops it. */
 @Command(name = "node", description = "Run a node.")
@@ -31,23 +29,11 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--data-dir", paramLabel = "DIRECTORY", description = "Overrides data_directory.")
   private @Nullable Path dataDirectory;
 
-  /** A manifest may still hold it. No setting that outlives a disk may create a journal. */
-  @Option(names = "--first-start-until", hidden = true)
-  private @Nullable String firstStartUntil;
-
-  @Spec private CommandSpec spec;
-
   @Override
   public Integer call() throws IOException {
     checkArgument(
         dataDirectory == null || !dataDirectory.toString().isBlank(),
         "--data-dir must not be empty");
-    if (firstStartUntil != null) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "warning: --first-start-until has no effect; start a new ledger with 'cirrane recover --new-ledger'");
-    }
     NodeConfig config = NodeConfig.read(configFile);
     CirraneNode node =
         CirraneNode.start(

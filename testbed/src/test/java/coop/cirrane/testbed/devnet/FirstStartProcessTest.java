@@ -2,18 +2,14 @@ package coop.cirrane.testbed.devnet;
 
 import static coop.cirrane.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.io.MoreFiles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.ExitCode;
-import coop.cirrane.cli.Main;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.Resources;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,27 +46,6 @@ class FirstStartProcessTest {
         List.of(arguments));
   }
 
-  private void startWithOldOption(DevnetNode node, Path logFile) throws IOException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED",
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "node",
-                "--config",
-                devnet.getConfigFile(node.nodeId()).toString(),
-                "--first-start-until",
-                Instant.now().plus(Duration.ofHours(1)).toString())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
-    resources.add(() -> process.destroyForcibly().onExit().join());
-  }
-
   @Test
   void onlyTheOperatorsCommandCreatesAJournal() throws Exception {
     devnet = new Devnet(directory.resolve("network"));
@@ -83,15 +58,18 @@ class FirstStartProcessTest {
         .createNetwork(WeightTable.createUniform(4));
     List<DevnetNode> nodes = devnet.readNodes();
     DevnetNode first = nodes.getFirst();
-    Path logFile = directory.resolve("node.log");
     for (DevnetNode node : nodes) {
       NodeConfig config = NodeConfig.read(devnet.getConfigFile(node.nodeId()));
       MoreFiles.deleteRecursively(config.dataDirectory());
-      if (node.equals(first)) {
-        startWithOldOption(node, logFile);
-      } else {
-        resources.add(CirraneNode.start(config));
-      }
+      CommandResult refused =
+          runCommand(
+              "node",
+              "--config",
+              devnet.getConfigFile(node.nodeId()),
+              "--first-start-until",
+              Instant.now().plus(Duration.ofHours(1)));
+      assertEquals(ExitCode.BAD_INPUT, refused.exitCode(), refused.toString());
+      resources.add(CirraneNode.start(config));
     }
     CommandResult status = runRecover(first);
     while (status.exitCode() == ExitCode.UNAVAILABLE
@@ -100,7 +78,6 @@ class FirstStartProcessTest {
       status = runRecover(first);
     }
     assertEquals(List.of("false"), status.getJson().findValuesAsText("has_journal"));
-    assertTrue(Files.readString(logFile).contains("--first-start-until has no effect"));
 
     for (DevnetNode node : nodes.subList(0, 3)) {
       CommandResult result = runRecover(node, "--new-ledger");
