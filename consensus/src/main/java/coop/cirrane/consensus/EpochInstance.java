@@ -3,7 +3,9 @@ package coop.cirrane.consensus;
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.ballot.BallotRelay;
+import coop.cirrane.consensus.dissemination.BlockStreamer;
 import coop.cirrane.consensus.dissemination.Disseminator;
+import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
@@ -86,6 +88,8 @@ final class EpochInstance {
   private final CertificateFetcher certificateFetcher;
   private final Disseminator disseminator;
   private final Relay relay;
+  private final PartReceiver parts;
+  private final BlockStreamer streamer;
   private final Mempool mempool;
   private final BallotPool ballotPool;
   private final BallotRelay ballotRelay;
@@ -119,7 +123,16 @@ final class EpochInstance {
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
     pacemaker = new Pacemaker(context, certificates, tree, shared.viewTimeout);
     availability = new Availability(context, certificates, shared.clockProbe);
-    voter = new Voter(context, certificates, tree, pacemaker);
+    claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
+    detector = claimExchange.detector;
+    fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
+    relay = new Relay(context, certificates, tree, availability);
+    receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
+    parts =
+        new PartReceiver(context, certificates, tree, relay, detector, receiver::onAssembledBlock);
+    disseminator = new Disseminator(context, relay, parts);
+    streamer = new BlockStreamer(context, disseminator);
+    voter = new Voter(context, certificates, tree, pacemaker, parts::createSignatureCheck);
     collector =
         new VoteCollector(
             context,
@@ -128,21 +141,23 @@ final class EpochInstance {
               addVerifiedCertificate(certificate);
               context.requestAdvance();
             });
-    fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    relay = new Relay(context, certificates, tree, availability);
-    disseminator = new Disseminator(context, relay);
-    mempool = new Mempool(context, tree, this::proposeSoon);
-    ballotPool = new BallotPool(context, tree::getTipState, _ -> {});
+    mempool = new Mempool(context, tree, this::proposeSoon, streamer::offerInputs);
+    ballotPool = new BallotPool(context, tree::getTipState, streamer::offerInputs);
     ballotRelay = new BallotRelay(context);
-    claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
-    detector = claimExchange.detector;
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     proposer =
         new Proposer(
-            context, certificates, tree, voter, pacemaker, mempool, ballotPool, this::onProposed);
-    receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
+            context,
+            certificates,
+            tree,
+            voter,
+            pacemaker,
+            mempool,
+            ballotPool,
+            streamer,
+            this::onProposed);
     escalatedInput =
         new EscalatedInput(context, certificates, tree, pacemaker, mempool, ballotPool);
     submissions = new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox);
@@ -227,6 +242,11 @@ final class EpochInstance {
         addCertificates(senderIndex, announcement.certificates());
         relay.onAnnouncement(senderIndex, announcement);
       }
+      case Message.Part part -> {
+        addCertificates(senderIndex, part.certificates());
+        parts.onPart(senderIndex, part);
+      }
+      case Message.PartRequest request -> parts.onRequest(senderIndex, request);
       case Message.RelayAck ack -> disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> {
@@ -295,15 +315,13 @@ final class EpochInstance {
     if (hasParent && header.view() >= certificates.getCurrentView()) {
       List<Certificate> justification = certificates.getJustification(header);
       long window = Views.getWindow(header.view());
-      if (window == targets.currentWindow()
-          && targets.lastWindow() > window
-          && !context.isLeader(window + 1)) {
-        // The next leader extends the last block as soon as it has it.
-        context.send(
-            context.schedule.getLeader(window + 1),
-            new Message.BlockProposal(context.getEpochNumber(), pending.signed, justification));
-      }
-      disseminator.disseminate(pending.signed, justification);
+      // The next leader needs the last block as soon as possible.
+      boolean isHandoff =
+          window == targets.currentWindow()
+              && targets.lastWindow() > window
+              && !context.isLeader(window + 1);
+      streamer.sendBlock(
+          pending.signed, justification, isHandoff ? context.schedule.getLeader(window + 1) : -1);
       context.replica.listener().onBlockReceived(header);
       tree.add(pending);
       onExecuted(pending);
@@ -487,7 +505,7 @@ final class EpochInstance {
     monitor.tick();
     availability.tick();
     heartbeats.sendIfDue();
-    relay.tick();
+    streamer.runTick();
     if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
       ballotCaster.resendBallots(targets);
     }

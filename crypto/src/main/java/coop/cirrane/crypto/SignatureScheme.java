@@ -19,6 +19,11 @@ public interface SignatureScheme {
         .allMatch(check -> verifyEd25519(check.key(), check.message(), check.signature()));
   }
 
+  /** Returns the signer of the key that 32 secret bytes determine. */
+  default Ed25519Signer deriveEd25519Signer(byte[] seed) {
+    return Ed25519PrivateKey.fromSeed(seed);
+  }
+
   /** Returns whether {@code key} is canonically encoded and has prime order. */
   boolean isValidKey(Ed25519PublicKey key);
 

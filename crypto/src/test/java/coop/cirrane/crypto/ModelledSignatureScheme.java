@@ -49,6 +49,11 @@ public enum ModelledSignatureScheme implements SignatureScheme {
   }
 
   @Override
+  public Ed25519Signer deriveEd25519Signer(byte[] seed) {
+    return createEd25519Signer(seed);
+  }
+
+  @Override
   public boolean isValidKey(Ed25519PublicKey key) {
     return isWellFormed(key) && decode(key) != 0;
   }

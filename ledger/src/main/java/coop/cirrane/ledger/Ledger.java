@@ -46,6 +46,12 @@ public interface Ledger {
   /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
   boolean verifySignatures(Epoch epoch, Block block);
 
+  /**
+   * Like {@link #verifySignatures}, if all inputs of {@code block} but those in {@code remainder}
+   * have passed {@link #verifyInputs}.
+   */
+  boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder);
+
   /** Like {@link #verifySignatures}, for inputs that are in no block yet. */
   boolean verifyInputs(Epoch epoch, BlockBody body);
 

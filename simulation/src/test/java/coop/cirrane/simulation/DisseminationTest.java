@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -19,14 +20,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The two paths of a block from its leader to a node. */
+/** The two paths of a whole block from its leader to a node. */
 class DisseminationTest extends ClusterTest {
   private static final int NODE_COUNT = 48;
+
+  /** {@link StreamingTest} covers blocks that travel in parts. */
+  private static final ReplicaConfig CONFIG =
+      Configs.create(
+          true,
+          ReplicaConfig.DEFAULT.pipelineDepth(),
+          ReplicaConfig.DEFAULT.minBallotGroupSize(),
+          0);
 
   private final Multiset<Class<?>> messageCounts = HashMultiset.create();
 
   private void startWithRelays(long seed) {
-    start(createOptions(seed, NODE_COUNT).setConfig(Configs.create(true)));
+    start(createOptions(seed, NODE_COUNT).setConfig(CONFIG));
     assertProposalPasses();
     advanceSeconds(1);
   }
@@ -104,7 +113,7 @@ class DisseminationTest extends ClusterTest {
     start(
         new ClusterOptions(seed, weights)
             .setRegionIndexes(index -> regions[index])
-            .setConfig(Configs.create(true)));
+            .setConfig(CONFIG));
     countMessages((_, _, _) -> true);
     measureWorstLatencyMs(4);
 

@@ -62,13 +62,17 @@ final class BlockPuller {
         && !CatchUpRules.isLagging(certificates);
   }
 
-  /** Takes any copy of a block, and returns whether this node requested it here. */
-  @CanIgnoreReturnValue
-  boolean onBlock(int senderIndex, Block block) {
+  void updateDelay(Block block) {
     delayMs =
         Math.min(
             context.replica.config().viewTimeoutMs() / 4,
             MIN_DELAY_MS + block.getBodyByteCount() / BLOCK_BYTES_PER_DELAY_MS);
+  }
+
+  /** Takes any copy of a block, and returns whether this node requested it here. */
+  @CanIgnoreReturnValue
+  boolean onBlock(int senderIndex, Block block) {
+    updateDelay(block);
     MissingBlock missing = missingByView.get(block.view());
     if (missing == null || !missing.askedSources.get(senderIndex)) {
       return false;

@@ -1,20 +1,35 @@
 package coop.cirrane.consensus.dissemination;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.StreamKey;
+import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.Ed25519Signer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a leader's blocks: directly, or to two gateways in each zone, one for each path of the
- * {@link RelayGroups}. A zone's gateways take turns, and stay for as long as they acknowledge, so
- * that their wide-area connections leave slow start once.
+ * Sends a leader's blocks and parts: directly, or to two gateways in each zone, one for each path
+ * of the {@link RelayGroups}. A zone's gateways take turns, and stay for as long as they
+ * acknowledge, so that their wide-area connections leave slow start once.
  */
 public final class Disseminator {
   private static final int TURN_COUNT = 3;
@@ -33,9 +48,13 @@ public final class Disseminator {
 
   private final EpochContext context;
   private final Relay relay;
+  private final PartReceiver receiver;
   private final Map<Slot, Gateway> gateways = new LinkedHashMap<>();
+  private boolean isKeyRequested;
+  private @Nullable BiFunction<PartId, byte[], BlockPart> partSigner;
 
-  public Disseminator(EpochContext context, Relay relay) {
+  public Disseminator(EpochContext context, Relay relay, PartReceiver receiver) {
+    this.receiver = receiver;
     this.context = context;
     this.relay = relay;
   }
@@ -53,37 +72,121 @@ public final class Disseminator {
     }
   }
 
-  public void disseminate(SignedBlock signed, List<Certificate> justification) {
-    long epochNumber = context.getEpochNumber();
-    if (!usesRelays(context)) {
-      context.send(
-          context.streamPeers(), new Message.BlockProposal(epochNumber, signed, justification));
-      return;
-    }
-    long view = signed.block().view();
-    // The copies leave one after another, so those with the longer way go first.
-    for (boolean isOwnZone : new boolean[] {false, true}) {
-      for (int path : new int[] {RelayGroups.PRIMARY_PATH, RelayGroups.BACKUP_PATH}) {
-        context.send(
-            selectGateways(view, path, isOwnZone),
-            new Message.BlockProposal(epochNumber, signed, justification, path));
-      }
-    }
-    relay.onOwnBlock(signed);
+  /** Returns false on a small cluster, and until the signer has signed this node's stream key. */
+  boolean canSendParts() {
+    return partSigner != null;
   }
 
-  private IntStream selectGateways(long view, int path, boolean isOwnZone) {
+  /** Requires {@link #canSendParts}. */
+  void sendInputs(PartId id, byte[] payload) {
+    BlockPart part = requireNonNull(partSigner).apply(id, payload);
+    sendToGateways(
+        id.view() + 1 + id.index(),
+        _ -> {},
+        path -> new Message.Part(context.getEpochNumber(), part, List.of(), path));
+    receiver.addOwnInputs(part);
+  }
+
+  /** Returns false if {@code compact} is too large for a part. Requires {@link #canSendParts}. */
+  boolean trySendCompactBlock(
+      SignedBlock signed,
+      CompactBlock compact,
+      List<Certificate> justification,
+      int nextLeaderIndex) {
+    byte[] payload = compact.encode();
+    if (payload.length > BlockPart.MAX_PAYLOAD_BYTES) {
+      return false;
+    }
+    BlockPart part =
+        requireNonNull(partSigner)
+            .apply(new PartId(signed.block().view(), PartId.COMPACT_BLOCK_INDEX), payload);
+    int[] recipients =
+        sendBlock(
+            signed,
+            nextLeaderIndex,
+            path -> new Message.Part(context.getEpochNumber(), part, justification, path));
+    receiver.addOwnBlock(part, compact, recipients);
+    return true;
+  }
+
+  void sendWholeBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
+    sendBlock(
+        signed,
+        nextLeaderIndex,
+        path -> new Message.BlockProposal(context.getEpochNumber(), signed, justification, path));
+  }
+
+  /** Returns the gateways, and the next leader if it is not -1. */
+  @CanIgnoreReturnValue
+  private int[] sendBlock(
+      SignedBlock signed, int nextLeaderIndex, IntFunction<Message> createMessage) {
+    IntStream nextLeader = IntStream.of(nextLeaderIndex).filter(index -> index >= 0);
+    if (!usesRelays(context)) {
+      context.send(IntStream.concat(nextLeader, context.streamPeers()), createMessage.apply(-1));
+      return new int[0];
+    }
     IntStream.Builder recipients = IntStream.builder();
+    context.send(nextLeader.peek(recipients), createMessage.apply(-1));
+    long view = signed.block().view();
+    sendToGateways(
+        view,
+        gateway -> {
+          gateway.lastSentView = view;
+          gateway.unacknowledgedSinceMs =
+              Math.min(gateway.unacknowledgedSinceMs, context.getNowMs());
+          recipients.add(gateway.nodeIndex);
+        },
+        createMessage);
+    relay.onLocalBlock(signed);
+    return recipients.build().toArray();
+  }
+
+  /** The copies leave one after another, so those with the longer way go first. */
+  private void sendToGateways(
+      long turn, Consumer<Gateway> onSelected, IntFunction<Message> createMessage) {
     List<Schedule.Zone> zones = context.schedule.getZones();
-    for (int zoneIndex = 0; zoneIndex < zones.size(); zoneIndex++) {
-      if (zones.get(zoneIndex).equals(context.schedule.getZone(context.selfIndex)) == isOwnZone) {
-        Gateway gateway = selectGateway(new Slot(zoneIndex, path, view % TURN_COUNT));
-        gateway.lastSentView = view;
-        gateway.unacknowledgedSinceMs = Math.min(gateway.unacknowledgedSinceMs, context.getNowMs());
-        recipients.add(gateway.nodeIndex);
+    for (boolean isOwnZone : new boolean[] {false, true}) {
+      for (int path : new int[] {RelayGroups.PRIMARY_PATH, RelayGroups.BACKUP_PATH}) {
+        IntStream.Builder recipients = IntStream.builder();
+        for (int zoneIndex = 0; zoneIndex < zones.size(); zoneIndex++) {
+          if (zones.get(zoneIndex).equals(context.schedule.getZone(context.selfIndex))
+              == isOwnZone) {
+            Gateway gateway = selectGateway(new Slot(zoneIndex, path, turn % TURN_COUNT));
+            onSelected.accept(gateway);
+            recipients.add(gateway.nodeIndex);
+          }
+        }
+        context.send(
+            recipients.build().filter(index -> index != context.selfIndex),
+            createMessage.apply(path));
       }
     }
-    return recipients.build().filter(nodeIndex -> nodeIndex != context.selfIndex);
+  }
+
+  void runTick() {
+    relay.runTick();
+    receiver.removeObsoleteViews();
+    if (!isKeyRequested
+        && usesRelays(context)
+        && context.replica.config().partBytes() > 0
+        && context.leadsWithin(
+            context.getTargets().currentWindow(), Tuning.UPCOMING_WINDOW_COUNT)) {
+      isKeyRequested = true;
+      createStreamKey();
+    }
+  }
+
+  private void createStreamKey() {
+    byte[] seed = new byte[Ed25519PublicKey.LENGTH];
+    context.replica.host().getRandom().nextBytes(seed);
+    Ed25519Signer signer = context.replica.scheme().deriveEd25519Signer(seed);
+    context.sign(
+        new SigningRequest.SignStreamKey(context.epoch.id(), signer.getPublicKey()),
+        result -> {
+          StreamKey key = new StreamKey(signer.getPublicKey(), result.ed25519().orElseThrow());
+          partSigner =
+              (id, payload) -> BlockPart.sign(context.epoch.id(), id, payload, key, signer);
+        });
   }
 
   private Gateway selectGateway(Slot slot) {

@@ -2,16 +2,21 @@ package coop.cirrane.consensus.dissemination;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
+import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Views;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,6 +29,9 @@ import java.util.stream.IntStream;
 public final class Relay {
   /** An announcement costs about as much as a smaller block, so both relays send that to all. */
   private static final int MIN_ANNOUNCED_BYTES = 8 << 10;
+
+  /** Blocks and parts further ahead are dropped, and fetched when they are due. */
+  private static final int MAX_VIEW_LEAD = 12;
 
   private record ViewPath(long view, int path) {}
 
@@ -47,6 +55,16 @@ public final class Relay {
     groups = Suppliers.memoize(() -> new RelayGroups(context));
     gossip = new BlockGossip(context, certificates);
     puller = new BlockPuller(context, certificates, tree);
+  }
+
+  /** Returns whether a leader can have reached {@code view} by now. */
+  public boolean isWithinLead(long view) {
+    long currentWindow = certificates.getCurrentWindow();
+    long leadStartView =
+        Views.getWindow(view) > currentWindow
+            ? Views.getFirstView(currentWindow + 1)
+            : certificates.getCurrentView();
+    return view < leadStartView + MAX_VIEW_LEAD;
   }
 
   public void onAnnouncement(int senderIndex, Message.BlockAnnouncement announcement) {
@@ -97,12 +115,74 @@ public final class Relay {
     }
   }
 
-  void onOwnBlock(SignedBlock signed) {
-    gossip.onBlockAdded(signed, false);
+  /** Takes a block that enters the tree, and that this node has built or assembled from parts. */
+  public void onLocalBlock(SignedBlock signed) {
+    if (Disseminator.usesRelays(context) && !CatchUpRules.isLagging(certificates)) {
+      puller.updateDelay(signed.block());
+      gossip.onBlockAdded(signed, false);
+    }
+  }
+
+  /** Notes that the paths have delivered a block, although after another source. */
+  void onBlockRelayed(long view) {
+    gossip.onBlockRelayed(view);
+  }
+
+  /**
+   * Forwards an authenticated part with inputs. Both gateways of a zone send it to the same relays.
+   *
+   * @param gatewayPath the path for which this node is a gateway, or -1
+   * @param isFirstCopy whether a relay's group may still lack the part
+   */
+  void forwardInputs(BlockPart part, int gatewayPath, boolean isFirstCopy) {
+    IntStream recipients = IntStream.empty();
+    if (gatewayPath >= 0) {
+      recipients = groups.get().streamRelays(part.id());
+    }
+    if (isFirstCopy && groups.get().getOwnRelay(part.id()) == context.selfIndex) {
+      recipients = IntStream.concat(recipients, groups.get().streamOwnGroup());
+    }
+    sendPart(recipients, part, List.of());
+  }
+
+  /** Like {@link #forwardInputs}, on both paths to every node. Returns the recipients. */
+  int[] forwardCompactBlock(
+      BlockPart part, BlockHeader header, int gatewayPath, boolean isFirstCopy) {
+    long view = header.view();
+    boolean isRelay = isFirstCopy && groups.get().isOwnRelay(context.selfIndex, view);
+    if (gatewayPath < 0 && !isRelay) {
+      return new int[0];
+    }
+    IntStream recipients = IntStream.empty();
+    if (gatewayPath >= 0) {
+      recipients = groups.get().streamRelays(view, gatewayPath);
+    }
+    if (isRelay) {
+      relayedViews.add(view);
+      recipients = IntStream.concat(recipients, groups.get().streamOwnGroup());
+    }
+    int[] served = sendPart(recipients, part, certificates.getJustification(header));
+    if (gatewayPath >= 0) {
+      acknowledgeBlock(header);
+    }
+    return served;
+  }
+
+  @CanIgnoreReturnValue
+  private int[] sendPart(IntStream nodeIndexes, BlockPart part, List<Certificate> justification) {
+    int leaderIndex = context.schedule.getLeader(Views.getWindow(part.id().view()));
+    int[] recipients =
+        CatchUpRules.isLagging(certificates)
+            ? new int[0]
+            : selectFollowers(nodeIndexes, leaderIndex).toArray();
+    context.send(
+        Arrays.stream(recipients),
+        new Message.Part(context.getEpochNumber(), part, justification, -1));
+    return recipients;
   }
 
   /** A relay does not know the gateways, so any sender counts for it. */
-  private boolean isOnPath(int senderIndex, long view) {
+  boolean isOnPath(int senderIndex, long view) {
     return groups.get().isOwnRelay(senderIndex, view)
         || groups.get().isOwnRelay(context.selfIndex, view);
   }
@@ -113,10 +193,15 @@ public final class Relay {
         && senderIndex == header.leaderIndex()
         && gatewayViews.add(new ViewPath(header.view(), path))) {
       sendBlock(groups.get().streamRelays(header.view(), path), signed);
-      // A slow node lets the leader replace it, and forwards until then.
-      if (availability.findDeclineReason().isEmpty()) {
-        context.send(senderIndex, new Message.RelayAck(context.getEpochNumber(), header.view()));
-      }
+      acknowledgeBlock(header);
+    }
+  }
+
+  /** A slow gateway lets the leader replace it, and forwards until then. */
+  private void acknowledgeBlock(BlockHeader header) {
+    if (availability.findDeclineReason().isEmpty() && !CatchUpRules.isLagging(certificates)) {
+      context.send(
+          header.leaderIndex(), new Message.RelayAck(context.getEpochNumber(), header.view()));
     }
   }
 
@@ -138,7 +223,7 @@ public final class Relay {
     }
     sendBlock(Arrays.stream(recipients), signed);
     context.send(
-        selectFollowers(groups.get().streamOwnGroup(), header)
+        selectFollowers(groups.get().streamOwnGroup(), header.leaderIndex())
             .filter(index -> !Ints.contains(recipients, index)),
         gossip.createAnnouncement(signed.block()));
   }
@@ -146,16 +231,16 @@ public final class Relay {
   private void sendBlock(IntStream nodeIndexes, SignedBlock signed) {
     BlockHeader header = signed.block().header();
     context.send(
-        selectFollowers(nodeIndexes, header),
+        selectFollowers(nodeIndexes, header.leaderIndex()),
         new Message.BlockProposal(
             context.getEpochNumber(), signed, certificates.getJustification(header)));
   }
 
-  private IntStream selectFollowers(IntStream nodeIndexes, BlockHeader header) {
-    return nodeIndexes.filter(index -> index != context.selfIndex && index != header.leaderIndex());
+  private IntStream selectFollowers(IntStream nodeIndexes, int leaderIndex) {
+    return nodeIndexes.filter(index -> index != context.selfIndex && index != leaderIndex);
   }
 
-  public void tick() {
+  void runTick() {
     long committedView = certificates.getCommittedView();
     gatewayViews.removeIf(forwarded -> forwarded.view() <= committedView);
     relayedViews.removeIf(view -> view <= committedView);

@@ -3,11 +3,13 @@ package coop.cirrane.consensus.dissemination;
 import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.vote.Views;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -68,6 +70,15 @@ final class RelayGroups {
     return groups.stream().mapToInt(group -> getRelay(group, view, path));
   }
 
+  /** Returns, for each group of the zone, the one relay of a part with inputs. */
+  IntStream streamRelays(PartId id) {
+    return groups.stream().mapToInt(group -> getRelay(group, id));
+  }
+
+  int getOwnRelay(PartId id) {
+    return getRelay(groups.get(ownGroupIndex), id);
+  }
+
   int getOwnRelay(long view, int path) {
     return getRelay(groups.get(ownGroupIndex), view, path);
   }
@@ -96,15 +107,23 @@ final class RelayGroups {
             .toArray();
   }
 
+  /** The parts of a view take consecutive turns, from a pseudorandom one on. */
+  private int getRelay(Group group, PartId id) {
+    long firstTurn = new SplittableRandom(id.view()).nextInt();
+    return getMemberInTurn(group, id.view(), firstTurn + id.index());
+  }
+
+  /** Most quorums wait for the heaviest member, so it takes a turn only for the leader. */
+  private int getMemberInTurn(Group group, long view, long turn) {
+    int[] nodes = group.nodesByWeight();
+    int nodeIndex = nodes[nodes.length - 1 - Math.floorMod(turn, Math.max(1, nodes.length - 1))];
+    return nodeIndex == schedule.getLeader(Views.getWindow(view)) ? nodes[0] : nodeIndex;
+  }
+
   /** A group of one or two nodes may get the leader, or one relay for both paths. */
   private int getRelay(Group group, long view, int path) {
-    int[] nodes = group.nodesByWeight();
     int leaderIndex = schedule.getLeader(Views.getWindow(view));
-    // Most quorums wait for the heaviest member, so it takes a turn only for the leader.
-    int primaryIndex = nodes[nodes.length - 1 - Math.floorMod(view, Math.max(1, nodes.length - 1))];
-    if (primaryIndex == leaderIndex) {
-      primaryIndex = nodes[0];
-    }
+    int primaryIndex = getMemberInTurn(group, view, view);
     if (path == PRIMARY_PATH) {
       return primaryIndex;
     }

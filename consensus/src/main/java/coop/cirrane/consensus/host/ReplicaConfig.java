@@ -2,6 +2,7 @@ package coop.cirrane.consensus.host;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.consensus.protocol.BlockPart;
 import java.util.List;
 
 /**
@@ -16,6 +17,8 @@ import java.util.List;
  *     ones follow more slowly, up to one less than twice this number
  * @param minBallotGroupSize the fewest identical sheets that a leader records as one BLS aggregate.
  *     Smaller groups cost less to verify as Ed25519 signatures (journal/ballot-certificates.md)
+ * @param partBytes the size of the parts in which a leader with relays sends inputs ahead of their
+ *     block; 0 sends every block whole
  * @param bootstrapPeerIds peers outside the snapshot that this node may ask for finalized blocks
  */
 public record ReplicaConfig(
@@ -25,8 +28,10 @@ public record ReplicaConfig(
     int directSendLimit,
     int pipelineDepth,
     int minBallotGroupSize,
+    int partBytes,
     List<String> bootstrapPeerIds) {
-  public static final ReplicaConfig DEFAULT = new ReplicaConfig(0, 0, 400, 32, 4, 16, List.of());
+  public static final ReplicaConfig DEFAULT =
+      new ReplicaConfig(0, 0, 400, 32, 4, 16, 32 << 10, List.of());
 
   public ReplicaConfig {
     checkArgument(blockIntervalMs >= 0, "block_interval_ms must be >= 0, got %s", blockIntervalMs);
@@ -36,6 +41,11 @@ public record ReplicaConfig(
     checkArgument(pipelineDepth >= 1, "pipeline_depth must be >= 1, got %s", pipelineDepth);
     checkArgument(
         minBallotGroupSize >= 1, "min_ballot_group_size must be >= 1, got %s", minBallotGroupSize);
+    checkArgument(
+        partBytes >= 0 && partBytes <= BlockPart.MAX_INPUT_BYTES,
+        "part_bytes must be in 0..%s, got %s",
+        BlockPart.MAX_INPUT_BYTES,
+        partBytes);
     bootstrapPeerIds = List.copyOf(bootstrapPeerIds);
   }
 }

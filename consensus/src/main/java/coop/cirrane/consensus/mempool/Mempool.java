@@ -8,6 +8,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -43,11 +45,15 @@ public final class Mempool {
   private final Map<OffenseKey, Evidence> evidence = new LinkedHashMap<>();
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
 
-  public Mempool(EpochContext context, BlockTree tree, Runnable onWork) {
+  public Mempool(
+      EpochContext context,
+      BlockTree tree,
+      Runnable onWork,
+      Consumer<List<SignedProposal>> onStaged) {
     this.context = context;
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
-    proposals = new ProposalPool(context, tree, onWork);
+    proposals = new ProposalPool(context, tree, onWork, onStaged);
     rejoinLimiter = new RejoinLimiter(context, tree);
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.mempool;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ public final class ProposalPool {
   static final long MAX_QUEUED_BYTES = 16 << 20;
 
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
+
+  /** About 16 proposals, by {@link #estimateByteCount}. */
+  private static final int MIN_STAGED_BYTES = 12 << 10;
 
   /** Leaves the other half of a body to ballots. */
   private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
@@ -65,8 +70,8 @@ public final class ProposalPool {
   }
 
   private final EpochContext context;
-
   private final Runnable onWork;
+  private final Consumer<List<SignedProposal>> onStaged;
   private final OpeningWindow window;
   private final int minMemberShare;
 
@@ -85,7 +90,19 @@ public final class ProposalPool {
 
   private long receivedByteCount;
 
-  public ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
+  /** The verified proposals that have left the queues for the next block. */
+  private final List<Received> staged = new ArrayList<>();
+
+  private final Map<String, Integer> stagedSharesByMember = new HashMap<>();
+  private long stagedByteCount;
+
+  /** {@code onStaged} gets verified proposals as soon as they are selected for the next block. */
+  public ProposalPool(
+      EpochContext context,
+      BlockTree tree,
+      Runnable onWork,
+      Consumer<List<SignedProposal>> onStaged) {
+    this.onStaged = onStaged;
     window = new OpeningWindow(tree);
     minMemberShare =
         Math.clamp(
@@ -93,7 +110,6 @@ public final class ProposalPool {
             Tuning.MEMBER_PROPOSALS_PER_BLOCK / 2,
             Tuning.MEMBER_PROPOSALS_PER_BLOCK);
     this.context = context;
-
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
   }
@@ -104,6 +120,7 @@ public final class ProposalPool {
 
   public boolean hasProposals() {
     return !queuesByMember.isEmpty()
+        || !staged.isEmpty()
         || (!lateBySender.isEmpty()
             && allowsEmptyBlock(
                 context.replica.getFinalizedState(), context.replica.host().getWallTimeMs()));
@@ -148,26 +165,51 @@ public final class ProposalPool {
   }
 
   /**
+   * Selects and verifies proposals for a child of {@code parent} ahead of its build, if enough wait
+   * to share the cost of a list.
+   */
+  public void stageProposals(LedgerState parent) {
+    if (receivedByteCount >= MIN_STAGED_BYTES) {
+      stageProposals(parent, context.replica.getBlockTimeMs(parent));
+    }
+  }
+
+  /** Checks the signatures here, since a worker's result would wait behind the leader's work. */
+  private void stageProposals(LedgerState parent, long timestampMs) {
+    List<Received> selected = selectProposals(parent, timestampMs);
+    ignoreInvalidSenders(selected);
+    selected.removeIf(received -> context.isIgnored(received.senderIndex()));
+    staged.addAll(selected);
+    onStaged.accept(Lists.transform(selected, Received::proposal));
+  }
+
+  /**
    * Moves proposals into a block, and returns whether they need it: it opens one, or its time makes
-   * the refusal of a late one final. It checks their signatures here, as one list, since a worker's
-   * result would wait behind the leader's other work.
+   * the refusal of a late one final.
    */
   public boolean takeProposals(BlockBuilder builder, LedgerState parent, long timestampMs) {
     if (builder.isBatchFull()) {
       return false;
     }
-    List<Received> selected = selectProposals(parent, timestampMs);
-    ignoreInvalidSenders(selected);
+    stageProposals(parent, timestampMs);
     boolean needsBlock = false;
-    for (Received received : selected) {
-      SignedProposal signed = received.proposal();
-      if (builder.isBatchFull()) {
+    for (Received received : staged) {
+      if (received.getDeadlineMs() < timestampMs) {
+        addLateProposal(received);
+      } else if (builder.isBatchFull()) {
         enqueue(received);
-      } else if (!context.isIgnored(received.senderIndex())) {
-        needsBlock |= builder.addProposal(signed);
+      } else {
+        needsBlock |= builder.addProposal(received.proposal());
       }
     }
+    clearStaged();
     return needsBlock || takeLateProposals(parent, timestampMs);
+  }
+
+  private void clearStaged() {
+    staged.clear();
+    stagedSharesByMember.clear();
+    stagedByteCount = 0;
   }
 
   /** Returns whether a child of {@code parent} should make the refusal of a late proposal final. */
@@ -198,19 +240,17 @@ public final class ProposalPool {
             .isPresent();
   }
 
-  /** Removes one block's proposals from the queues, up to each member's share. */
+  /** Removes further proposals for the next block from the queues, up to each member's share. */
   private List<Received> selectProposals(LedgerState parent, long timestampMs) {
     List<Received> selected = new ArrayList<>();
-    Map<String, Integer> sharesByMember = new HashMap<>();
     Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
-    int maxCount = window.getFreeCount(parent);
-    long byteCount = 0;
+    int maxCount = window.getFreeCount(parent) - staged.size();
     while (!queuesByMember.isEmpty()
         && selected.size() < maxCount
-        && byteCount < MAX_SELECTED_BYTES) {
+        && stagedByteCount < MAX_SELECTED_BYTES) {
       var turn = queuesByMember.pollFirstEntry();
-      int share = sharesByMember.getOrDefault(turn.getKey(), 0);
-      if (share >= Math.max(minMemberShare, (selected.size() - share) / 2)) {
+      int share = stagedSharesByMember.getOrDefault(turn.getKey(), 0);
+      if (share >= Math.max(minMemberShare, (staged.size() + selected.size() - share) / 2)) {
         servedQueues.put(turn.getKey(), turn.getValue());
         continue;
       }
@@ -221,8 +261,8 @@ public final class ProposalPool {
         addLateProposal(received);
       } else if (!context.isIgnored(received.senderIndex()) && !parent.containsProposal(signed)) {
         selected.add(received);
-        sharesByMember.put(turn.getKey(), share + computeShareCost(signed));
-        byteCount += signed.proposal().byteCount();
+        stagedSharesByMember.put(turn.getKey(), share + computeShareCost(signed));
+        stagedByteCount += signed.proposal().byteCount();
       }
       if (!turn.getValue().isEmpty()) {
         queuesByMember.put(turn.getKey(), turn.getValue());
@@ -239,7 +279,7 @@ public final class ProposalPool {
 
   void clear() {
     queuesByMember.clear();
-
+    clearStaged();
     Arrays.fill(receivedByteCounts, 0);
     lateBySender.clear();
     receivedByteCount = 0;

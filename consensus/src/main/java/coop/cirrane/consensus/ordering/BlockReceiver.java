@@ -11,6 +11,7 @@ import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.consensus.sync.BlockFetcher;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.Views;
@@ -20,9 +21,6 @@ import coop.cirrane.core.vote.Views;
  * tree.
  */
 public final class BlockReceiver {
-  /** Blocks further ahead are dropped, and fetched when they are due. */
-  private static final int MAX_VIEW_LEAD = 12;
-
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
@@ -68,28 +66,41 @@ public final class BlockReceiver {
           senderIndex, "the block at view " + header.view() + " is not signed by its leader");
       return;
     }
-    long currentWindow = certificates.getCurrentWindow();
-    if (window <= currentWindow + 1) {
-
+    if (window <= certificates.getCurrentWindow() + 1) {
       detector.addVote(header.leaderIndex(), signed.toClaim());
     }
-    long leadStartView =
-        window > currentWindow
-            ? Views.getFirstView(currentWindow + 1)
-            : certificates.getCurrentView();
-    boolean isExpected =
-        header.view() < leadStartView + MAX_VIEW_LEAD
-            && !tree.hasBlockAt(header.view())
-            && (window >= currentWindow || header.view() <= certificates.getNotarizedView());
-    if ((isExpected || fetcher.isRequested(signed.block().hash()))
-        && budget.hasSpace(signed.block())) {
-      pacemaker.onHeartbeat(header.leaderIndex());
+    if (isAdmissible(signed.block())) {
       relay.onNewBlock(senderIndex, proposal, fetcher.isRequested(signed.block().hash()));
-      PendingBlock pending = PendingBlock.createReceived(signed);
-      tree.add(pending);
-      context.replica.listener().onBlockReceived(header);
-      budget.evictExcessBlocks();
-      fetcher.onBlockReceived(senderIndex, pending);
+      addBlock(senderIndex, signed);
     }
+  }
+
+  /** Requires an uncommitted block that the tree lacks, with its leader's verified signature. */
+  public void onAssembledBlock(int senderIndex, SignedBlock signed) {
+    if (isAdmissible(signed.block())) {
+      relay.onLocalBlock(signed);
+      addBlock(senderIndex, signed);
+      context.requestAdvance();
+    }
+  }
+
+  private boolean isAdmissible(Block block) {
+    long view = block.view();
+    boolean isExpected =
+        relay.isWithinLead(view)
+            && !tree.hasBlockAt(view)
+            && (Views.getWindow(view) >= certificates.getCurrentWindow()
+                || view <= certificates.getNotarizedView());
+    return (isExpected || fetcher.isRequested(block.hash())) && budget.hasSpace(block);
+  }
+
+  private void addBlock(int senderIndex, SignedBlock signed) {
+    BlockHeader header = signed.block().header();
+    pacemaker.onHeartbeat(header.leaderIndex());
+    PendingBlock pending = PendingBlock.createReceived(signed);
+    tree.add(pending);
+    context.replica.listener().onBlockReceived(header);
+    budget.evictExcessBlocks();
+    fetcher.onBlockReceived(senderIndex, pending);
   }
 }

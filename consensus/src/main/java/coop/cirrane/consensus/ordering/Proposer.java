@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.ballot.BallotPool;
+import coop.cirrane.consensus.dissemination.BlockStreamer;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -38,6 +39,7 @@ public final class Proposer {
   private final BlockPacer pacer;
   private final Mempool mempool;
   private final BallotPool ballotPool;
+  private final BlockStreamer streamer;
   private final Consumer<PendingBlock> onProposed;
 
   private @Nullable PendingBlock lastProposal;
@@ -55,6 +57,7 @@ public final class Proposer {
       Pacemaker pacemaker,
       Mempool mempool,
       BallotPool ballotPool,
+      BlockStreamer streamer,
       Consumer<PendingBlock> onProposed) {
     this.context = context;
     this.certificates = certificates;
@@ -64,6 +67,7 @@ public final class Proposer {
     pacer = new BlockPacer(context, certificates);
     this.mempool = mempool;
     this.ballotPool = ballotPool;
+    this.streamer = streamer;
     this.onProposed = onProposed;
   }
 
@@ -184,6 +188,8 @@ public final class Proposer {
   }
 
   private void proposeIfDue(LedgerState parent, long parentView, long view, long unnotarizedCount) {
+    streamer.startView(view);
+    mempool.proposals.stageProposals(parent);
     long nowMs = context.getNowMs();
     long blockIntervalMs = pacer.getBlockIntervalMs();
     long allowedMs = pacer.getAllowedMs(unnotarizedCount);
@@ -234,6 +240,7 @@ public final class Proposer {
     if (!hasContent && !isRequired) {
       scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
+      streamer.flushInputs();
       ExecutedBlock executed = builder.build();
       pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);

@@ -29,6 +29,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ public final class Voter {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
+  private final Function<Block, Supplier<Boolean>> createSignatureCheck;
   private final VoteRoutes routes;
   private final OwnVotes votes = new OwnVotes();
 
@@ -71,7 +74,12 @@ public final class Voter {
   private int pendingSignatureCount;
 
   public Voter(
-      EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Pacemaker pacemaker,
+      Function<Block, Supplier<Boolean>> createSignatureCheck) {
+    this.createSignatureCheck = createSignatureCheck;
     this.pacemaker = pacemaker;
     this.context = context;
     this.certificates = certificates;
@@ -243,9 +251,8 @@ public final class Voter {
     }
     if (!pending.hasValidSignatures() && !isVerifying) {
       isVerifying = true;
-      Block block = pending.block();
       context.offload(
-          () -> context.replica.ledger().verifySignatures(context.epoch, block),
+          createSignatureCheck.apply(pending.block()),
           isValid -> {
             isVerifying = false;
             tree.onSignaturesVerified(pending, isValid);

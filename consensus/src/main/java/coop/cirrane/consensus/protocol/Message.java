@@ -41,7 +41,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(23);
+    int tag = reader.readTag(25);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -91,6 +91,11 @@ public sealed interface Message extends Encodable {
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
+      case 23 ->
+          new Part(epoch, BlockPart.read(reader), readCertificates(reader), reader.readTag(3) - 1);
+      case 24 ->
+          new PartRequest(
+              epoch, reader.readLong(), reader.readList(CompactBlock.MAX_PART_COUNT, PartId::read));
       default -> new LateVote(epoch, LateBallots.read(reader));
     };
   }
@@ -140,6 +145,28 @@ public sealed interface Message extends Encodable {
           .writeLong(view)
           .write(blockHash)
           .writeList(certificates);
+    }
+  }
+
+  /** A part of a leader's stream. The other fields are as in {@link BlockProposal}. */
+  record Part(long epoch, BlockPart part, List<Certificate> certificates, int gatewayPath)
+      implements Message {
+    public Part(long epoch, BlockPart part) {
+      this(epoch, part, List.of(), -1);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(23).writeLong(epoch).write(part).writeList(certificates);
+      writer.writeByte(gatewayPath + 1);
+    }
+  }
+
+  /** Asks a sender of the compact block of {@code view} for parts to which it refers. */
+  record PartRequest(long epoch, long view, List<PartId> partIds) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(24).writeLong(epoch).writeLong(view).writeList(partIds);
     }
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.signing;
 
+import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
@@ -61,6 +62,8 @@ public final class Signer {
                     LateBallots.toSignedBytes(late.epochId(), late.sequence(), late.items()));
             case SignRejoin rejoin ->
                 signEd25519(Rejoin.toSignedBytes(rejoin.epochId(), rejoin.nonce()));
+            case SigningRequest.SignStreamKey key ->
+                signEd25519(StreamKey.toSignedBytes(key.epochId(), key.publicKey()));
             case RaiseFloor raise -> raiseFloor(raise);
             case MarkStale _ -> markStale();
             case SigningRequest.ForceVoting force -> forceVoting(force);

@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,7 +20,7 @@ public sealed interface SigningRequest extends Encodable {
   int MAX_RELEASED_BATCH_COUNT = 1 << 20;
 
   static SigningRequest read(ByteReader reader) {
-    return switch (reader.readTag(7)) {
+    return switch (reader.readTag(8)) {
       case 0 ->
           new SignVote(
               EpochId.read(reader), Statement.read(reader), reader.readOptional(Certificate::read));
@@ -34,6 +35,7 @@ public sealed interface SigningRequest extends Encodable {
               EpochView.read(reader), reader.readList(MAX_RELEASED_BATCH_COUNT, Digest::read));
       case 4 -> new MarkStale();
       case 5 -> new ForceVoting(EpochView.read(reader));
+      case 7 -> new SignStreamKey(EpochId.read(reader), reader.readEd25519PublicKey());
       default ->
           new SignLateBallots(
               EpochId.read(reader),
@@ -93,6 +95,14 @@ public sealed interface SigningRequest extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(2).write(epochId).write(nonce);
+    }
+  }
+
+  /** Signs a key for block parts. They bind the node to nothing, so this needs no journal. */
+  record SignStreamKey(EpochId epochId, Ed25519PublicKey publicKey) implements SigningRequest {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(7).write(epochId).writeFixed(publicKey.toBytes());
     }
   }
 

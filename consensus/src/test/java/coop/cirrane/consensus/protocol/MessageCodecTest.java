@@ -91,6 +91,7 @@ class MessageCodecTest {
               new SigningRequest.SignLateBallots(epochId, 3, values.nextLateBallots().items()),
               new SignRejoin(epochId, values.nextDigest()),
               new RaiseFloor(createEpochView(values), values.nextList(0, 3, values::nextDigest)),
+              new SigningRequest.SignStreamKey(epochId, values.nextEd25519Key()),
               new MarkStale(),
               new SigningRequest.ForceVoting(EpochView.FIRST));
         },
@@ -138,6 +139,16 @@ class MessageCodecTest {
         new BlockProposal(epoch, values.nextSignedBlock(), certificates),
         new BlockProposal(epoch, values.nextSignedBlock(), certificates, 1),
         new Message.BlockAnnouncement(epoch, number, values.nextDigest(), certificates),
+        new Message.Part(
+            epoch,
+            new BlockPart(
+                new PartId(statement.view(), 3),
+                values.nextBytes(20),
+                new StreamKey(values.nextEd25519Key(), values.nextEd25519Signature()),
+                values.nextEd25519Signature()),
+            certificates,
+            isPresent ? 1 : -1),
+        new Message.PartRequest(epoch, number, List.of(new PartId(statement.view(), 0))),
         new RelayAck(epoch, number),
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),

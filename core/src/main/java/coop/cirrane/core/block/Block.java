@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,25 @@ public final class Block implements Encodable {
   public static Block create(BlockBody body, Function<Digest, BlockHeader> createHeader) {
     byte[] bodyBytes = body.encode();
     return new Block(createHeader.apply(hashBody(bodyBytes)), bodyBytes, body);
+  }
+
+  /**
+   * Returns the block of {@code header} if that commits to {@code body}. Requires lists of no more
+   * items than {@link BlockBody#read} accepts.
+   */
+  public static Optional<Block> assemble(BlockHeader header, BlockBody body) {
+    byte[] bodyBytes = body.encode();
+    if (bodyBytes.length > Limits.MAX_BODY_BYTES
+        || !hashBody(bodyBytes).equals(header.bodyHash())) {
+      return Optional.empty();
+    }
+    Block block = new Block(header, bodyBytes, null);
+    // A larger body could exceed the decoder's limit on opening hashes, so it must pass the
+    // decoder.
+    if (bodyBytes.length < Limits.MAX_BODY_BYTES / 2) {
+      block.keepBody(body);
+    }
+    return Optional.of(block);
   }
 
   public static Block read(ByteReader reader) {
@@ -117,13 +137,17 @@ public final class Block implements Encodable {
     BlockBody decoded = reference == null ? body : reference.get();
     if (decoded == null) {
       decoded = ByteReader.decode(bodyBytes, BlockBody::read);
-      if (bodyBytes.length < MIN_SOFT_BODY_BYTES) {
-        body = decoded;
-      } else {
-        softBody = new SoftReference<>(decoded);
-      }
+      keepBody(decoded);
     }
     return decoded;
+  }
+
+  private void keepBody(BlockBody decoded) {
+    if (bodyBytes.length < MIN_SOFT_BODY_BYTES) {
+      body = decoded;
+    } else {
+      softBody = new SoftReference<>(decoded);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package coop.cirrane.core.block;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -21,8 +22,14 @@ public record SignedBlock(Block block, Ed25519Signature signature) implements En
   }
 
   public SignedClaim.OfVote toClaim() {
+    return createClaim(block.header(), block.hash(), signature);
+  }
+
+  /** Returns the claim of the block with {@code header}, whose hash is {@code blockHash}. */
+  public static SignedClaim.OfVote createClaim(
+      BlockHeader header, Digest blockHash, Ed25519Signature signature) {
     return new SignedClaim.OfVote(
-        new Statement(VoteKind.PROPOSE, block.view(), block.hash()),
-        new Attestation.Single(block.header().leaderIndex(), signature));
+        new Statement(VoteKind.PROPOSE, header.view(), blockHash),
+        new Attestation.Single(header.leaderIndex(), signature));
   }
 }

@@ -22,7 +22,9 @@ public enum Domain {
   REJOIN,
   EVIDENCE,
   STATE,
-  SCHEDULE;
+  SCHEDULE,
+  STREAM_KEY,
+  BLOCK_PART;
 
   /** The version of every signed and hashed layout. */
   public static final int FORMAT_VERSION = 1;

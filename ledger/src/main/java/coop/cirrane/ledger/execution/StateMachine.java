@@ -190,16 +190,29 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public boolean verifyInputs(Epoch epoch, BlockBody body) {
-    SignatureScheme scheme = getContext().scheme;
-    Digest ledgerId = getContext().genesis.ledgerId();
+  public boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder) {
+    try {
+      return isWithinBallotCost(block.getBody()) && verifyInputs(epoch, remainder);
+    } catch (DecodingException e) {
+      return false;
+    }
+  }
+
+  private static boolean isWithinBallotCost(BlockBody body) {
     long ballotCost =
         body.ballots().stream()
                 .flatMap(batch -> batch.records().stream())
                 .mapToLong(LedgerLimits::getVerificationCost)
                 .sum()
             + body.ballotSets().size();
-    return ballotCost <= LedgerLimits.MAX_BALLOT_COST
+    return ballotCost <= LedgerLimits.MAX_BALLOT_COST;
+  }
+
+  @Override
+  public boolean verifyInputs(Epoch epoch, BlockBody body) {
+    SignatureScheme scheme = getContext().scheme;
+    Digest ledgerId = getContext().genesis.ledgerId();
+    return isWithinBallotCost(body)
         && SignedProposal.verifyAll(scheme, ledgerId, body.proposals())
         && BatchBallots.verifyAll(scheme, epoch, body.ballots())
         && BallotSet.verifyAll(scheme, epoch, body.ballotSets())

@@ -20,6 +20,11 @@ public final class WithholdingRelay implements Behavior {
         process.transmit(
             peerIds.stream().filter(peerId -> peerId.hashCode() % 3 != 0).toList(), message);
       }
+    } else if (message instanceof Message.Part sent) {
+      if (sent.gatewayPath() >= 0) {
+        process.transmit(
+            peerIds.stream().filter(peerId -> peerId.hashCode() % 3 != 0).toList(), message);
+      }
     } else if (!(message instanceof ChainResponse)) {
       process.transmit(peerIds, message);
     }

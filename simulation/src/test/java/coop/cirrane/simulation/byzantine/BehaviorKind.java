@@ -37,7 +37,8 @@ public enum BehaviorKind {
   SELECTIVE_LEADER,
   CANCELLING_KEYS,
   COVERT_CONFLICTING_BALLOTS,
-  SPLITS_HANDOVERS;
+  SPLITS_HANDOVERS,
+  FORGES_PARTS;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -79,6 +80,7 @@ public enum BehaviorKind {
       case CANCELLING_KEYS -> new BlocDissenter();
       case COVERT_CONFLICTING_BALLOTS -> new CovertBallotEquivocator();
       case SPLITS_HANDOVERS -> new SplitHandover();
+      case FORGES_PARTS -> new PartForger();
       case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();

@@ -83,6 +83,11 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   }
 
   @Override
+  public boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder) {
+    return ledger.verifyRemainder(epoch, block, remainder);
+  }
+
+  @Override
   public boolean verifyInputs(Epoch epoch, BlockBody body) {
     return ledger.verifyInputs(epoch, body);
   }

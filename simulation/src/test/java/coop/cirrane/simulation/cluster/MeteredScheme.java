@@ -5,6 +5,7 @@ import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,11 @@ record MeteredScheme(SignatureScheme scheme, CostModel costs, Processor processo
     processor.charge(costs.ed25519VerifyNs());
     processor.countSignatureChecks(1);
     return scheme.verifyEd25519(key, message, signature);
+  }
+
+  @Override
+  public Ed25519Signer deriveEd25519Signer(byte[] seed) {
+    return scheme.deriveEd25519Signer(seed);
   }
 
   @Override

@@ -112,6 +112,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
         config.directSendLimit(),
         config.pipelineDepth(),
         1,
+        config.partBytes(),
         config.bootstrapPeerIds());
   }
 

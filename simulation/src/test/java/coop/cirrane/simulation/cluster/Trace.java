@@ -98,6 +98,7 @@ public final class Trace {
               + Lists.transform(
                   ballots.batches(),
                   batch -> batch.opening().computeHash() + " " + batch.choices());
+      case SigningRequest.SignStreamKey _ -> "stream key";
       case SignRejoin rejoin -> "rejoin " + rejoin.nonce();
       default -> request.toString();
     };

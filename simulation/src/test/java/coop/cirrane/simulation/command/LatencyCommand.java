@@ -228,6 +228,7 @@ final class LatencyCommand implements Callable<Integer> {
                     directSendLimit,
                     pipelineDepth,
                     minBallotGroupSize,
+                    ReplicaConfig.DEFAULT.partBytes(),
                     List.of()))
             .setVotePattern(
                 switch (votes) {

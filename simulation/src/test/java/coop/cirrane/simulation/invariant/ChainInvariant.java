@@ -2,8 +2,10 @@ package coop.cirrane.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.HashMap;
@@ -23,6 +25,15 @@ final class ChainInvariant {
 
   void addHeader(Block block) {
     headers.putIfAbsent(block.hash(), block.header());
+  }
+
+  void addCompactBlock(BlockPart part) {
+    try {
+      BlockHeader header = BlockHeader.read(new ByteReader(part.payload()));
+      headers.putIfAbsent(header.computeHash(), header);
+    } catch (IllegalArgumentException e) {
+      // A faulty leader has signed bytes that name no block.
+    }
   }
 
   BlockHeader getHeader(Digest blockHash) {

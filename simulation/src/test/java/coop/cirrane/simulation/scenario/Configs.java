@@ -10,6 +10,11 @@ public final class Configs {
 
   public static ReplicaConfig create(
       boolean usesRelays, int pipelineDepth, int minBallotGroupSize) {
+    return create(usesRelays, pipelineDepth, minBallotGroupSize, ReplicaConfig.DEFAULT.partBytes());
+  }
+
+  public static ReplicaConfig create(
+      boolean usesRelays, int pipelineDepth, int minBallotGroupSize, int partBytes) {
     ReplicaConfig defaults = ReplicaConfig.DEFAULT;
     return new ReplicaConfig(
         defaults.blockIntervalMs(),
@@ -18,6 +23,7 @@ public final class Configs {
         usesRelays ? 0 : Limits.MAX_NODE_COUNT,
         pipelineDepth,
         minBallotGroupSize,
+        partBytes,
         List.of());
   }
 
@@ -30,6 +36,7 @@ public final class Configs {
         defaults.directSendLimit(),
         defaults.pipelineDepth(),
         defaults.minBallotGroupSize(),
+        defaults.partBytes(),
         List.of());
   }
 

@@ -53,7 +53,8 @@ public final class RandomScenario {
       List.of(
           BehaviorKind.CANCELLING_KEYS,
           BehaviorKind.COVERT_CONFLICTING_BALLOTS,
-          BehaviorKind.SPLITS_HANDOVERS);
+          BehaviorKind.SPLITS_HANDOVERS,
+          BehaviorKind.FORGES_PARTS);
 
   private static final int SHARED_KIND_PERIOD = 29;
 
@@ -110,7 +111,7 @@ public final class RandomScenario {
             > 33 * WeightTables.sumWeights(weights)) {
       faultyIndexes.removeLast();
     }
-    config = drawConfig();
+    config = drawConfig(seed, kinds);
     options = new ClusterOptions(seed, weights).setConfig(config).setVotePattern(drawVotePattern());
     description.append("weights ").append(weights);
     description.append(isTimely ? ", timely" : "");
@@ -170,9 +171,15 @@ public final class RandomScenario {
     return options;
   }
 
-  private ReplicaConfig drawConfig() {
+  /** The blocks of these runs are small, so only tiny parts make a leader stream them. */
+  private ReplicaConfig drawConfig(long seed, List<BehaviorKind> kinds) {
+    boolean forgesParts = kinds.equals(List.of(BehaviorKind.FORGES_PARTS));
     ReplicaConfig config =
-        Configs.create(random.nextBoolean(), random.nextInt(1, 6), random.nextInt(1, 6));
+        Configs.create(
+            random.nextBoolean() || forgesParts,
+            random.nextInt(1, 6),
+            random.nextInt(1, 6),
+            forgesParts || seed % 3 == 0 ? 256 : ReplicaConfig.DEFAULT.partBytes());
     if (!random.nextBoolean()) {
       random.nextInt(3); // Seeds that the journal names keep their faults and their load.
     }

@@ -29,6 +29,7 @@ public final class ScratchNetwork {
             new NodeOverrides(),
             "--set=replica.direct_send_limit=0",
             "--set=replica.min_ballot_group_size=2",
+            "--set=replica.part_bytes=8192",
             "--set=replica.block_interval_ms=" + blockIntervalMs);
     var ports = resources.add(PortReservation.reserveEphemeral(Limits.MIN_NODE_COUNT));
     new NetworkCreator(devnet, null, ports::getPort, policyFile, overrides)

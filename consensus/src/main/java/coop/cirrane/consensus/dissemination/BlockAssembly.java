@@ -1,0 +1,188 @@
+package coop.cirrane.consensus.dissemination;
+
+import coop.cirrane.consensus.dissemination.PartStore.HeldPart;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.CompactBlock;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.SignedBlock;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One compact block and the repair of its parts. A node requests a late part from the nodes that
+ * sent it the compact block, and serves those to which it sent it, each once. A request thus climbs
+ * the block's own two paths as far as the part is missing, at most to the leader.
+ */
+final class BlockAssembly {
+  /** How long a part may follow a later one, or an answer its request. */
+  private static final long REPAIR_DELAY_MS = 20;
+
+  /** Many missing parts are probably queued behind each other, so each prolongs the wait. */
+  private static final long REPAIR_DELAY_MS_PER_PART = 4;
+
+  /** Decoded inputs keep their parts in memory, so a block with more than this drops them. */
+  private static final int MAX_UNUSED_PART_BYTES = 256 << 10;
+
+  final BlockPart part;
+  final CompactBlock compact;
+
+  private final EpochContext context;
+  private final PartStore store;
+
+  /** By missing part, the nodes that have requested it. */
+  private final Map<PartId, BitSet> requestersByMissingId = new HashMap<>();
+
+  private final SequencedSet<Integer> unaskedSources = new LinkedHashSet<>();
+  private final BitSet askedSources = new BitSet();
+  private final BitSet unservedRecipients = new BitSet();
+  private boolean isTimerScheduled;
+
+  BlockAssembly(EpochContext context, PartStore store, BlockPart part, CompactBlock compact) {
+    this.context = context;
+    this.store = store;
+    this.part = part;
+    this.compact = compact;
+    for (PartId id : compact.partIds()) {
+      if (store.findPart(id) == null) {
+        requestersByMissingId.put(id, new BitSet());
+      }
+    }
+  }
+
+  boolean isComplete() {
+    return requestersByMissingId.isEmpty();
+  }
+
+  boolean hasRequested(int sourceIndex, PartId id) {
+    return askedSources.get(sourceIndex) && requestersByMissingId.containsKey(id);
+  }
+
+  void addRecipients(int[] nodeIndexes) {
+    IntStream.of(nodeIndexes).forEach(unservedRecipients::set);
+  }
+
+  void addSource(int sourceIndex) {
+    if (!isComplete() && !askedSources.get(sourceIndex) && unaskedSources.add(sourceIndex)) {
+      scheduleRequests(askedSources.isEmpty() ? computeGapAgeMs() : 0);
+    }
+  }
+
+  /** Returns how long ago the first part arrived that was sent after all missing ones. */
+  private long computeGapAgeMs() {
+    long ageMs = 0;
+    for (PartId id : compact.partIds().reversed()) {
+      HeldPart held = store.findPart(id);
+      if (held == null) {
+        break;
+      }
+      ageMs = Math.max(ageMs, context.getNowMs() - held.receivedMs());
+    }
+    return ageMs;
+  }
+
+  private void scheduleRequests(long waitedMs) {
+    if (!isTimerScheduled && !unaskedSources.isEmpty()) {
+      isTimerScheduled = true;
+      long delayMs = REPAIR_DELAY_MS + REPAIR_DELAY_MS_PER_PART * requestersByMissingId.size();
+      context.runLater(Math.max(0, delayMs - waitedMs), this::requestMissingParts);
+    }
+  }
+
+  /** Asks the first source, and after another delay all others, of which few are honest. */
+  private void requestMissingParts() {
+    isTimerScheduled = false;
+    if (isComplete()) {
+      return;
+    }
+    List<Integer> sources =
+        unaskedSources.stream().limit(askedSources.isEmpty() ? 1 : Long.MAX_VALUE).toList();
+    sources.forEach(unaskedSources::remove);
+    sources.forEach(askedSources::set);
+    context.send(
+        sources.stream().mapToInt(Integer::intValue),
+        new Message.PartRequest(
+            context.getEpochNumber(),
+            part.id().view(),
+            compact.partIds().stream().filter(requestersByMissingId::containsKey).toList()));
+    scheduleRequests(0);
+  }
+
+  /** Sends the requested parts, now or when they arrive. */
+  void serveRequest(int senderIndex, List<PartId> requestedIds) {
+    if (!unservedRecipients.get(senderIndex)) {
+      return;
+    }
+    unservedRecipients.clear(senderIndex);
+    for (PartId id : compact.partIds().stream().filter(requestedIds::contains).toList()) {
+      HeldPart held = store.findPart(id);
+      BitSet requesters = requestersByMissingId.get(id);
+      if (requesters != null) {
+        requesters.set(senderIndex);
+      } else if (held != null) {
+        context.send(senderIndex, new Message.Part(context.getEpochNumber(), held.part()));
+      }
+    }
+  }
+
+  /** Takes a part that has entered the store, and returns whether it was the last missing one. */
+  boolean addPart(BlockPart received) {
+    BitSet requesters = requestersByMissingId.remove(received.id());
+    if (requesters == null) {
+      return false;
+    }
+    context.send(requesters.stream(), new Message.Part(context.getEpochNumber(), received));
+    return isComplete();
+  }
+
+  /** Returns nothing if a part has been evicted, or if the leader sent parts that do not match. */
+  Optional<SignedBlock> assembleBlock() {
+    return findParts()
+        .flatMap(
+            parts ->
+                compact
+                    .assemble(parts.stream().map(HeldPart::inputs).toList())
+                    .map(signed -> releaseUnusedParts(signed, parts)));
+  }
+
+  private static SignedBlock releaseUnusedParts(SignedBlock signed, List<HeldPart> parts) {
+    long partBytes = parts.stream().mapToLong(held -> held.part().payload().length).sum();
+    return partBytes <= 2L * signed.block().getBodyByteCount() + MAX_UNUSED_PART_BYTES
+        ? signed
+        : new SignedBlock(signed.block().withoutDecodedBody(), signed.signature());
+  }
+
+  /**
+   * Returns a check of the result of {@link #assembleBlock} that verifies no part again. It may
+   * fail for an invalid input that the block does not hold, so only its success is final.
+   */
+  Supplier<Boolean> createSignatureCheck(Block block) {
+    Optional<List<HeldPart>> parts = findParts();
+    return () ->
+        parts.isPresent()
+            && parts.get().stream().allMatch(held -> held.signatureCheck().get())
+            && context.replica.ledger().verifyRemainder(context.epoch, block, compact.remainder());
+  }
+
+  private Optional<List<HeldPart>> findParts() {
+    List<HeldPart> parts = new ArrayList<>();
+    for (PartId id : compact.partIds()) {
+      HeldPart held = store.findPart(id);
+      if (held == null) {
+        return Optional.empty();
+      }
+      parts.add(held);
+    }
+    return Optional.of(parts);
+  }
+}

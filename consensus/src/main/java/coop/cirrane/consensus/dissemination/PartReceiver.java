@@ -1,0 +1,252 @@
+package coop.cirrane.consensus.dissemination;
+
+import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.CompactBlock;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.consensus.protocol.StreamKey;
+import coop.cirrane.consensus.protocol.StreamedInputs;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Views;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates and forwards the parts of a leader's stream, and assembles its blocks. It accepts
+ * one part per ID, so only a leader can cause traffic, and only a bounded amount per view. A block
+ * that cannot be assembled is no one's fault, and arrives whole through gossip or a request.
+ */
+public final class PartReceiver {
+  /** What this node has done at one view. It outlasts the eviction of the parts. */
+  private static final class ViewState {
+    final BitSet receivedIndexes = new BitSet();
+
+    /** By twice the index plus the path, the parts that this node has forwarded as a gateway. */
+    final BitSet gatewayBits = new BitSet();
+
+    @Nullable BlockAssembly assembly;
+    @Nullable Digest assembledHash;
+  }
+
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Relay relay;
+  private final EquivocationDetector detector;
+  private final BiConsumer<Integer, SignedBlock> onAssembled;
+  private final PartStore store;
+  private final NavigableMap<Long, ViewState> statesByView = new TreeMap<>();
+  private final Map<Integer, StreamKey> verifiedKeysByNode = new HashMap<>();
+
+  /** {@code onAssembled} gets the sender of the last part, and a block that its leader signed. */
+  public PartReceiver(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Relay relay,
+      EquivocationDetector detector,
+      BiConsumer<Integer, SignedBlock> onAssembled) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.relay = relay;
+    this.detector = detector;
+    this.onAssembled = onAssembled;
+    store = new PartStore(context, certificates);
+  }
+
+  /** Requires that the certificates of {@code message} have been added. */
+  public void onPart(int senderIndex, Message.Part message) {
+    BlockPart part = message.part();
+    PartId id = part.id();
+    if (context.selfIndex < 0 || isObsolete(id.view()) || !relay.isWithinLead(id.view())) {
+      return;
+    }
+    int leaderIndex = context.schedule.getLeader(Views.getWindow(id.view()));
+    ViewState state = statesByView.computeIfAbsent(id.view(), _ -> new ViewState());
+    int gatewayBit = 2 * id.index() + message.gatewayPath();
+    boolean isGateway =
+        message.gatewayPath() >= 0
+            && senderIndex == leaderIndex
+            && !state.gatewayBits.get(gatewayBit);
+    boolean isNew = !state.receivedIndexes.get(id.index());
+    boolean isKnownBlock = state.assembly != null && state.assembly.part.equals(part);
+    // A second compact block can prove that its leader signed two blocks.
+    if (!(isNew || isGateway || id.isCompactBlock())
+        || leaderIndex == context.selfIndex
+        || !(isKnownBlock || authenticatePart(senderIndex, leaderIndex, part))) {
+      return;
+    }
+    state.receivedIndexes.set(id.index());
+    if (isGateway) {
+      state.gatewayBits.set(gatewayBit);
+    }
+    int gatewayPath = isGateway ? message.gatewayPath() : -1;
+    if (!id.isCompactBlock()) {
+      onInputs(senderIndex, part, gatewayPath, isNew);
+      return;
+    }
+    CompactBlock compact = isKnownBlock ? null : decodeCompactBlock(part, leaderIndex);
+    if (isNew && compact != null) {
+      state.assembly = new BlockAssembly(context, store, part, compact);
+    }
+    BlockAssembly assembly = state.assembly;
+    if (assembly != null && (isNew || isKnownBlock)) {
+      assembly.addRecipients(
+          relay.forwardCompactBlock(part, assembly.compact.header(), gatewayPath, isNew));
+      if (senderIndex == leaderIndex || relay.isOnPath(senderIndex, id.view())) {
+        assembly.addSource(senderIndex);
+      }
+      if (isNew && assembly.isComplete()) {
+        completeBlock(senderIndex, state, assembly);
+      }
+    }
+  }
+
+  private boolean authenticatePart(int senderIndex, int leaderIndex, BlockPart part) {
+    boolean isValid =
+        (part.key().equals(verifiedKeysByNode.get(leaderIndex))
+                || part.key().verify(context.replica.scheme(), context.epoch, leaderIndex))
+            && part.verify(context.replica.scheme(), context.epoch.id());
+    if (isValid) {
+      verifiedKeysByNode.put(leaderIndex, part.key());
+    } else {
+      context.ignoreNode(senderIndex, part.id() + " is not signed by its leader");
+    }
+    return isValid;
+  }
+
+  private void onInputs(int senderIndex, BlockPart part, int gatewayPath, boolean isNew) {
+    long view = part.id().view();
+    List<ViewState> states =
+        List.copyOf(statesByView.subMap(view, view + PartId.LIFETIME_VIEW_COUNT).values());
+    // If a relay had to request a part, then so had its group.
+    boolean isRequested =
+        states.stream()
+            .anyMatch(
+                state ->
+                    state.assembly != null && state.assembly.hasRequested(senderIndex, part.id()));
+    relay.forwardInputs(part, gatewayPath, isNew && !isRequested);
+    if (!isNew) {
+      return;
+    }
+    store.addPart(
+        part,
+        StreamedInputs.listInputs(decodePayload(part, BlockBody::read).orElse(BlockBody.EMPTY)));
+    for (ViewState state : states) {
+      BlockAssembly assembly = state.assembly;
+      if (assembly != null && assembly.addPart(part)) {
+        completeBlock(senderIndex, state, assembly);
+      }
+    }
+  }
+
+  /** Returns null unless the header is that of the part's view, and signed by its leader. */
+  private @Nullable CompactBlock decodeCompactBlock(BlockPart part, int leaderIndex) {
+    CompactBlock compact = decodePayload(part, CompactBlock::read).orElse(null);
+    if (compact == null) {
+      return null;
+    }
+    BlockHeader header = compact.header();
+    SignedClaim.OfVote claim = compact.toClaim();
+    if (header.epoch() != context.getEpochNumber()
+        || header.view() != part.id().view()
+        || header.leaderIndex() != leaderIndex
+        || !claim.verify(context.replica.scheme(), context.epoch)) {
+      return null;
+    }
+    detector.addVote(leaderIndex, claim);
+    return compact;
+  }
+
+  /** A malformed payload is the fault of the leader, and not of the node that forwarded it. */
+  private static <T> Optional<T> decodePayload(BlockPart part, Function<ByteReader, T> readValue) {
+    try {
+      return Optional.of(ByteReader.decode(part.payload(), readValue));
+    } catch (DecodingException e) {
+      return Optional.empty();
+    }
+  }
+
+  private void completeBlock(int senderIndex, ViewState state, BlockAssembly assembly) {
+    BlockHeader header = assembly.compact.header();
+    if (tree.find(header.computeHash()) != null
+        || header.view() <= certificates.getCommittedView()) {
+      relay.onBlockRelayed(header.view());
+      return;
+    }
+    assembly
+        .assembleBlock()
+        .ifPresent(
+            signed -> {
+              state.assembledHash = signed.block().hash();
+              onAssembled.accept(senderIndex, signed);
+            });
+  }
+
+  public void onRequest(int senderIndex, Message.PartRequest request) {
+    ViewState state = statesByView.get(request.view());
+    if (state != null && state.assembly != null) {
+      state.assembly.serveRequest(senderIndex, request.partIds());
+    }
+  }
+
+  void addOwnInputs(BlockPart part) {
+    store.addPart(part, List.of());
+  }
+
+  void addOwnBlock(BlockPart part, CompactBlock compact, int[] recipients) {
+    BlockAssembly assembly = new BlockAssembly(context, store, part, compact);
+    assembly.addRecipients(recipients);
+    statesByView.computeIfAbsent(part.id().view(), _ -> new ViewState()).assembly = assembly;
+  }
+
+  /**
+   * Returns a check for a worker, with the result of {@code Ledger.verifySignatures}. If the block
+   * was assembled here, most of its inputs have been verified already.
+   */
+  public Supplier<Boolean> createSignatureCheck(Block block) {
+    ViewState state = statesByView.get(block.view());
+    Supplier<Boolean> partCheck =
+        state != null && state.assembly != null && block.hash().equals(state.assembledHash)
+            ? state.assembly.createSignatureCheck(block)
+            : () -> false;
+    return () -> partCheck.get() || context.replica.ledger().verifySignatures(context.epoch, block);
+  }
+
+  /** Returns whether no block that this node still needs can refer to the parts of a view. */
+  private boolean isObsolete(long view) {
+    long finalView =
+        context.isReplaying() ? certificates.getFinalizedView() : certificates.getCommittedView();
+    return view + PartId.LIFETIME_VIEW_COUNT - 1 <= finalView
+        || Views.getWindow(view) < Views.getWindow(finalView)
+        || Views.getWindow(view) < certificates.getCurrentWindow() - 1
+        || (Views.getWindow(view) < certificates.getCurrentWindow()
+            && view > certificates.getNotarizedView());
+  }
+
+  void removeObsoleteViews() {
+    statesByView.keySet().removeIf(this::isObsolete);
+    store.removeViews(this::isObsolete);
+  }
+}

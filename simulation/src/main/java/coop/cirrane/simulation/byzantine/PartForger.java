@@ -1,0 +1,108 @@
+package coop.cirrane.simulation.byzantine;
+
+import com.google.common.primitives.ImmutableIntArray;
+import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.CompactBlock;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.consensus.protocol.StreamKey;
+import coop.cirrane.consensus.protocol.StreamedInputs;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * As a leader, signs different parts under one ID, with missing, forged or undecodable inputs. As a
+ * gateway or relay, withholds parts, alters them, and repeats its requests.
+ */
+public final class PartForger implements Behavior {
+  /** Returns a part under a stream key of the adversary, whichever node leads its view. */
+  public static BlockPart signPart(Adversary adversary, PartId id, byte[] payload) {
+    Ed25519Signer signer = adversary.process().getKeys().ed25519();
+    EpochId epochId = adversary.getEpoch().id();
+    StreamKey key =
+        new StreamKey(
+            signer.getPublicKey(),
+            signer.sign(StreamKey.toSignedBytes(epochId, signer.getPublicKey())));
+    return BlockPart.sign(epochId, id, payload, key, signer);
+  }
+
+  /** Returns a new proposal under the signature of another. */
+  public static SignedProposal forgeProposal(NodeProcess process) {
+    Duration lifetime = Duration.ofSeconds(10);
+    return new SignedProposal(
+        process.createProposal("1", lifetime).proposal(),
+        process.createProposal("2", lifetime).signature());
+  }
+
+  @Override
+  public void send(NodeProcess process, List<String> peerIds, Message message) {
+    Adversary adversary = new Adversary(process);
+    if (message instanceof Message.PartRequest) {
+      process.transmit(peerIds, message);
+      adversary.sendToSubset(message);
+    }
+    if (!(message instanceof Message.Part sent) || sent.epoch() != adversary.getEpoch().number()) {
+      process.transmit(peerIds, message);
+      return;
+    }
+    BlockPart part = sent.part();
+    boolean isOwn =
+        adversary.getLeaderId(Views.getWindow(part.id().view())).equals(process.getNodeId());
+    for (String peerId : peerIds) {
+      // An invalid signature gets this node ignored, so it is rare.
+      int draw = adversary.drawInt(isOwn ? 4 : 64);
+      if (draw == 0 || draw % 2 == 1) {
+        process.transmit(
+            List.of(peerId),
+            new Message.Part(
+                sent.epoch(),
+                draw == 0 ? signPart(adversary, part.id(), alterPayload(adversary, part)) : part,
+                sent.certificates(),
+                adversary.drawInt(4) == 0 ? adversary.drawInt(3) - 1 : sent.gatewayPath()));
+      }
+    }
+  }
+
+  private static byte[] alterPayload(Adversary adversary, BlockPart part) {
+    try {
+      if (adversary.drawInt(4) == 0) {
+        return adversary.drawDigest().toBytes();
+      }
+      return part.id().isCompactBlock()
+          ? alterIndexes(adversary, ByteReader.decode(part.payload(), CompactBlock::read))
+          : alterInputs(adversary, ByteReader.decode(part.payload(), BlockBody::read));
+    } catch (DecodingException e) {
+      return part.payload(); // Another faulty node has altered it.
+    }
+  }
+
+  private static byte[] alterIndexes(Adversary adversary, CompactBlock compact) {
+    return new CompactBlock(
+            compact.header(),
+            compact.signature(),
+            compact.partIds(),
+            compact.remainder(),
+            ImmutableIntArray.copyOf(
+                compact.inputIndexes().stream().map(index -> index + adversary.drawInt(2))))
+        .encode();
+  }
+
+  private static byte[] alterInputs(Adversary adversary, BlockBody body) {
+    List<Object> inputs = new ArrayList<>(StreamedInputs.listInputs(body));
+    if (!inputs.isEmpty() && adversary.drawBoolean()) {
+      inputs.removeLast();
+    }
+    inputs.add(forgeProposal(adversary.process()));
+    return StreamedInputs.replaceInputs(body, inputs).encode();
+  }
+}

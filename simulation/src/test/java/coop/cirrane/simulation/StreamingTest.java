@@ -1,0 +1,271 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.PartForger;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Network;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Blocks whose inputs travel in parts. */
+class StreamingTest extends ClusterTest {
+  private static final int NODE_COUNT = 48;
+  private static final int VALUE_BYTES = 8_000;
+
+  /** With {@link #VALUE_BYTES}, this many proposals fill three parts. */
+  private static final int BURST_COUNT = 12;
+
+  private final Multiset<Class<?>> messageCounts = HashMultiset.create();
+  private final List<String> events = new ArrayList<>();
+
+  private void startWithRelays(long seed) {
+    start(createOptions(seed, NODE_COUNT).setConfig(Configs.create(true)));
+    assertProposalPasses();
+    advanceSeconds(1);
+  }
+
+  /** Starts ten nodes, of which the first is faulty and leads. */
+  private Adversary startWithFaultyLeader() {
+    ClusterOptions options = createOptions(1, 10).setConfig(Configs.create(true));
+    start(
+        options
+            .setBehavior(0, SCRIPTED)
+            .setTraceSink(
+                line -> {
+                  if (line.contains("reports:")) {
+                    events.add(line);
+                  }
+                }));
+    rotateLeaderUntil(node -> node.getIndex() == 0);
+    return new Adversary(cluster.getLeader().getProcess());
+  }
+
+  private void countMessages(Network.Filter filter) {
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              messageCounts.add(message.getClass());
+              return filter.allows(sender, receiver, message);
+            });
+  }
+
+  private List<SignedProposal> submitBurst() {
+    return IntStream.range(0, BURST_COUNT)
+        .mapToObj(
+            _ ->
+                client.submit(ProposalType.DISPATCH_RULE, "key", "1".repeat(VALUE_BYTES), LIFETIME))
+        .toList();
+  }
+
+  /** Returns the longest time until all running nodes have committed the outcomes of a burst. */
+  private long measureWorstLatencyMs(int burstCount) {
+    long worstMs = 0;
+    for (int count = 0; count < burstCount; count++) {
+      long startMs = cluster.getWallTimeMs();
+      submitBurst().forEach(proposal -> client.waitForOutcome(proposal, TIMEOUT));
+      long height = getCommittedHeight();
+      cluster.runUntil(
+          "all nodes have committed",
+          TIMEOUT,
+          () -> cluster.getNodes().stream().allMatch(node -> node.getHeadHeight() >= height));
+      worstMs = Math.max(worstMs, cluster.getWallTimeMs() - startMs);
+    }
+    return worstMs;
+  }
+
+  private static boolean isInputPart(Message message) {
+    return message instanceof Message.Part sent && !sent.part().id().isCompactBlock();
+  }
+
+  private boolean hasEvent(String text) {
+    return events.stream().anyMatch(event -> event.contains(text));
+  }
+
+  @Test
+  void withoutFaultsANodeGetsEachInputAboutOnceAndRequestsNothing() {
+    startWithRelays(1);
+    long[] byteCount = {0};
+    countMessages(
+        (_, _, message) -> {
+          if (message instanceof Message.Part || message instanceof Message.BlockProposal) {
+            byteCount[0] += message.encode().length;
+          }
+          return true;
+        });
+    measureWorstLatencyMs(5);
+
+    assertTrue(messageCounts.contains(Message.Part.class));
+    assertEquals(0, messageCounts.count(Message.PartRequest.class));
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
+    // Three zones have two gateways and three relays each, which get a part up to twice more.
+    long inputBytes = 5L * BURST_COUNT * VALUE_BYTES;
+    assertTrue(byteCount[0] < inputBytes * (NODE_COUNT + 3 * (2 + 2 * 3)), byteCount[0] + " bytes");
+  }
+
+  @Test
+  void smallBlocksHaveNoParts() {
+    startWithRelays(1);
+    countMessages((_, _, _) -> true);
+    assertProposalPasses();
+
+    assertFalse(messageCounts.contains(Message.Part.class));
+  }
+
+  @ParameterizedTest(name = "lostPath={0}")
+  @ValueSource(ints = {0, 1})
+  void theLossOfOneGatewayInEveryZoneNeedsNoRequest(int lostPath) {
+    startWithRelays(2);
+    countMessages(
+        (_, _, message) ->
+            !(message instanceof Message.Part sent && sent.gatewayPath() == lostPath));
+    measureWorstLatencyMs(4);
+
+    assertEquals(0, messageCounts.count(Message.PartRequest.class));
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
+  }
+
+  /** A node's first copy of each block's first part is lost, as if all of its relays stalled. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void aLostPartIsRepairedWithoutTheWholeBlock(long seed) {
+    startWithRelays(seed);
+    long usualMs = measureWorstLatencyMs(4);
+    Multiset<List<Object>> requests = HashMultiset.create();
+    countMessages(
+        (sender, receiver, message) -> {
+          if (message instanceof Message.PartRequest request) {
+            request.partIds().forEach(id -> requests.add(List.of(sender, id)));
+          }
+          return !(message instanceof Message.Part sent
+              && sent.part().id().index() == 0
+              && sent.gatewayPath() < 0
+              && !requests.contains(List.of(receiver, sent.part().id())));
+        });
+    long worstMs = measureWorstLatencyMs(4);
+
+    assertTrue(messageCounts.contains(Message.PartRequest.class));
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
+    // The gateways must ask the leader, over a round trip of up to 70 ms.
+    assertTrue(worstMs <= usualMs + 120, worstMs + " ms, against " + usualMs);
+  }
+
+  @Test
+  void withoutAnyPartTheWholeBlockIsFetched() {
+    startWithRelays(3);
+    countMessages((_, _, message) -> !isInputPart(message));
+    measureWorstLatencyMs(1);
+
+    assertTrue(messageCounts.contains(Message.BlockRequest.class));
+  }
+
+  @Test
+  void aRepeatedRequestIsServedOnceAndOnlyToARecipientOfTheBlock() {
+    startWithRelays(1);
+    SimulatedNode leader = cluster.getLeader();
+    List<PartId> partIds = new ArrayList<>();
+    List<SimulatedNode> gateways = new ArrayList<>();
+    Multiset<SimulatedNode> servedCounts = HashMultiset.create();
+    countMessages(
+        (sender, receiver, message) -> {
+          if (sender.equals(leader) && message instanceof Message.Part sent) {
+            if (sent.gatewayPath() < 0) {
+              servedCounts.add(receiver);
+            } else if (isInputPart(message)) {
+              partIds.add(sent.part().id());
+            } else {
+              gateways.add(receiver);
+            }
+          }
+          return true;
+        });
+    submitBurst();
+    cluster.runUntil("a compact block is sent", TIMEOUT, () -> !gateways.isEmpty());
+    PartId id = partIds.getFirst();
+    List<SimulatedNode> recipients = List.copyOf(gateways);
+    Message request = new Message.PartRequest(0, id.view(), Collections.nCopies(3, id));
+    for (SimulatedNode node : getFollowers()) {
+      leader.execute(replica -> replica.onMessage(node.getId(), request));
+      leader.execute(replica -> replica.onMessage(node.getId(), request));
+    }
+    advanceSeconds(1);
+
+    assertEquals(HashMultiset.create(recipients), servedCounts);
+  }
+
+  @Test
+  void aStreamedBlockWithAForgedProposalIsInvalid() {
+    Adversary adversary = startWithFaultyLeader();
+    countMessages((_, _, _) -> true);
+    SignedProposal genuine =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1".repeat(VALUE_BYTES), LIFETIME);
+    SignedProposal forged =
+        new SignedProposal(
+            genuine.proposal(), PartForger.forgeProposal(adversary.process()).signature());
+    adversary.sendToLeader(new Message.Submission(0, BlockBody.ofProposals(List.of(forged))));
+    advanceSeconds(2);
+
+    assertTrue(messageCounts.contains(Message.Part.class));
+    assertTrue(hasEvent("its body holds an invalid signature"));
+    assertTrue(client.findOutcome(forged).isEmpty());
+    assertFalse(hasEvent("ignoring"));
+  }
+
+  @Test
+  void aPartThatItsLeaderHasNotSignedIsNotForwardedAndDisplacesNothing() {
+    Adversary adversary = startWithFaultyLeader();
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    countMessages((_, _, _) -> true);
+    for (int index = 0; index < 4; index++) {
+      PartId id = new PartId(adversary.getStatus().view(), index);
+      BlockPart part = PartForger.signPart(adversary, id, BlockBody.EMPTY.encode());
+      adversary.process().transmit(adversary.getPeerIds(), new Message.Part(0, part, List.of(), 0));
+    }
+    cluster.advanceTime(Duration.ofMillis(100));
+    assertEquals(4 * adversary.getPeerIds().size(), messageCounts.count(Message.Part.class));
+    assertTrue(hasEvent("is not signed by its leader"));
+
+    submitBurst().forEach(proposal -> client.waitForOutcome(proposal, TIMEOUT));
+  }
+
+  @Test
+  void aLeaderThatFloodsPartsCausesBoundedTraffic() {
+    Adversary adversary = startWithFaultyLeader();
+    countMessages((_, _, _) -> true);
+    long firstView = adversary.getStatus().view();
+    SimulatedNode gateway = getFollowers().getFirst();
+    for (long view = firstView; view < firstView + 200; view++) {
+      for (int variant = 0; variant < 10; variant++) {
+        BlockPart part = PartForger.signPart(adversary, new PartId(view, 0), new byte[variant]);
+        adversary
+            .process()
+            .transmit(List.of(gateway.getId()), new Message.Part(0, part, List.of(), 0));
+      }
+    }
+    messageCounts.clear();
+    cluster.advanceTime(Duration.ofMillis(300));
+
+    int forwardedCount = messageCounts.count(Message.Part.class);
+    assertTrue(forwardedCount > 0 && forwardedCount <= 12 * 4, forwardedCount + " parts");
+  }
+}
