@@ -179,7 +179,9 @@ public final class RandomScenario {
             random.nextBoolean() || forgesParts,
             random.nextInt(1, 6),
             random.nextInt(1, 6),
-            forgesParts || seed % 3 == 0 ? 256 : ReplicaConfig.DEFAULT.partBytes());
+            forgesParts || (kinds.size() > 1 && seed % 3 == 0)
+                ? 256
+                : ReplicaConfig.DEFAULT.partBytes());
     if (!random.nextBoolean()) {
       random.nextInt(3); // Seeds that the journal names keep their faults and their load.
     }
