@@ -87,6 +87,18 @@ class DisseminationTest extends ClusterTest {
     assertTrue(messageCounts.count(Message.BlockAnnouncement.class) <= 10 * NODE_COUNT);
   }
 
+  @Test
+  void aSmallBlockReachesEveryNodeWithoutItsGateways() {
+    startWithRelays(1);
+    countMessages(
+        (_, _, message) ->
+            !(message instanceof Message.BlockProposal proposal && proposal.gatewayPath() >= 0));
+    assertProposalPasses();
+    advanceSeconds(1);
+
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
+  }
+
   @ParameterizedTest(name = "seed={0}, path={1}")
   @CsvSource({"1, 0", "2, 0", "3, 1"})
   void theLossOfOnePathInEveryZoneCostsLittleTime(long seed, int lostPath) {

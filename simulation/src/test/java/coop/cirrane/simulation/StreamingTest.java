@@ -189,11 +189,11 @@ class StreamingTest extends ClusterTest {
     countMessages(
         (sender, receiver, message) -> {
           if (sender.equals(leader) && message instanceof Message.Part sent) {
-            if (sent.gatewayPath() < 0) {
+            if (isInputPart(message) && sent.gatewayPath() < 0) {
               servedCounts.add(receiver);
             } else if (isInputPart(message)) {
               partIds.add(sent.part().id());
-            } else {
+            } else if (sent.gatewayPath() >= 0) {
               gateways.add(receiver);
             }
           }

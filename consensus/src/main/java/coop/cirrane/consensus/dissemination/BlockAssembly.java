@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  */
 final class BlockAssembly {
   /** How long a part may follow a later one, or an answer its request. */
-  private static final long REPAIR_DELAY_MS = 20;
+  private static final long REPAIR_DELAY_MS = 30;
 
   /** Many missing parts are probably queued behind each other, so each prolongs the wait. */
   private static final long REPAIR_DELAY_MS_PER_PART = 4;

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Disseminator {
   private static final int TURN_COUNT = 3;
 
+  /** Up to this size a block also goes straight to the primary relays, which saves a hop. */
+  private static final int MAX_SHORTCUT_BYTES = 12 << 10;
+
   private static final class Gateway {
     final int nodeIndex;
     long lastSentView;
@@ -103,6 +106,7 @@ public final class Disseminator {
     int[] recipients =
         sendBlock(
             signed,
+            payload.length,
             nextLeaderIndex,
             path -> new Message.Part(context.getEpochNumber(), part, justification, path));
     receiver.addOwnBlock(part, compact, recipients);
@@ -112,6 +116,7 @@ public final class Disseminator {
   void sendWholeBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
     sendBlock(
         signed,
+        signed.block().getBodyByteCount(),
         nextLeaderIndex,
         path -> new Message.BlockProposal(context.getEpochNumber(), signed, justification, path));
   }
@@ -119,15 +124,21 @@ public final class Disseminator {
   /** Returns the gateways, and the next leader if it is not -1. */
   @CanIgnoreReturnValue
   private int[] sendBlock(
-      SignedBlock signed, int nextLeaderIndex, IntFunction<Message> createMessage) {
+      SignedBlock signed, int byteCount, int nextLeaderIndex, IntFunction<Message> createMessage) {
     IntStream nextLeader = IntStream.of(nextLeaderIndex).filter(index -> index >= 0);
     if (!usesRelays(context)) {
       context.send(IntStream.concat(nextLeader, context.streamPeers()), createMessage.apply(-1));
       return new int[0];
     }
     IntStream.Builder recipients = IntStream.builder();
-    context.send(nextLeader.peek(recipients), createMessage.apply(-1));
     long view = signed.block().view();
+    context.send(
+        IntStream.concat(
+            nextLeader.peek(recipients),
+            byteCount <= MAX_SHORTCUT_BYTES
+                ? relay.streamAllPrimaryRelays(view)
+                : IntStream.empty()),
+        createMessage.apply(-1));
     sendToGateways(
         view,
         gateway -> {

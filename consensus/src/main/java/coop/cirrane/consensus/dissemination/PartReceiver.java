@@ -114,7 +114,10 @@ public final class PartReceiver {
     if (assembly != null && (isNew || isKnownBlock)) {
       assembly.addRecipients(
           relay.forwardCompactBlock(part, assembly.compact.header(), gatewayPath, isNew));
-      if (senderIndex == leaderIndex || relay.isOnPath(senderIndex, id.view())) {
+      // A leader serves only its gateways and its successor.
+      if (senderIndex == leaderIndex
+          ? isGateway || context.isLeader(Views.getWindow(id.view()) + 1)
+          : relay.isOnPath(senderIndex, id.view())) {
         assembly.addSource(senderIndex);
       }
       if (isNew && assembly.isComplete()) {

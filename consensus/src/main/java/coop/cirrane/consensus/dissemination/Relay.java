@@ -67,6 +67,11 @@ public final class Relay {
     return view < leadStartView + MAX_VIEW_LEAD;
   }
 
+  /** Returns the nodes that a leader sends a small block to, besides its gateways. */
+  IntStream streamAllPrimaryRelays(long view) {
+    return selectFollowers(groups.get().streamAllPrimaryRelays(view), context.selfIndex);
+  }
+
   public void onAnnouncement(int senderIndex, Message.BlockAnnouncement announcement) {
     long view = announcement.view();
     if (context.selfIndex < 0 || !puller.isMissing(view)) {
@@ -85,6 +90,9 @@ public final class Relay {
       long view = known.block().view();
       puller.onBlock(senderIndex, known.block());
       forwardAsGateway(senderIndex, proposal.gatewayPath(), known);
+      if (!Disseminator.usesRelays(context) && !isDirect(senderIndex, proposal)) {
+        forwardAsRelay(known, false);
+      }
       if (gossip.hasMissedBlocks() && isOnPath(senderIndex, view)) {
         gossip.onBlockRelayed(view);
       }
@@ -104,15 +112,18 @@ public final class Relay {
     long view = signed.block().view();
     boolean isPulled = puller.onBlock(senderIndex, signed.block());
     forwardAsGateway(senderIndex, proposal.gatewayPath(), signed);
-    // A leader of few nodes sends its blocks to each of them.
-    boolean isDirect =
-        proposal.gatewayPath() < 0 && senderIndex == signed.block().header().leaderIndex();
     if (Disseminator.usesRelays(context)) {
       forwardAsRelay(signed, isPulled);
       gossip.onBlockAdded(signed, (isPulled || isFetched) && !isOnPath(senderIndex, view));
-    } else if (!isDirect && !isFetched) {
+    } else if (!isDirect(senderIndex, proposal) && !isFetched) {
       forwardAsRelay(signed, isPulled); // The leader has a lower direct_send_limit.
     }
+  }
+
+  /** A leader of few nodes sends its blocks to each of them. */
+  private static boolean isDirect(int senderIndex, Message.BlockProposal proposal) {
+    return proposal.gatewayPath() < 0
+        && senderIndex == proposal.block().block().header().leaderIndex();
   }
 
   /** Takes a block that enters the tree, and that this node has built or assembled from parts. */

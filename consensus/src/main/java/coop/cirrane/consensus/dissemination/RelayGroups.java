@@ -12,10 +12,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Divides this node's zone into groups of about sqrt(n) nodes, each with an equal part of the heavy
- * ones, and gives each group one relay per path and view. Every node derives the same relays, so no
+ * Divides each zone into groups of about sqrt(n) nodes, each with an equal part of the heavy ones,
+ * and gives each group one relay per path and view. Every node derives the same relays, so no
  * leader can give a node more work than its group. See journal/block-dissemination.md.
  */
 final class RelayGroups {
@@ -31,17 +32,29 @@ final class RelayGroups {
   private record Group(int[] nodesByWeight, WeightedSampler sampler) {}
 
   private final Schedule schedule;
-  private final List<Group> groups = new ArrayList<>();
+  private final List<Group> otherZoneGroups = new ArrayList<>();
+  private final List<Group> groups;
   private final int ownGroupIndex;
 
   /** Requires that this node is in the snapshot. */
   RelayGroups(EpochContext context) {
     schedule = context.schedule;
-    int[] zoneNodes = schedule.getZone(context.selfIndex).nodesByWeight();
+    Schedule.Zone ownZone = schedule.getZone(context.selfIndex);
+    groups = createGroups(context, ownZone.nodesByWeight());
+    ownGroupIndex = Ints.indexOf(ownZone.nodesByWeight(), context.selfIndex) % groups.size();
+    for (Schedule.Zone zone : schedule.getZones()) {
+      if (!zone.equals(ownZone)) {
+        otherZoneGroups.addAll(createGroups(context, zone.nodesByWeight()));
+      }
+    }
+  }
+
+  private static List<Group> createGroups(EpochContext context, int[] zoneNodes) {
     int groupCount =
         Math.ceilDiv(zoneNodes.length, (int) Math.ceil(Math.sqrt(context.getNodeCount())));
     long maxWeight =
         Math.ceilDiv(2 * context.epoch.snapshot().totalWeight(), context.getNodeCount());
+    List<Group> groups = new ArrayList<>();
     for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
       int[] nodes =
           IntStream.iterate(groupIndex, rank -> rank < zoneNodes.length, rank -> rank + groupCount)
@@ -57,7 +70,7 @@ final class RelayGroups {
                           ? 1
                           : Math.min(context.getWeight(index), maxWeight))));
     }
-    ownGroupIndex = Ints.indexOf(zoneNodes, context.selfIndex) % groupCount;
+    return groups;
   }
 
   static boolean isExempt(EpochContext context, int nodeIndex) {
@@ -65,7 +78,13 @@ final class RelayGroups {
         >= EXEMPT_WEIGHT_FACTOR * context.epoch.snapshot().totalWeight();
   }
 
-  /** Returns the relay of each group of the zone. */
+  /** Returns the primary relay of every group, those of other zones first. */
+  IntStream streamAllPrimaryRelays(long view) {
+    return Stream.concat(otherZoneGroups.stream(), groups.stream())
+        .mapToInt(group -> getRelay(group, view, PRIMARY_PATH));
+  }
+
+  /** Returns the relay of each group of this node's zone. */
   IntStream streamRelays(long view, int path) {
     return groups.stream().mapToInt(group -> getRelay(group, view, path));
   }
