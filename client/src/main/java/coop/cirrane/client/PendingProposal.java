@@ -33,6 +33,11 @@ final class PendingProposal {
 
   @Nullable ApiError lastError;
 
+  /** A node that watches the proposal, or that was asked for its receipt but is no holder. */
+  @Nullable StreamConnection standby;
+
+  boolean isRemoved;
+
   /** The index of the node at which the search for a connection starts. */
   int firstNodeIndex;
 
@@ -45,11 +50,16 @@ final class PendingProposal {
   long sendTimeNs;
   long hedgeDelayNs;
 
-  PendingProposal(Digest id, long nowNs) {
+  PendingProposal(Digest id, int firstNodeIndex, long nowNs) {
     this.id = id;
+    this.firstNodeIndex = firstNodeIndex;
     creationTimeNs = nowNs;
     retryTimeNs = nowNs;
     sendTimeNs = nowNs;
+  }
+
+  boolean isHeldOnlyBy(StreamConnection connection) {
+    return holders.size() == 1 && holders.getFirst().equals(connection);
   }
 
   /**

@@ -40,6 +40,7 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final int MAX_HEDGED_HOLDER_COUNT = 2;
 
   private final StreamPool pool;
+  private final StandbyMonitor standbyMonitor;
   private final EventLoop eventLoop;
   private final List<StreamConnection> connections;
   private final Map<Digest, PendingProposal> pendingById = new LinkedHashMap<>();
@@ -55,6 +56,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     this.eventLoop = eventLoop;
     pool = new StreamPool(context, eventLoop, nodes, this);
     connections = pool.getConnections();
+    standbyMonitor = new StandbyMonitor(pool, eventLoop, budget);
   }
 
   /** Thread-safe. The result is whether the first node answered. */
@@ -101,7 +103,9 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     long nowNs = System.nanoTime();
-    PendingProposal pending = pendingById.computeIfAbsent(id, _ -> new PendingProposal(id, nowNs));
+    PendingProposal pending =
+        pendingById.computeIfAbsent(
+            id, _ -> new PendingProposal(id, standbyMonitor.getPreferredIndex(nowNs), nowNs));
     pending.callers.add(caller);
     if (proposal != null && pending.proposal == null) {
       pending.proposal = proposal;
@@ -130,9 +134,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     pool.sampleLedgerSize(nowNs);
     budget.advanceTime(nowNs);
     List<StreamConnection> healthy =
-        connections.stream()
-            .filter(connection -> connection.isResponsive() && !connection.isSuspect())
-            .toList();
+        connections.stream().filter(StreamConnection::isHealthy).toList();
     if (!healthy.equals(healthyConnections)
         || nowNs - lastScanNs
             >= Math.min(MAX_SCAN_INTERVAL_NS, pendingById.size() * SCAN_INTERVAL_PER_PROPOSAL_NS)) {
@@ -140,6 +142,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       lastScanNs = nowNs;
       scanProposals(nowNs);
     }
+    pool.flushAll();
     scheduleTick(nowNs);
   }
 
@@ -230,15 +233,16 @@ final class ReceiptTracker implements StreamPool.Listener {
       pending.hedgeCount++;
       pending.firstNodeIndex = connections.indexOf(connection);
       if (pending.holders.size() >= MAX_HEDGED_HOLDER_COUNT) {
-        pool.unsubscribe(pending.holders.removeFirst(), pending.id);
+        pending.holders.removeFirst().enqueueUnsubscribe(pending.id);
       }
     }
     pending.sendTimeNs = nowNs;
     pending.hedgeDelayNs =
         Backoff.computeDelayNs(INITIAL_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS, pending.hedgeCount);
-    pending.holders.add(connection);
-    pending.deliveries.recordSent();
     pool.send(connection, pending);
+    if (cause == null && pending.proposal != null) {
+      standbyMonitor.onSubmitted(connection, pending, nowNs);
+    }
   }
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
@@ -305,12 +309,29 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   @Override
+  public void onAccepted(StreamConnection connection, Digest id) {
+    PendingProposal pending = pendingById.get(id);
+    if (pending != null) {
+      standbyMonitor.onAccepted(connection, pending, System.nanoTime());
+    }
+  }
+
+  @Override
+  public void onDecided(StreamConnection connection, Digest id) {
+    PendingProposal pending = pendingById.get(id);
+    if (pending != null) {
+      standbyMonitor.onDecided(connection, pending);
+    }
+  }
+
+  @Override
   public void onRefusal(StreamConnection connection, Digest id, ApiError error) {
     PendingProposal pending = pendingById.get(id);
     if (pending == null || !pending.holders.remove(connection)) {
       return;
     }
     long nowNs = System.nanoTime();
+    standbyMonitor.onAnswered(connection, pending, nowNs);
     pending.deliveries.recordError(error);
     if (!error.code().isRetryable()) {
       // A refusal carries no proof, so a second node has to confirm it.
@@ -356,9 +377,6 @@ final class ReceiptTracker implements StreamPool.Listener {
         latencyNs, pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
     pending.holders.remove(connection);
     remove(pending);
-    if (!pendingById.isEmpty()) {
-      pool.openStandbyConnection();
-    }
     pending.callers.forEach(caller -> caller.result().complete(Optional.of(receipt)));
   }
 
@@ -370,6 +388,8 @@ final class ReceiptTracker implements StreamPool.Listener {
 
   private void remove(PendingProposal pending) {
     pendingById.remove(pending.id);
-    pending.holders.forEach(holder -> pool.unsubscribe(holder, pending.id));
+    pending.isRemoved = true;
+    standbyMonitor.onRemoved(pending);
+    pending.holders.forEach(holder -> holder.enqueueUnsubscribe(pending.id));
   }
 }

@@ -11,6 +11,8 @@ final class ResendBudget {
     FAILOVER,
     /** Its node looks healthy, but the receipt is overdue. */
     HEDGE,
+    /** Its node is late with the acceptance or the receipt; see {@link StandbyMonitor}. */
+    STANDBY,
     /** A node refused it for now. */
     RETRY
   }
@@ -28,11 +30,19 @@ final class ResendBudget {
   /** The least latency is forgotten at this rate per second, since the network can change. */
   private static final double LEAST_LATENCY_GROWTH = 0.02;
 
+  /**
+   * The standby's delay is this fraction of the usual latency, so a slow cluster gets less load.
+   */
+  private static final int STANDBY_DELAY_DIVISOR = 12;
+
+  private static final long MIN_STANDBY_DELAY_NS = 20_000_000L;
+
   private static final long FAILOVER_RECOVERY_NS = 10_000_000_000L;
   private static final long MAX_LATENCY_SAMPLE_NS = 10_000_000_000L;
 
   private double failoverTokens = MIN_FAILOVER_CAPACITY;
   private double hedgeTokens = 8;
+  private double standbyTokens = MIN_FAILOVER_CAPACITY;
 
   // About the counts of the last RETRY_WINDOW_SECONDS.
   private double recentOfferedCount;
@@ -64,6 +74,7 @@ final class ResendBudget {
     recentReceiptCount *= retryDecay;
     recentRetryCount *= retryDecay;
     addTokens(seconds, seconds / 2);
+    addStandbyTokens(seconds / 2);
   }
 
   /** One failover may move all recent proposals. Repeated failovers may move a tenth. */
@@ -75,8 +86,10 @@ final class ResendBudget {
 
   /** A useful hedge is free. */
   void recordReceipt(long latencyNs, boolean isFromHedge) {
-    smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS) - smoothedLatencyNs) / 16;
+    long sampleNs = Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS);
+    smoothedLatencyNs += smoothedLatencyNs == 0 ? sampleNs : (sampleNs - smoothedLatencyNs) / 16;
     addTokens(0, isFromHedge ? 1 : 0);
+    addStandbyTokens(0.15);
     recentReceiptCount++;
     leastLatencyNs = Math.min(leastLatencyNs, (double) latencyNs);
   }
@@ -118,10 +131,16 @@ final class ResendBudget {
     return 3 * smoothedLatencyNs;
   }
 
+  /** Returns by how much a node may be late before the standby takes its place. */
+  long getStandbyDelayNs() {
+    return Math.max(MIN_STANDBY_DELAY_NS, smoothedLatencyNs / STANDBY_DELAY_DIVISOR);
+  }
+
   boolean hasToken(Cause cause) {
     return switch (cause) {
       case FAILOVER -> failoverTokens >= 1;
       case HEDGE -> hedgeTokens >= 1;
+      case STANDBY -> standbyTokens >= 1;
       case RETRY -> recentRetryCount + 1 <= getRetryLimit();
     };
   }
@@ -133,8 +152,13 @@ final class ResendBudget {
         lastFailoverNs = timeNs;
       }
       case HEDGE -> hedgeTokens--;
+      case STANDBY -> standbyTokens--;
       case RETRY -> recentRetryCount++;
     }
+  }
+
+  private void addStandbyTokens(double income) {
+    standbyTokens = Math.min(MIN_FAILOVER_CAPACITY + recentProposalCount, standbyTokens + income);
   }
 
   private void addTokens(double failoverIncome, double hedgeIncome) {

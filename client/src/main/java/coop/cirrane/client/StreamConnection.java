@@ -27,11 +27,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.Cli
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The proposal stream to one node, and that node's health. Confined to one event loop. */
@@ -63,6 +65,7 @@ final class StreamConnection {
   private final SilenceDetector silenceDetector = new SilenceDetector();
   private final List<SignedProposal> proposalsToSubmit = new ArrayList<>();
   private final List<Digest> idsToSubscribe = new ArrayList<>();
+  private final Set<Digest> idsToWatch = new HashSet<>();
   private final Set<Digest> idsToUnsubscribe = new HashSet<>();
   private @Nullable Channel channel;
   private BallotWindow ballotWindow;
@@ -71,6 +74,8 @@ final class StreamConnection {
   private boolean isBehind;
   private boolean isReady;
   private boolean lacksUpgrade;
+  private boolean sendsNotices;
+  private boolean hasUnflushedFrames;
   private long silentSinceNs;
   private long reportedLedgerSize;
   private long progressTimeNs = System.nanoTime();
@@ -103,6 +108,15 @@ final class StreamConnection {
    */
   boolean lacksUpgrade() {
     return lacksUpgrade;
+  }
+
+  boolean isHealthy() {
+    return isResponsive() && !isSuspect();
+  }
+
+  /** Returns whether the node reports acceptances, and the decisions of watched proposals. */
+  boolean sendsNotices() {
+    return sendsNotices;
   }
 
   /** Returns whether there is evidence against the node. A node that is untried has none. */
@@ -184,7 +198,7 @@ final class StreamConnection {
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
   }
 
-  /** Pings the node if that is due, and updates its health. */
+  /** Updates the health of the node, and writes a ping for the next flush if one is due. */
   void checkLiveness(long nowNs) {
     if (channel == null) {
       return;
@@ -201,17 +215,28 @@ final class StreamConnection {
     }
   }
 
-  void enqueue(PendingProposal pending) {
-    idsToUnsubscribe.remove(pending.id);
-    if (pending.proposal == null) {
-      idsToSubscribe.add(pending.id);
-    } else {
-      proposalsToSubmit.add(pending.proposal);
-    }
+  void enqueueProposal(SignedProposal proposal) {
+    idsToUnsubscribe.remove(proposal.id());
+    proposalsToSubmit.add(proposal);
+  }
+
+  void enqueueSubscribe(Digest proposalId) {
+    idsToUnsubscribe.remove(proposalId);
+    idsToSubscribe.add(proposalId);
+  }
+
+  void enqueueWatch(Digest proposalId) {
+    idsToWatch.add(proposalId);
   }
 
   void enqueueUnsubscribe(Digest proposalId) {
+    idsToWatch.remove(proposalId);
     idsToUnsubscribe.add(proposalId);
+  }
+
+  /** Requires that the node has the decision, which ends its subscription and its watch. */
+  void cancelUnsubscribe(Digest proposalId) {
+    idsToUnsubscribe.remove(proposalId);
   }
 
   /** Sends all that is enqueued, in as few frames as the limits allow. */
@@ -220,26 +245,34 @@ final class StreamConnection {
         ProposalChunks.split(proposalsToSubmit, ApiLimits.MAX_REQUEST_BYTES / 4)) {
       write(new StreamFrame.Submit(knownEpoch, proposals));
     }
-    for (List<Digest> ids :
-        Lists.partition(List.copyOf(idsToSubscribe), ApiLimits.MAX_ITEMS_PER_REQUEST)) {
-      write(new StreamFrame.Subscribe(knownEpoch, ids));
-    }
-    for (List<Digest> ids :
-        Lists.partition(List.copyOf(idsToUnsubscribe), ApiLimits.MAX_ITEMS_PER_REQUEST)) {
-      write(new StreamFrame.Unsubscribe(ids));
-    }
+    writeIds(idsToSubscribe, ids -> new StreamFrame.Subscribe(knownEpoch, ids));
+    writeIds(idsToUnsubscribe, StreamFrame.Unsubscribe::new);
+    writeIds(idsToWatch, StreamFrame.Watch::new);
     clearQueues();
+    if (channel != null && hasUnflushedFrames) {
+      hasUnflushedFrames = false;
+      channel.flush();
+    }
+  }
+
+  private void writeIds(Collection<Digest> ids, Function<List<Digest>, StreamFrame> createFrame) {
+    if (!ids.isEmpty()) {
+      Lists.partition(List.copyOf(ids), ApiLimits.MAX_ITEMS_PER_REQUEST)
+          .forEach(part -> write(createFrame.apply(part)));
+    }
   }
 
   private void clearQueues() {
     proposalsToSubmit.clear();
     idsToSubscribe.clear();
+    idsToWatch.clear();
     idsToUnsubscribe.clear();
   }
 
   private void write(StreamFrame frame) {
     if (channel != null && isOpen) {
-      channel.writeAndFlush(
+      hasUnflushedFrames = true;
+      channel.write(
           new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.encode())), channel.voidPromise());
     }
   }
@@ -308,6 +341,13 @@ final class StreamConnection {
       } else { // A node starts each stream with a pong.
         silenceDetector.recordOpen();
         isOpen = true;
+        sendsNotices =
+            ApiLimits.SHARING_SUBPROTOCOL.equals(
+                handlerContext
+                    .pipeline()
+                    .get(WebSocketClientProtocolHandler.class)
+                    .handshaker()
+                    .actualSubprotocol());
         lacksUpgrade = false;
         failureCount = 0;
         listener.onOpened(StreamConnection.this);

@@ -44,6 +44,10 @@ final class StreamPool implements StreamConnection.Listener {
 
     void onRefusal(StreamConnection connection, Digest id, ApiError error);
 
+    void onAccepted(StreamConnection connection, Digest id);
+
+    void onDecided(StreamConnection connection, Digest id);
+
     void onOpened();
 
     void onClosed(StreamConnection connection);
@@ -78,11 +82,14 @@ final class StreamPool implements StreamConnection.Listener {
     return lastConnectionFailure;
   }
 
-  /** Thread-safe. The result is whether the first node answered. */
+  /** Opens the first two streams. Thread-safe. The result is whether the first node answered. */
   CompletableFuture<Boolean> connect() {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     eventLoop.execute(
         () -> {
+          if (connections.size() > 1) {
+            useConnection(connections.get(1), System.nanoTime());
+          }
           if (connections.getFirst().isResponsive()) {
             result.complete(true);
           } else {
@@ -101,6 +108,15 @@ final class StreamPool implements StreamConnection.Listener {
     usedConnections.forEach(connection -> connection.checkLiveness(nowNs));
   }
 
+  /** Sends the pings, watches and unsubscriptions, which wait for a tick or for a proposal. */
+  void flushAll() {
+    List.copyOf(usedConnections).forEach(connection -> connection.flush(context.getKnownEpoch()));
+  }
+
+  boolean isVerifying(StreamConnection connection) {
+    return unverifiedByteCounts.getOrDefault(connection, 0) > 0;
+  }
+
   void sampleLedgerSize(long nowNs) {
     ledgerSamples.add(new LedgerSample(nowNs, context.getVerifiedLedgerSize()));
     while (nowNs - ledgerSamples.getFirst().timeNs() > 2 * MAX_LAG_NS) {
@@ -110,27 +126,28 @@ final class StreamPool implements StreamConnection.Listener {
 
   private long getExpectedLedgerSize(StreamConnection connection) {
     long timeNs = System.nanoTime() - (connection.isBehind() ? CAUGHT_UP_LAG_NS : MAX_LAG_NS);
-    return ledgerSamples.stream()
-        .filter(sample -> sample.timeNs() - timeNs <= 0)
-        .mapToLong(LedgerSample::verifiedSize)
-        .max()
-        .orElse(0);
-  }
-
-  /** Connects to the second node, so that a failover needs no handshake. */
-  void openStandbyConnection() {
-    if (connections.size() > 1) {
-      useConnection(connections.get(1), System.nanoTime());
+    for (LedgerSample sample : ledgerSamples.reversed()) {
+      if (sample.timeNs() - timeNs <= 0) {
+        return sample.verifiedSize();
+      }
     }
+    return 0;
   }
 
+  /** Makes {@code connection} a holder of {@code pending}. */
   void send(StreamConnection connection, PendingProposal pending) {
-    connection.enqueue(pending);
+    pending.holders.add(connection);
+    pending.deliveries.recordSent();
+    if (pending.proposal == null) {
+      connection.enqueueSubscribe(pending.id);
+    } else {
+      connection.enqueueProposal(pending.proposal);
+    }
     scheduleFlush(connection);
   }
 
-  void unsubscribe(StreamConnection connection, Digest id) {
-    connection.enqueueUnsubscribe(id);
+  void subscribe(StreamConnection connection, Digest id) {
+    connection.enqueueSubscribe(id);
     scheduleFlush(connection);
   }
 
@@ -164,6 +181,12 @@ final class StreamPool implements StreamConnection.Listener {
       case StreamFrame.Pong pong -> connection.applyPong(pong, getExpectedLedgerSize(connection));
       case StreamFrame.Refused refused ->
           refused.proposalIds().forEach(id -> listener.onRefusal(connection, id, refused.error()));
+      case StreamFrame.Accepted accepted ->
+          accepted.proposalIds().forEach(id -> listener.onAccepted(connection, id));
+      case StreamFrame.Decided decided -> {
+        decided.proposalIds().forEach(connection::cancelUnsubscribe);
+        decided.proposalIds().forEach(id -> listener.onDecided(connection, id));
+      }
       case StreamFrame.Receipts receipts ->
           startVerification(
               connection,

@@ -30,7 +30,7 @@ public final class ApiLimits {
   /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */
   public static final String STREAM_SUBPROTOCOL = "cirrane.v1";
 
-  /** Adds {@link StreamFrame.SharedReceipts}. */
+  /** Adds {@link StreamFrame.SharedReceipts}, and the frames of acceptances and watches. */
   public static final String SHARING_SUBPROTOCOL = "cirrane.v2";
 
   public static final String STREAM_SUBPROTOCOLS = SHARING_SUBPROTOCOL + "," + STREAM_SUBPROTOCOL;

@@ -16,7 +16,7 @@ import java.util.List;
 public sealed interface StreamFrame extends Encodable {
   static StreamFrame read(ByteReader reader) {
     int maxCount = ApiLimits.MAX_ITEMS_PER_REQUEST;
-    return switch (reader.readTag(8)) {
+    return switch (reader.readTag(11)) {
       case 0 -> new Submit(reader.readLong(), reader.readList(maxCount, SignedProposal::read));
       case 1 -> new Subscribe(reader.readLong(), reader.readList(maxCount, Digest::read));
       case 2 -> new Unsubscribe(reader.readList(maxCount, Digest::read));
@@ -24,7 +24,10 @@ public sealed interface StreamFrame extends Encodable {
       case 4 -> new Receipts(reader.readBytes(ApiLimits.MAX_RESPONSE_BYTES));
       case 5 -> new Refused(reader.readList(maxCount, Digest::read), ApiError.read(reader));
       case 6 -> new Pong(reader.readBoolean(), reader.readLong());
-      default -> SharedReceipts.read(reader);
+      case 7 -> SharedReceipts.read(reader);
+      case 8 -> new Accepted(reader.readList(maxCount, Digest::read));
+      case 9 -> new Watch(reader.readList(maxCount, Digest::read));
+      default -> new Decided(reader.readList(maxCount, Digest::read));
     };
   }
 
@@ -48,7 +51,7 @@ public sealed interface StreamFrame extends Encodable {
     }
   }
 
-  /** Ends subscriptions. It does not withdraw the proposals. */
+  /** Ends subscriptions and watches. It does not withdraw the proposals. */
   record Unsubscribe(List<Digest> proposalIds) implements StreamFrame {
     @Override
     public void write(ByteWriter writer) {
@@ -161,6 +164,32 @@ public sealed interface StreamFrame extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(5).writeList(proposalIds).write(error);
+    }
+  }
+
+  /** This node forwards the submitted proposals, or the chain holds them. It is not a commit. */
+  record Accepted(List<Digest> proposalIds) implements StreamFrame {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(8).writeList(proposalIds);
+    }
+  }
+
+  /** Asks for {@link Decided} if the node commits the decision of a proposal after this frame. */
+  record Watch(List<Digest> proposalIds) implements StreamFrame {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(9).writeList(proposalIds);
+    }
+  }
+
+  /**
+   * This node has the receipts of watched proposals. It is a routing hint, and ends the watches.
+   */
+  record Decided(List<Digest> proposalIds) implements StreamFrame {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(10).writeList(proposalIds);
     }
   }
 

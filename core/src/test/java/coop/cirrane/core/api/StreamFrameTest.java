@@ -21,6 +21,9 @@ class StreamFrameTest {
                 values.nextCounter(), values.nextList(0, 3, values::nextProposal)),
             new StreamFrame.Subscribe(values.nextCounter(), ids),
             new StreamFrame.Unsubscribe(ids),
+            new StreamFrame.Accepted(ids),
+            new StreamFrame.Watch(ids),
+            new StreamFrame.Decided(ids),
             new StreamFrame.Ping(),
             new StreamFrame.Pong(true, values.nextCounter()),
             new StreamFrame.Refused(ids, new ApiError(ErrorCode.OVERLOADED, values.nextText())))) {

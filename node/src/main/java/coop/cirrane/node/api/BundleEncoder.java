@@ -104,17 +104,19 @@ public final class BundleEncoder {
   /** Sharing starts at a rate of bytes, and ends at half of the rate of receipts that caused it. */
   private void updateMode() {
     long elapsedNs = getTimeNs.getAsLong() - intervalStartNs;
-    if (elapsedNs < INTERVAL_NS) {
-      return;
-    }
-    double scale = (double) INTERVAL_NS / elapsedNs;
+    double scale = (double) INTERVAL_NS / Math.max(elapsedNs, INTERVAL_NS);
     if (isSharing()) {
-      minReceiptCount = scale * intervalReceiptCount < minReceiptCount ? 0 : minReceiptCount;
+      if (elapsedNs >= INTERVAL_NS && scale * intervalReceiptCount < minReceiptCount) {
+        minReceiptCount = 0;
+      }
     } else if (allowsSharing && scale * intervalByteCount >= MIN_SHARING_BYTES_PER_INTERVAL) {
       minReceiptCount =
           (int)
               Math.ceil(
                   MIN_SHARING_BYTES_PER_INTERVAL / 2.0 * intervalReceiptCount / intervalByteCount);
+    }
+    if (elapsedNs < INTERVAL_NS) {
+      return;
     }
     intervalStartNs += elapsedNs;
     intervalByteCount = 0;

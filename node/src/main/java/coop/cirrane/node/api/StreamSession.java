@@ -39,17 +39,22 @@ final class StreamSession implements Subscriptions.Subscriber {
   private final Channel channel;
   private final Map<Digest, Long> subscriptionTimesNs = new HashMap<>();
   private final ReceiptSender receipts;
+  private final StreamNotices notices;
   private final Map<ApiError, List<Digest>> unsentRefusals = new HashMap<>();
   private final ProposalIntake.ResultListener resultListener = this::applyResult;
 
   /** Bounds the lookups that a client can queue by subscribing and unsubscribing. */
   private int queuedLookupCount;
 
+  /** The intake thread reads it too. */
+  private volatile boolean isVersion2;
+
   StreamSession(Services services, InetAddress clientAddress, Channel channel) {
     this.services = services;
     this.clientAddress = clientAddress;
     this.channel = channel;
     receipts = new ReceiptSender(services, clientAddress, channel, this::refuse);
+    notices = new StreamNotices(services, clientAddress, channel, () -> !receipts.isSharing());
   }
 
   /** A stream starts with a pong. */
@@ -57,7 +62,8 @@ final class StreamSession implements Subscriptions.Subscriber {
     services.monitor().fetchStatus().whenCompleteAsync((_, _) -> sendPong(), channel.eventLoop());
   }
 
-  void allowSharing() {
+  void enableVersion2() {
+    isVersion2 = true;
     receipts.allowSharing();
   }
 
@@ -81,8 +87,12 @@ final class StreamSession implements Subscriptions.Subscriber {
         receipts.setKnownEpoch(subscribe.knownEpoch());
         startLookups(subscribe.proposalIds().stream().filter(this::subscribe).toList());
       }
-      case StreamFrame.Unsubscribe unsubscribe ->
-          unsubscribe.proposalIds().forEach(this::unsubscribe);
+      case StreamFrame.Unsubscribe unsubscribe -> {
+        unsubscribe.proposalIds().forEach(this::unsubscribe);
+        unsubscribe.proposalIds().forEach(notices::removeWatch);
+      }
+      case StreamFrame.Watch watch when isVersion2 ->
+          watch.proposalIds().forEach(notices::addWatch);
       case StreamFrame.Ping _ -> sendPong();
       default ->
           throw new IllegalArgumentException(
@@ -134,9 +144,10 @@ final class StreamSession implements Subscriptions.Subscriber {
 
   private void applyResult(Digest proposalId, Optional<ApiError> error) {
     if (error.isEmpty()) {
-      return;
-    }
-    if (!channel.eventLoop().inEventLoop()) {
+      if (isVersion2) {
+        notices.onAccepted(proposalId);
+      }
+    } else if (!channel.eventLoop().inEventLoop()) {
       channel.eventLoop().execute(() -> applyResult(proposalId, error));
     } else if (unsubscribe(proposalId)) {
       refuse(proposalId, error.get());
@@ -206,6 +217,7 @@ final class StreamSession implements Subscriptions.Subscriber {
 
   void close() {
     List.copyOf(subscriptionTimesNs.keySet()).forEach(this::unsubscribe);
+    notices.close();
     receipts.discardDecisions();
   }
 }

@@ -64,7 +64,7 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
         ApiLimits.STREAM_PATH,
         ApiLimits.STREAM_SUBPROTOCOL);
     if (subprotocol.get().equals(ApiLimits.SHARING_SUBPROTOCOL)) {
-      session.allowSharing();
+      session.enableVersion2();
     }
     new WebSocketServerHandshaker13(
             ApiLimits.STREAM_PATH, subprotocol.get(), false, ApiLimits.MAX_REQUEST_BYTES)

@@ -303,7 +303,7 @@ class HttpApiTest {
               HexFormat.of().parseHex("828100000000" + "63")); // A masked binary frame with tag 99.
       assertTrue(
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)
-              .contains("tag must be < 8, got 99"));
+              .contains("tag must be < 11, got 99"));
     }
   }
 
@@ -651,7 +651,7 @@ class HttpApiTest {
             .mapToObj(index -> Digest.hash(Ints.toByteArray(index)))
             .toList();
     CirraneNode node = cluster.getNode(3);
-    RefusalListener listener = new RefusalListener();
+    FrameListener listener = new FrameListener();
     try (Resources resources = new Resources();
         HttpClient client = HttpClient.newHttpClient()) {
       // A separate server, because clients of other tests can still hold subscriptions.
@@ -686,12 +686,44 @@ class HttpApiTest {
     }
   }
 
+  private static WebSocket openStream(
+      HttpClient client, String subprotocol, FrameListener listener) {
+    URI url = URI.create("ws://" + cluster.getUrl(0).getAuthority() + ApiLimits.STREAM_PATH);
+    return client.newWebSocketBuilder().subprotocols(subprotocol).buildAsync(url, listener).join();
+  }
+
+  @Test
+  void reportsAcceptancesAndWatchedDecisionsOnlyOnStreamsOfVersion2() throws InterruptedException {
+    SignedProposal watched = cluster.createProposal("watched", "1");
+    SignedProposal unwatched = cluster.createProposal("unwatched", "1");
+    SignedProposal submitted = cluster.createProposal("open-submitted", "1");
+    FrameListener listener = new FrameListener();
+    FrameListener oldListener = new FrameListener();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      WebSocket socket = openStream(client, ApiLimits.SHARING_SUBPROTOCOL, listener);
+      WebSocket oldSocket = openStream(client, ApiLimits.STREAM_SUBPROTOCOL, oldListener);
+      try {
+        sendFrame(socket, new StreamFrame.Watch(List.of(unwatched.id(), watched.id())));
+        sendFrame(socket, new StreamFrame.Unsubscribe(List.of(unwatched.id())));
+        sendFrame(socket, new StreamFrame.Submit(0, List.of(submitted)));
+        assertEquals(new StreamFrame.Accepted(List.of(submitted.id())), listener.takeFrame());
+
+        sendFrame(oldSocket, new StreamFrame.Submit(0, List.of(unwatched, watched)));
+        assertEquals(StreamFrame.Receipts.class, oldListener.takeFrame().getClass());
+        assertEquals(new StreamFrame.Decided(List.of(watched.id())), listener.takeFrame());
+      } finally {
+        socket.abort();
+        oldSocket.abort();
+      }
+    }
+  }
+
   private static void sendFrame(WebSocket socket, StreamFrame frame) {
     socket.sendBinary(ByteBuffer.wrap(frame.encode()), true).join();
   }
 
-  private static final class RefusalListener implements WebSocket.Listener {
-    private final BlockingQueue<StreamFrame.Refused> refusals = new LinkedBlockingQueue<>();
+  private static final class FrameListener implements WebSocket.Listener {
+    private final BlockingQueue<StreamFrame> frames = new LinkedBlockingQueue<>();
     private final ByteArrayOutputStream message = new ByteArrayOutputStream();
 
     @Override
@@ -700,19 +732,22 @@ class HttpApiTest {
         message.write(data.get());
       }
       if (isLast) {
-        if (ByteReader.decode(message.toByteArray(), StreamFrame::read)
-            instanceof StreamFrame.Refused refusal) {
-          refusals.add(refusal);
-        }
+        frames.add(ByteReader.decode(message.toByteArray(), StreamFrame::read));
         message.reset();
       }
       return WebSocket.Listener.super.onBinary(socket, data, isLast);
     }
 
-    void assertNextRefusal(Digest expectedId) throws InterruptedException {
-      StreamFrame.Refused refusal =
+    /** Returns the next frame that is not a pong. */
+    StreamFrame takeFrame() throws InterruptedException {
+      StreamFrame frame =
           Objects.requireNonNull(
-              refusals.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS), "no Refused frame arrived");
+              frames.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS), "no frame arrived");
+      return frame instanceof StreamFrame.Pong ? takeFrame() : frame;
+    }
+
+    void assertNextRefusal(Digest expectedId) throws InterruptedException {
+      StreamFrame.Refused refusal = (StreamFrame.Refused) takeFrame();
       assertEquals(List.of(expectedId), refusal.proposalIds());
       assertEquals(ErrorCode.OVERLOADED, refusal.error().code());
     }

@@ -1,0 +1,145 @@
+package coop.cirrane.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.Ed25519PrivateKey;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Both nodes answer every ping, so neither counts as silent or behind. */
+class StandbyMonitorTest {
+  private final ScriptedNode first = new ScriptedNode();
+  private final ScriptedNode second = new ScriptedNode();
+  private final Genesis genesis;
+  private final ClientContext context;
+  private final List<URI> urls = List.of(first.getUrl(), second.getUrl());
+  private long nextNonce;
+
+  StandbyMonitorTest() throws IOException {
+    genesis =
+        Json.readFile(
+            Path.of(System.getProperty("cirrane.root"), "test-vectors", "genesis.json"),
+            Genesis.class);
+    context = new ClientContext(genesis);
+  }
+
+  private void openStreams() {
+    second.sendFrame(new StreamFrame.Pong(true, 0));
+    first.sendFrame(new StreamFrame.Pong(true, 0));
+  }
+
+  @AfterEach
+  void closeResources() {
+    context.close();
+    first.close();
+    second.close();
+  }
+
+  private SignedProposal createProposal() {
+    Ed25519PrivateKey key = Ed25519PrivateKey.fromSeed(new byte[Ed25519PrivateKey.SEED_LENGTH]);
+    return SignedProposal.sign(
+        genesis.ledgerId(),
+        new Proposal(
+            "member",
+            key.getPublicKey(),
+            "type",
+            "key",
+            "1",
+            System.currentTimeMillis() + 600_000,
+            Proposal.ANY_VERSION,
+            nextNonce++),
+        key);
+  }
+
+  private static StreamFrame createSubmission(SignedProposal proposal) {
+    return new StreamFrame.Submit(0, List.of(proposal));
+  }
+
+  @Test
+  void aLateAcceptanceMovesTheProposalAndTheNextOneToTheStandby() throws InterruptedException {
+    try (CirraneClient client = new CirraneClient(context, urls)) {
+      CompletableFuture<Boolean> connected = client.connect();
+      openStreams();
+      assertTrue(connected.join());
+      SignedProposal stalled = createProposal();
+      var _ = client.propose(stalled, Duration.ofMinutes(5));
+      assertEquals(createSubmission(stalled), first.takeFrame());
+      assertEquals(createSubmission(stalled), second.takeFrame());
+
+      SignedProposal next = createProposal();
+      var _ = client.propose(next, Duration.ofMinutes(5));
+      assertEquals(createSubmission(next), second.takeFrame());
+    }
+  }
+
+  /** Without a tracker, no other timer can send the proposal. */
+  @Test
+  void aLateReceiptIsRequestedFromTheStandby() throws InterruptedException {
+    EventLoop eventLoop = context.selectEventLoop();
+    OpenCounter openCounter = new OpenCounter();
+    StreamPool pool = new StreamPool(context, eventLoop, urls, openCounter);
+    var monitor = new StandbyMonitor(pool, eventLoop, new ResendBudget(System.nanoTime()));
+    var _ = pool.connect();
+    openStreams();
+    openCounter.openPermits.acquire(2);
+    StreamConnection holder = pool.getConnections().getFirst();
+    StreamConnection standby = pool.getConnections().getLast();
+    var pending = new PendingProposal(createProposal().id(), 0, System.nanoTime());
+    pending.holders.add(holder);
+    List<Digest> ids = List.of(pending.id);
+
+    eventLoop.execute(() -> monitor.onAccepted(holder, pending, System.nanoTime()));
+    eventLoop.execute(pool::flushAll);
+    assertEquals(new StreamFrame.Watch(ids), second.takeFrame());
+
+    eventLoop.execute(() -> monitor.onDecided(standby, pending));
+    assertEquals(new StreamFrame.Subscribe(0, ids), second.takeFrame());
+    assertEquals(1, monitor.getPreferredIndex(System.nanoTime()));
+    assertEquals(0, monitor.getPreferredIndex(System.nanoTime() + 10_000_000_000L));
+
+    eventLoop.execute(() -> monitor.onRemoved(pending));
+    eventLoop.execute(pool::flushAll);
+    assertEquals(new StreamFrame.Unsubscribe(ids), second.takeFrame());
+  }
+
+  private static final class OpenCounter implements StreamPool.Listener {
+    final Semaphore openPermits = new Semaphore(0);
+
+    @Override
+    public void onOpened() {
+      openPermits.release();
+    }
+
+    @Override
+    public void onReceipt(StreamConnection connection, VerifiedReceipt receipt) {}
+
+    @Override
+    public void onRefusal(StreamConnection connection, Digest id, ApiError error) {}
+
+    @Override
+    public void onAccepted(StreamConnection connection, Digest id) {}
+
+    @Override
+    public void onDecided(StreamConnection connection, Digest id) {}
+
+    @Override
+    public void onClosed(StreamConnection connection) {}
+  }
+}
