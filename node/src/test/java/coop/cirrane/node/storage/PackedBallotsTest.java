@@ -160,13 +160,12 @@ class PackedBallotsTest {
     }
   }
 
-  /** Sends 2 MB of proofs in one second. */
+  /** Sends just over 1.5 MB of proofs at once. */
   private BundleEncoder createBusyEncoder(LedgerArchive archive, boolean allowsSharing) {
     BundleEncoder encoder = new BundleEncoder(archive, allowsSharing, () -> timeNs);
-    for (int byteCount = 0; byteCount < 2_000_000; ) {
+    for (int byteCount = 0; byteCount < 1_501_000; ) {
       byteCount += encodeFrame(encoder, LongStream.range(0, 100).boxed().toList()).length;
     }
-    timeNs += 1_000_000_000;
     return encoder;
   }
 
