@@ -22,8 +22,9 @@ final class MemberQueue {
   private static final double INITIAL_DRAIN_RATE = 1_000;
 
   private static final long IDLE_TIMEOUT_MS = 5_000;
-  private static final int BURST_IN_FLIGHT_COUNT = 1_024;
+  private static final int BURST_IN_FLIGHT_COUNT = 256;
   private static final int MIN_QUEUE_LIMIT = 32;
+  private static final long MAX_QUEUE_DELAY_MS = 1_500;
 
   /** An interval without an opened proposal is a stall, which extends the queue up to this time. */
   private static final long MAX_STALL_MS = 10_000;
@@ -86,12 +87,10 @@ final class MemberQueue {
     return size() == 0 && nowMs - progressMs > IDLE_TIMEOUT_MS;
   }
 
-  /** The queue holds a window's time at the drain rate, and a burst of any size for an interval. */
+  /** Whatever the drain rate, the queue holds a burst of any size for an interval. */
   boolean isFull(long nowMs) {
     return size()
-            >= MIN_QUEUE_LIMIT
-                + scaleDrainRate(Tuning.WINDOW_WORK_MS)
-                + computeStallAllowance(nowMs)
+            >= MIN_QUEUE_LIMIT + scaleDrainRate(MAX_QUEUE_DELAY_MS) + computeStallAllowance(nowMs)
         && isDelayed(nowMs);
   }
 
@@ -153,11 +152,11 @@ final class MemberQueue {
 
   /**
    * Returns the oldest proposals, which the leaders should have. Of a backlog these are about as
-   * many as one leader takes, since the next one gets the others again.
+   * many as blocks take in one interval, since each new leader gets them again.
    */
   Iterable<Pending> releaseWaiting(long nowMs) {
     int count =
-        (int) (Math.max(drainRate, intervalOpenedCount) * Tuning.WINDOW_WORK_MS / RATE_INTERVAL_MS)
+        (int) Math.max(drainRate, intervalOpenedCount)
             + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
     while (!waiting.isEmpty() && inFlight.size() < count) {
       inFlight.add(waiting.removeFirst());

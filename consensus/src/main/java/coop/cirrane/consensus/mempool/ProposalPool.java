@@ -115,7 +115,7 @@ public final class ProposalPool {
   }
 
   void onCommitted(Block block) {
-    window.onCommitted(block.header(), context.getNowMs());
+    window.onCommitted(block, context.getNowMs());
   }
 
   public boolean hasProposals() {
