@@ -10,7 +10,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.crypto.SignatureScheme;
 
 /** Signed ballots on one batch, whose opening hash the context gives: a sheet or a leaf. */
-public sealed interface BallotProof extends Encodable permits BallotRecord, LeafProof, SetLeaf {
+public sealed interface BallotProof extends Encodable permits BallotRecord, SignedLeaf {
   Attestation attestation();
 
   /** Requires a position of a batch for which {@link #fitsBatchSize} holds. */

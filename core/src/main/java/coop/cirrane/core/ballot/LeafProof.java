@@ -8,7 +8,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.merkle.MerkleProofs;
 import java.util.List;
 
@@ -19,7 +18,7 @@ public record LeafProof(
     int setSize,
     List<Digest> setPath,
     Attestation.Single attestation)
-    implements BallotProof {
+    implements SignedLeaf {
   public LeafProof {
     checkArgument(
         setIndex >= 0 && setIndex < setSize && setSize <= BallotSet.MAX_LEAF_COUNT,
@@ -63,26 +62,7 @@ public record LeafProof(
   }
 
   @Override
-  public Choice getChoice(int position) {
-    return choices.get(position);
-  }
-
-  @Override
-  public boolean fitsBatchSize(int batchSize) {
-    return choices.getEndPosition() <= batchSize;
-  }
-
-  @Override
-  public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
-    return BallotSet.toSignedBytes(epochId, setSize, computeRoot(openingHash));
-  }
-
-  @Override
-  public void writeSignedContent(Digest openingHash, ByteWriter writer) {
-    writer.writeCount(setSize).writeDigest(computeRoot(openingHash));
-  }
-
-  private Digest computeRoot(Digest openingHash) {
+  public Digest computeRoot(Digest openingHash) {
     Digest leafHash = new BallotLeaf(openingHash, choices).computeHash();
     return MerkleProofs.computeRoot(leafHash, setIndex, setSize, setPath).orElseThrow();
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One leaf of a set that is at hand as a whole. It stands for its {@link LeafProof}, and needs no
  * path until it is encoded.
  */
-public final class SetLeaf implements BallotProof {
+public final class SetLeaf implements SignedLeaf {
   /** What the leaves of one set share. Thread-safe. */
   public static final class Source {
     private final BallotSet set;
@@ -80,30 +80,18 @@ public final class SetLeaf implements BallotProof {
   }
 
   @Override
-  public Choice getChoice(int position) {
-    return choices.get(position);
+  public SparseChoices choices() {
+    return choices;
   }
 
   @Override
-  public boolean fitsBatchSize(int batchSize) {
-    return choices.getEndPosition() <= batchSize;
+  public int setSize() {
+    return source.set.getLeafCount();
   }
 
   @Override
-  public byte[] toSignedBytes(EpochId epochId, Digest openingHash) {
-    // For another batch the path leads to another root, as it does for a leaf proof.
-    return isForBatch(openingHash)
-        ? BallotSet.toSignedBytes(epochId, source.set.getLeafCount(), source.getRoot())
-        : toStandalone().toSignedBytes(epochId, openingHash);
-  }
-
-  @Override
-  public void writeSignedContent(Digest openingHash, ByteWriter writer) {
-    if (isForBatch(openingHash)) {
-      writer.writeCount(source.set.getLeafCount()).writeDigest(source.getRoot());
-    } else {
-      toStandalone().writeSignedContent(openingHash, writer);
-    }
+  public Digest computeRoot(Digest openingHash) {
+    return isForBatch(openingHash) ? source.getRoot() : toStandalone().computeRoot(openingHash);
   }
 
   @Override
