@@ -214,7 +214,8 @@ public final class ClaimExchange {
 
   /** Compares sets on their way to a block, whichever message carried them. */
   public void onSets(int senderIndex, List<SharedSet> sets) {
-    sets.forEach(shared -> recentSets.addSet(shared, senderIndex));
+    long nowMs = context.getNowMs();
+    sets.forEach(shared -> recentSets.addSet(shared, senderIndex, nowMs));
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */

@@ -1,7 +1,5 @@
 package coop.cirrane.consensus.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -26,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Holds the votes and certificates that this node has seen recently, and turns conflicting pairs
@@ -106,10 +103,10 @@ public final class EquivocationDetector {
   boolean holdVote(int signerIndex, OfVote vote) {
     Statement statement = vote.statement();
     // A vote does not extend the retention, or a faulty node could keep every window in memory.
-    WindowClaims window =
-        windows.containsKey(statement.window())
-            ? requireNonNull(windows.get(statement.window()))
-            : getWindow(statement.window());
+    WindowClaims window = windows.get(statement.window());
+    if (window == null) {
+      window = getWindow(statement.window());
+    }
     SignerVotes held =
         window.votesBySigner.computeIfAbsent(
             signerIndex, _ -> new SignerVotes(context, signerIndex));
@@ -119,7 +116,7 @@ public final class EquivocationDetector {
         .isPresent()) {
       return false;
     }
-    List<OfVote> conflicting = streamConflictingClaims(signerIndex, statement).toList();
+    List<OfVote> conflicting = listConflictingClaims(signerIndex, statement);
     boolean isKept = held.countRivals(statement) < MAX_RIVAL_COUNT;
     if (isKept) {
       held.putVote(
@@ -164,23 +161,27 @@ public final class EquivocationDetector {
 
   /** Returns whether {@code vote}, if it is valid, proves an offense that is not proved yet. */
   boolean provesNewOffense(int signerIndex, OfVote vote) {
-    return streamConflictingClaims(signerIndex, vote.statement())
+    return listConflictingClaims(signerIndex, vote.statement()).stream()
         .anyMatch(other -> reporter.isNewOffense(other, vote));
   }
 
-  private Stream<OfVote> streamConflictingClaims(int signerIndex, Statement statement) {
+  /** A collector runs this for each of some 20,000 votes a second. */
+  private List<OfVote> listConflictingClaims(int signerIndex, Statement statement) {
+    List<OfVote> claims = new ArrayList<>();
     WindowClaims window = windows.get(statement.window());
-    if (window == null) {
-      return Stream.empty();
+    if (window != null) {
+      SignerVotes held = window.votesBySigner.get(signerIndex);
+      if (held != null) {
+        held.addConflictingVotes(statement, claims);
+      }
+      for (OfVote certificate : window.certificates.values()) {
+        if (certificate.statement().conflictsWith(statement)
+            && certificate.attestation().hasSigner(signerIndex)) {
+          claims.add(certificate);
+        }
+      }
     }
-    SignerVotes held = window.votesBySigner.get(signerIndex);
-    return Stream.concat(
-        held == null ? Stream.empty() : held.streamConflictingVotes(statement),
-        window.certificates.values().stream()
-            .filter(
-                certificate ->
-                    certificate.statement().conflictsWith(statement)
-                        && certificate.attestation().hasSigner(signerIndex)));
+    return claims;
   }
 
   /** Requires a verified certificate. */
@@ -197,10 +198,9 @@ public final class EquivocationDetector {
         .filter(other -> other.statement().conflictsWith(statement))
         .forEach(other -> reportConflict(other, claim));
     if (window.votedStatements.keySet().stream().anyMatch(statement::conflictsWith)) {
-      window.votesBySigner.values().stream()
-          .flatMap(held -> held.streamConflictingVotes(statement))
-          .toList()
-          .forEach(vote -> reportConflict(vote, claim));
+      List<OfVote> votes = new ArrayList<>();
+      window.votesBySigner.values().forEach(held -> held.addConflictingVotes(statement, votes));
+      votes.forEach(vote -> reportConflict(vote, claim));
     }
     window.certificates.put(statement, claim);
     if (statement.kind() == VoteKind.FINALIZE) {

@@ -55,7 +55,7 @@ final class RecentSets {
         Stream.<List<Arrival>>generate(ArrayList::new).limit(context.getNodeCount()).toList();
   }
 
-  void addSet(SharedSet shared, int senderIndex) {
+  void addSet(SharedSet shared, int senderIndex, long nowMs) {
     BallotSet set = shared.set();
     if (set.signerIndex() >= arrivalsBySigner.size()) {
       return;
@@ -68,7 +68,7 @@ final class RecentSets {
             set.signature().hashCode(),
             shared.estimateByteCount(),
             set.getOpeningHash(0).word0(),
-            context.getNowMs());
+            nowMs);
     int byteCount = arrival.byteCount;
     boolean hasRival = false;
     for (Arrival earlier : arrivals) {

@@ -12,8 +12,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One node's votes in one window, in the order of arrival. A collector holds thousands of votes per
@@ -31,10 +29,6 @@ final class SignerVotes {
   SignerVotes(EpochContext context, int signerIndex) {
     this.context = context;
     this.signerIndex = signerIndex;
-  }
-
-  private int size() {
-    return statements.size();
   }
 
   Optional<OfVote> findVote(Statement statement) {
@@ -60,7 +54,7 @@ final class SignerVotes {
         };
     int index = statements.indexOf(statement);
     if (index < 0) {
-      index = size();
+      index = statements.size();
       statements.add(statement);
     }
     int offset = index * SLOT_BYTES;
@@ -80,14 +74,16 @@ final class SignerVotes {
           (index + 1) * SLOT_BYTES,
           slots,
           index * SLOT_BYTES,
-          (size() - index) * SLOT_BYTES);
+          (statements.size() - index) * SLOT_BYTES);
     }
   }
 
-  Stream<OfVote> streamConflictingVotes(Statement statement) {
-    return IntStream.range(0, size())
-        .filter(index -> statements.get(index).conflictsWith(statement))
-        .mapToObj(this::getVote);
+  void addConflictingVotes(Statement statement, List<OfVote> votes) {
+    for (int index = 0; index < statements.size(); index++) {
+      if (statements.get(index).conflictsWith(statement)) {
+        votes.add(getVote(index));
+      }
+    }
   }
 
   /** Returns the vote of {@code kind} with the highest view. */
