@@ -66,9 +66,6 @@ public final class BallotPool {
   /** The signers that may have a set here. */
   private final BitSet signerIndexes = new BitSet();
 
-  /** The whole sets for the next run of {@link #prepareSets}. */
-  private final List<PooledSet> unpreparedSets = new ArrayList<>();
-
   private @Nullable BallotPlan plan;
   private boolean isPreparationScheduled;
 
@@ -87,7 +84,6 @@ public final class BallotPool {
 
   public void addSets(int senderIndex, List<SharedSet> received) {
     long nowMs = context.getNowMs();
-    boolean isLeader = context.isNextBlockOwn();
     for (SharedSet shared : received) {
       PooledSet pooled = new PooledSet(shared, senderIndex, nowMs);
       if (pooled.signerIndex >= peers.size() || !admitSet(peers.get(pooled.signerIndex), pooled)) {
@@ -96,11 +92,9 @@ public final class BallotPool {
       signerIndexes.set(pooled.signerIndex);
       if (pooled.state == State.WAITING && plan != null) {
         plan.addSet(pooled);
-      } else if (pooled.state == State.WHOLE && isLeader) {
-        unpreparedSets.add(pooled);
       }
     }
-    if (isLeader && !isPreparationScheduled) {
+    if (context.isNextBlockOwn() && !isPreparationScheduled) {
       isPreparationScheduled = true;
       context.runLater(BallotTuning.LINGER_MS, this::prepareSets);
     }
@@ -148,19 +142,16 @@ public final class BallotPool {
   void prepareSets() {
     isPreparationScheduled = false;
     LedgerState tip = getTip.get();
+    if (tip.epoch().number() != context.getEpochNumber()) {
+      return;
+    }
+    getPlan(tip).groupSets();
     List<PooledSet> usefulSets = new ArrayList<>();
-    if (tip.epoch().number() == context.getEpochNumber()) {
-      getPlan(tip).groupSets();
-      for (PooledSet pooled : unpreparedSets) {
-        if (pooled.state == State.WHOLE && !pooled.isUseful) {
-          judge.judgeSet(pooled, tip, false);
-          if (pooled.isUseful) {
-            usefulSets.add(pooled);
-          }
-        }
+    for (PooledSet pooled : listSets(State.WHOLE)) {
+      if (!pooled.isJudged && judge.judgeSet(pooled, tip, false)) {
+        usefulSets.add(pooled);
       }
     }
-    unpreparedSets.clear();
     List<PooledSet> validSets = PooledSet.verifySignatures(context, usefulSets);
     if (!validSets.isEmpty()) {
       onVerified.accept(validSets.stream().map(PooledSet::getSet).toList());
@@ -257,7 +248,7 @@ public final class BallotPool {
     signer.lastRecordedSet = pooled;
     signer.lastRecordedWindow = context.getTargets().currentWindow();
     for (PooledSet other : signer.sets) {
-      other.isJudgementStale = true;
+      other.isUseful = false;
     }
   }
 
@@ -280,13 +271,13 @@ public final class BallotPool {
         break;
       }
       for (PooledSet pooled : chunk) {
-        if (!pooled.isUseful || pooled.isJudgementStale) {
-          judge.judgeSet(pooled, tip, true);
-          pooled.state = pooled.isUseful ? pooled.state : State.DONE;
+        if (!pooled.isUseful && !judge.judgeSet(pooled, tip, true)) {
+          pooled.state = State.DONE;
         }
       }
       for (PooledSet pooled : PooledSet.verifySignatures(context, chunk)) {
-        if (byteCount < MAX_SET_BYTES_PER_BLOCK && takeSet(builder, pooled, backlogBallotCounts)) {
+        if (byteCount < MAX_SET_BYTES_PER_BLOCK
+            && takeSet(builder, tip, pooled, backlogBallotCounts)) {
           byteCount +=
               pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().getLeafCount();
           setCount++;
@@ -296,16 +287,20 @@ public final class BallotPool {
     return setCount > 0;
   }
 
-  private boolean takeSet(BlockBuilder builder, PooledSet pooled, int[] backlogBallotCounts) {
+  private boolean takeSet(
+      BlockBuilder builder, LedgerState tip, PooledSet pooled, int[] backlogBallotCounts) {
     Peer signer = peers.get(pooled.signerIndex);
     if (signer.retryMs > context.getNowMs()
         || backlogBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
       return false;
     }
     if (!builder.addBallotSet(pooled.getSet())) {
-      // It lacks a token, the block lacks space, or another leader has recorded it.
-      signer.retryMs = context.getNowMs() + Tuning.TICK_INTERVAL_MS;
-      pooled.isJudgementStale = true;
+      if (judge.judgeSet(pooled, tip, true)) {
+        // It lacks a token, or the block lacks space.
+        signer.retryMs = context.getNowMs() + Tuning.TICK_INTERVAL_MS;
+      } else {
+        pooled.state = State.DONE; // The previous leader's last blocks have recorded it.
+      }
       return false;
     }
     backlogBallotCounts[pooled.signerIndex] += pooled.backlogBallotCount;
@@ -316,10 +311,7 @@ public final class BallotPool {
   /** Returns whether a leader would record an escalated set in a child of {@code tip}. */
   public boolean isSetUseful(int senderIndex, BallotSet set, LedgerState tip) {
     PooledSet pooled = new PooledSet(new SharedSet(set), senderIndex, context.getNowMs());
-    if (pooled.signerIndex < peers.size()) {
-      judge.judgeSet(pooled, tip, true);
-    }
-    return pooled.isUseful;
+    return pooled.signerIndex < peers.size() && judge.judgeSet(pooled, tip, true);
   }
 
   /**

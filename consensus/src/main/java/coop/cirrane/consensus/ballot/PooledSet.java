@@ -38,7 +38,7 @@ final class PooledSet {
   boolean isUseful;
 
   int backlogBallotCount;
-  boolean isJudgementStale;
+  boolean isJudged;
 
   private final int signatureHash;
   private boolean isVerified;

@@ -46,11 +46,12 @@ final class SetJudge {
   }
 
   /**
-   * Sets {@link PooledSet#isUseful} if the set adds ballots to {@code state}, without much padding
-   * and within the limit on load. It stops at the first leaf that makes the set useless. Only an
-   * authentic set, and only with {@code mayLoadTallies}, makes it read the store.
+   * Sets and returns {@link PooledSet#isUseful}: whether the set adds ballots to {@code state},
+   * without much padding and within the limit on load. It stops at the first leaf that makes the
+   * set useless. Only an authentic set, and only with {@code mayLoadTallies}, makes it read the
+   * store.
    */
-  void judgeSet(PooledSet pooled, LedgerState state, boolean mayLoadTallies) {
+  boolean judgeSet(PooledSet pooled, LedgerState state, boolean mayLoadTallies) {
     if (!state.equals(batchesState)) {
       batchesState = state;
       batches.clear();
@@ -62,7 +63,7 @@ final class SetJudge {
     int balanceBytes = MAX_WASTED_BYTES;
     int load = 0;
     pooled.isUseful = false;
-    pooled.isJudgementStale = false;
+    pooled.isJudged = true;
     pooled.backlogBallotCount = 0;
     for (BallotLeaf leaf : set.leaves()) {
       Batch batch = batches.computeIfAbsent(leaf.openingHash(), state::findBatch).orElse(null);
@@ -91,6 +92,7 @@ final class SetJudge {
     if (!pooled.isUseful) {
       tallyLoadEndMs[pooled.senderIndex] = loadEndMs;
     }
+    return pooled.isUseful;
   }
 
   /** Lets go of the state, which holds the changes of its block. */

@@ -43,15 +43,13 @@ final class SetSender {
   private static final class SentSet {
     final SharedSet shared;
     final long signedMs;
-    final double chargedTokens;
     long sentWindow;
     long sentMs;
     boolean wasOverdue;
 
-    SentSet(SharedSet shared, long signedMs, double chargedTokens) {
+    SentSet(SharedSet shared, long signedMs) {
       this.shared = shared;
       this.signedMs = signedMs;
-      this.chargedTokens = chargedTokens;
     }
   }
 
@@ -61,15 +59,12 @@ final class SetSender {
   private final OwnBallots ballots;
   private final List<SentSet> sets = new ArrayList<>();
 
-  /** The recent fraction of this node's sets that blocks recorded whole, for a token each. */
-  private double wholeFraction;
-
   /** The recent fraction of other nodes' recorded leaves that equal this node's. */
   private double matchFraction = 1;
 
   private long lastCommitMs = ReplicaContext.NEVER_MS;
 
-  /** When this node's token bucket is full again, by its own estimate. */
+  /** When this node's token bucket is full again, by the sets in final blocks. */
   private long bucketFullMs = ReplicaContext.NEVER_MS;
 
   /** Sets can wait for tokens or for space, so none is overdue while the leader records some. */
@@ -77,7 +72,6 @@ final class SetSender {
 
   private long lastResendMs = ReplicaContext.NEVER_MS;
   private long lastWithdrawalMs = ReplicaContext.NEVER_MS;
-  private long tokenWaitMs;
   private long lastResendWindow = -1;
 
   /** The window in which a direct resend was recorded at once, which shows that its relays fail. */
@@ -98,7 +92,12 @@ final class SetSender {
    * the nodes do not spend their bursts all at once when load begins.
    */
   long getTokenWaitMs() {
-    return tokenWaitMs;
+    long tokenMs = getTokenMs();
+    long debtMs = Math.max(0, bucketFullMs - context.getNowMs());
+    for (SentSet sent : sets) {
+      debtMs += sent.shared.shares().isEmpty() ? tokenMs : 0;
+    }
+    return tokenMs * debtMs / TARGET_DEBT_MS;
   }
 
   /** Returns whether so many nodes have lately signed this node's sheets that shares pay. */
@@ -134,23 +133,14 @@ final class SetSender {
   }
 
   void addSet(SharedSet shared) {
-    SentSet sent =
-        new SentSet(shared, context.getNowMs(), shared.shares().isEmpty() ? 1 : wholeFraction);
-    chargeTokens(sent.chargedTokens);
-    tokenWaitMs =
-        getCostMs(sent.chargedTokens) * (bucketFullMs - context.getNowMs()) / TARGET_DEBT_MS;
+    SentSet sent = new SentSet(shared, context.getNowMs());
     sets.add(sent);
     sendSets(List.of(sent), context.getTargets(), true);
   }
 
-  private void chargeTokens(double tokenCount) {
-    bucketFullMs = Math.max(bucketFullMs, context.getNowMs()) + getCostMs(tokenCount);
-  }
-
-  private long getCostMs(double tokenCount) {
+  private long getTokenMs() {
     return Math.round(
-        tokenCount
-            * TOKEN_INTERVAL_FACTOR
+        TOKEN_INTERVAL_FACTOR
             * BallotLimits.getTokenIntervalMs(context.epoch.snapshot(), context.selfIndex));
   }
 
@@ -204,7 +194,6 @@ final class SetSender {
   private List<BallotSet> withdrawSets(List<SentSet> withdrawn) {
     sets.removeAll(withdrawn);
     lastWithdrawalMs = context.getNowMs();
-    withdrawn.forEach(sent -> chargeTokens(-sent.chargedTokens));
     return Lists.transform(withdrawn, sent -> sent.shared.set());
   }
 
@@ -249,12 +238,13 @@ final class SetSender {
           if (isUnrecorded(sent, executed.state())) {
             return false;
           }
-          int tokenCount = recordedSets.contains(sent.shared.set()) ? 1 : 0;
-          chargeTokens(tokenCount - sent.chargedTokens);
-          wholeFraction += BallotTuning.SMOOTHING * (tokenCount - wholeFraction);
-          double matchSample = tokenCount > 0 ? compareLeaves(sent.shared.set(), recordedSets) : 1;
+          double matchSample = 1;
+          if (recordedSets.contains(sent.shared.set())) {
+            lastWholeMs = context.getNowMs();
+            bucketFullMs = Math.max(bucketFullMs, lastWholeMs) + getTokenMs();
+            matchSample = compareLeaves(sent.shared.set(), recordedSets);
+          }
           matchFraction += BallotTuning.SMOOTHING * (matchSample - matchFraction);
-          lastWholeMs = tokenCount > 0 ? context.getNowMs() : lastWholeMs;
           long timeoutMs = context.replica.config().viewTimeoutMs();
           if (!sent.wasOverdue || context.getNowMs() - sent.sentMs < timeoutMs) {
             resendDelayMs = timeoutMs;
