@@ -13,17 +13,21 @@ import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.transport.PeerTransport;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -44,6 +48,8 @@ public final class NodeHost implements Host, AutoCloseable {
   private final PeerTransport transport;
   private final ClaimFiles claimFiles;
   private final Consumer<Throwable> onFailure;
+  private final Map<Class<?>, Counter> sentCounters = new HashMap<>();
+  private final Function<Class<?>, Counter> createSentCounter;
   private final SecureRandom random = new SecureRandom();
   private final long startTimeNs = System.nanoTime();
 
@@ -80,6 +86,12 @@ public final class NodeHost implements Host, AutoCloseable {
     this.transport = transport;
     this.claimFiles = claimFiles;
     this.onFailure = onFailure;
+    createSentCounter =
+        type ->
+            Counter.builder("cirrane.sent.messages")
+                .description("Consensus messages, counted per recipient")
+                .tag("type", type.getSimpleName())
+                .register(registry);
     signerThread = startThread("signer", registry, tasks -> signAll(signer, tasks));
     blockLogThread = startThread("block_log", registry, tasks -> updateBlockLog(blockLog, tasks));
     claimLogThread =
@@ -140,6 +152,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public void send(List<String> peerIds, Message message) {
+    sentCounters.computeIfAbsent(message.getClass(), createSentCounter).increment(peerIds.size());
     transport.send(peerIds, CONSENSUS_CHANNEL, message);
   }
 

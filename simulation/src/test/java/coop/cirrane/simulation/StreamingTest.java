@@ -12,6 +12,7 @@ import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.PartForger;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -21,7 +22,9 @@ import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,5 +270,42 @@ class StreamingTest extends ClusterTest {
 
     int forwardedCount = messageCounts.count(Message.Part.class);
     assertTrue(forwardedCount > 0 && forwardedCount <= 12 * 4, forwardedCount + " parts");
+  }
+
+  @Test
+  void theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork() {
+    Adversary adversary = startWithFaultyLeader();
+    rotateLeaderUntil(
+        node ->
+            node.isHonest()
+                && adversary
+                    .getLeaderId(Views.getWindow(node.getStatus().view()) + 1)
+                    .equals(adversary.process().getNodeId()));
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode gateway = getFollowers().getFirst();
+    long firstView = adversary.findOwnView(leader.getStatus().view());
+    Set<PartId> forwardedIds = new HashSet<>();
+    Set<PartId> idsOfLeader = new HashSet<>();
+    countMessages(
+        (sender, _, message) -> {
+          if (message instanceof Message.Part sent && sender.isHonest()) {
+            (sender.equals(leader) ? idsOfLeader : forwardedIds).add(sent.part().id());
+          }
+          return true;
+        });
+    for (int index = 0; index < 100; index++) {
+      for (SimulatedNode node : List.of(leader, gateway)) {
+        PartId id = new PartId(firstView + (node.equals(leader) ? 0 : 1), index);
+        BlockPart part = PartForger.signPart(adversary, id, new byte[BlockPart.MAX_PAYLOAD_BYTES]);
+        adversary
+            .process()
+            .transmit(List.of(node.getId()), new Message.Part(0, part, List.of(), 0));
+      }
+    }
+    cluster.advanceTime(Duration.ofMillis(300));
+
+    // The leader still takes its turns as its group's relay. 48 parts are 3 MiB.
+    assertTrue(idsOfLeader.size() < 48, idsOfLeader.size() + " parts");
+    assertEquals(48, forwardedIds.stream().filter(id -> id.view() > firstView).count());
   }
 }

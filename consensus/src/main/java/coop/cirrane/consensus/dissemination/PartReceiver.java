@@ -37,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * that cannot be assembled is no one's fault, and arrives whole through gossip or a request.
  */
 public final class PartReceiver {
+  /** What a node takes or forwards of a window's parts that blocks can still refer to. */
+  private static final int MAX_WINDOW_BYTES = 16 << 20;
+
+  /** The same for the next window, whose leader shares the network with the current one. */
+  private static final int MAX_NEXT_WINDOW_BYTES = 3 << 20;
+
   /** What this node has done at one view. It outlasts the eviction of the parts. */
   private static final class ViewState {
     final BitSet receivedIndexes = new BitSet();
@@ -44,6 +50,7 @@ public final class PartReceiver {
     /** By twice the index plus the path, the parts that this node has forwarded as a gateway. */
     final BitSet gatewayBits = new BitSet();
 
+    int byteCount;
     @Nullable BlockAssembly assembly;
     @Nullable Digest assembledHash;
   }
@@ -88,12 +95,14 @@ public final class PartReceiver {
     boolean isGateway =
         message.gatewayPath() >= 0
             && senderIndex == leaderIndex
-            && !state.gatewayBits.get(gatewayBit);
+            && !state.gatewayBits.get(gatewayBit)
+            && (id.isCompactBlock() || !context.isLeader(certificates.getCurrentWindow()));
     boolean isNew = !state.receivedIndexes.get(id.index());
     boolean isKnownBlock = state.assembly != null && state.assembly.part.equals(part);
     // A second compact block can prove that its leader signed two blocks.
     if (!(isNew || isGateway || id.isCompactBlock())
         || leaderIndex == context.selfIndex
+        || !(id.isCompactBlock() || hasSpace(Views.getWindow(id.view())))
         || !(isKnownBlock || authenticatePart(senderIndex, leaderIndex, part))) {
       return;
     }
@@ -103,6 +112,7 @@ public final class PartReceiver {
     }
     int gatewayPath = isGateway ? message.gatewayPath() : -1;
     if (!id.isCompactBlock()) {
+      state.byteCount += part.payload().length;
       onInputs(senderIndex, part, gatewayPath, isNew);
       return;
     }
@@ -124,6 +134,16 @@ public final class PartReceiver {
         completeBlock(senderIndex, state, assembly);
       }
     }
+  }
+
+  private boolean hasSpace(long window) {
+    int byteCount = 0;
+    for (ViewState state :
+        statesByView.subMap(Views.getFirstView(window), Views.getFirstView(window + 1)).values()) {
+      byteCount += state.byteCount;
+    }
+    return byteCount
+        < (window > certificates.getCurrentWindow() ? MAX_NEXT_WINDOW_BYTES : MAX_WINDOW_BYTES);
   }
 
   private boolean authenticatePart(int senderIndex, int leaderIndex, BlockPart part) {
