@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
@@ -29,7 +32,10 @@ import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +128,55 @@ class BallotLoadTest extends ClusterTest {
       cluster.getNode(1).execute(replica -> proposals.forEach(replica::submitProposal));
       cluster.advanceTime(Duration.ofMillis(400));
     }
+  }
+
+  @Test
+  void aMergedSetWhosePartsAreRecordedIsReplacedAtOnce() {
+    start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
+    Schedule schedule = new Schedule(getEpoch());
+    SimulatedNode signer =
+        getFollowers().stream()
+            .filter(
+                node ->
+                    LongStream.range(0, 3)
+                        .noneMatch(window -> schedule.getLeader(window) == node.getIndex()))
+            .findFirst()
+            .orElseThrow();
+    Set<BallotSet> lostSets = new LinkedHashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              if (sender.equals(signer) && message instanceof Message.Ballots ballots) {
+                ballots.sets().forEach(shared -> lostSets.add(shared.set()));
+                return false;
+              }
+              return !(message instanceof Message.Escalation);
+            });
+    for (int count = 0; count < 20; count++) {
+      SignedProposal proposal =
+          client.createProposal(SimulatedCluster.SUPERMAJORITY_TYPE, "key", "1", LIFETIME);
+      signer.execute(replica -> replica.submitProposal(proposal));
+      cluster.advanceTime(Duration.ofMillis(30));
+    }
+    cluster.advanceTime(Duration.ofMillis(100));
+    List<SharedSet> parts = lostSets.stream().skip(1).map(SharedSet::new).toList();
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    cluster.runUntil(
+        "the sets are merged",
+        TIMEOUT,
+        () -> lostSets.stream().anyMatch(set -> set.getLeafCount() > 12));
+    assertEquals(20, cluster.getInvariants().countOpenProposals());
+
+    cluster.getNetwork().heal();
+    signer
+        .getProcess()
+        .transmit(List.of(cluster.getLeader().getId()), new Message.Ballots(0, false, parts));
+
+    cluster.runUntil(
+        "all proposals are decided",
+        Duration.ofMillis(350),
+        () -> cluster.getInvariants().countOpenProposals() == 0);
   }
 
   @Test

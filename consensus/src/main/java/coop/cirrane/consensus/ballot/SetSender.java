@@ -79,6 +79,9 @@ final class SetSender {
 
   private long resendDelayMs;
 
+  /** Whether a commit has added own ballots. A set may repeat them, if theirs was withdrawn. */
+  private boolean hasNewRecords;
+
   SetSender(EpochContext context, BlockTree tree, BallotRelay relay, OwnBallots ballots) {
     this.context = context;
     this.tree = tree;
@@ -150,6 +153,17 @@ final class SetSender {
       return List.of();
     }
     LedgerState tip = getTipState();
+    if (hasNewRecords) {
+      hasNewRecords = false;
+      List<SentSet> paddedSets =
+          sets.stream()
+              .filter(sent -> sent.shared.shares().isEmpty() && isUnrecorded(sent, tip))
+              .filter(sent -> isRefused(sent, tip))
+              .toList();
+      if (!paddedSets.isEmpty()) {
+        return withdrawSets(paddedSets);
+      }
+    }
     List<SentSet> missedSets =
         sets.stream()
             .filter(sent -> sent.sentWindow < targets.currentWindow() && isUnrecorded(sent, tip))
@@ -163,10 +177,9 @@ final class SetSender {
       return List.of();
     }
     List<SentSet> dueSets = sets.stream().filter(sent -> isResendDue(sent, tip)).toList();
-    List<SentSet> uselessSets =
-        dueSets.stream().filter(sent -> hasUselessBallot(sent.shared.set())).toList();
-    if (!uselessSets.isEmpty()) {
-      return withdrawSets(uselessSets); // A leader may refuse them as padded.
+    List<SentSet> paddedSets = dueSets.stream().filter(sent -> isRefused(sent, tip)).toList();
+    if (!paddedSets.isEmpty()) {
+      return withdrawSets(paddedSets);
     }
     if (!dueSets.isEmpty()) {
       dueSets.forEach(sent -> sent.wasOverdue = true);
@@ -197,21 +210,10 @@ final class SetSender {
     return Lists.transform(withdrawn, sent -> sent.shared.set());
   }
 
-  private boolean hasUselessBallot(BallotSet set) {
-    LedgerState finalized = context.replica.getFinalizedState();
-    return set.leaves().stream()
-        .anyMatch(
-            leaf ->
-                finalized
-                    .findBatch(leaf.openingHash())
-                    .map(
-                        batch ->
-                            batch.countNewBallots(context.selfIndex, leaf)
-                                < leaf.choices().countBallots())
-                    .orElseGet(
-                        () ->
-                            ballots.findBatch(leaf.openingHash(), context.getEpochNumber())
-                                == null));
+  /** Returns whether a leader would drop the set, since too many of its bytes add nothing. */
+  private boolean isRefused(SentSet sent, LedgerState tip) {
+    PooledSet pooled = new PooledSet(sent.shared, context.selfIndex, sent.sentMs);
+    return !new SetJudge(context).judgeSet(pooled, tip, true);
   }
 
   private void sendSets(List<SentSet> due, LeaderTargets targets, boolean usesRelays) {
@@ -233,6 +235,8 @@ final class SetSender {
       return;
     }
     List<BallotSet> recordedSets = executed.block().getBody().ballotSets();
+    hasNewRecords |=
+        executed.addedBallots().stream().anyMatch(added -> added.signers().get(context.selfIndex));
     sets.removeIf(
         sent -> {
           if (isUnrecorded(sent, executed.state())) {
