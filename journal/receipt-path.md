@@ -79,3 +79,9 @@ miss four times cheaper, but offline verifiers use only libraries.
 Even with every signature remembered, such a backlog is seconds of hashing, in the node and in the client, and both queues were first in,
 first out. Newest first was rejected: it would put ordinary late proposals last, whose latency counts too, and could starve the oldest.
 A receipt whose proposal was open for over 6 s is now due a third of that time later, in both queues.
+
+## Checks in parallel
+
+The first receipt of a block under independent votes needs about 500 new signature checks, 25 ms on one thread. Threads shared them only
+when several bundles arrived together, which a client of one member never sees. A receipt with 32 or more new checks now runs them on the
+common pool too. The 25 ms are arithmetic, and the gain was not timed by itself.

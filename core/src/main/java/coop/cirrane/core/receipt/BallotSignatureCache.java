@@ -14,7 +14,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.receipt.FingerprintSet.Fingerprint;
 import coop.cirrane.crypto.SignatureScheme;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 
 /**
  * Remembers valid ballot signatures. The leaves of one set share a check. Threads that verify the
@@ -35,9 +36,12 @@ final class BallotSignatureCache {
    */
   private static final int MIN_REMEMBERED_COUNT = 1 << 19;
 
+  /** So many checks take over a millisecond, and use the common pool too. */
+  private static final int MIN_PARALLEL_COUNT = 32;
+
   private final SignatureScheme scheme;
   private final FingerprintSet validChecks = new FingerprintSet(MIN_REMEMBERED_COUNT);
-  private final Map<Fingerprint, FutureTask<Boolean>> runningChecks = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, FutureTask<Boolean>> sharedChecks = new ConcurrentHashMap<>();
 
   /** Secret, so that nobody can search for two checks with one fingerprint. */
   private final Supplier<byte[]> salt = Suppliers.memoize(BallotSignatureCache::createSalt);
@@ -57,50 +61,62 @@ final class BallotSignatureCache {
     // The ID of the epoch names the signers' keys.
     Digest epochKey = epochId.startMessage(Domain.BALLOT_SET).writeFixed(salt.get()).toDigest();
     ByteWriter buffer = new ByteWriter();
-    List<FutureTask<Boolean>> unfinished = new ArrayList<>();
-    for (BallotProof proof : proofs) {
-      if (proof instanceof SetLeaf leaf && leaf.isVerified(epochId, openingHash)) {
-        continue;
-      }
-      proof.writeSignedContent(openingHash, buffer.clear().write(epochKey));
-      Digest hash = buffer.write(proof.attestation()).toDigest();
-      Fingerprint fingerprint = new Fingerprint(hash.word0(), hash.word1());
-      if (!validChecks.contains(fingerprint)) {
-        FutureTask<Boolean> task =
-            runCheck(fingerprint, () -> proof.verify(scheme, epoch, openingHash));
-        if (!task.isDone()) {
-          unfinished.add(task);
-          continue;
+    Map<Fingerprint, FutureTask<Boolean>> checks = new LinkedHashMap<>();
+    List<BallotProof> unmarkedProofs =
+        proofs.stream()
+            .filter(
+                proof -> !(proof instanceof SetLeaf leaf && leaf.isVerified(epochId, openingHash)))
+            .toList();
+    try {
+      for (BallotProof proof : unmarkedProofs) {
+        proof.writeSignedContent(openingHash, buffer.clear().write(epochKey));
+        Digest hash = buffer.write(proof.attestation()).toDigest();
+        Fingerprint fingerprint = new Fingerprint(hash.word0(), hash.word1());
+        if (!validChecks.contains(fingerprint)) {
+          checks.put(
+              fingerprint,
+              sharedChecks.computeIfAbsent(
+                  fingerprint,
+                  _ -> createCheck(fingerprint, () -> proof.verify(scheme, epoch, openingHash))));
         }
-        if (!awaitResult(task)) {
-          return false;
-        }
       }
+      if (!runChecks(List.copyOf(checks.values()))) {
+        return false;
+      }
+    } finally {
+      checks.forEach(sharedChecks::remove);
+    }
+    for (BallotProof proof : unmarkedProofs) {
       if (proof instanceof SetLeaf leaf) {
         leaf.markVerified(epochId, openingHash);
       }
     }
-    return unfinished.stream().allMatch(BallotSignatureCache::awaitResult);
+    return true;
   }
 
-  /** Returns a finished task, or that of another thread. */
-  private FutureTask<Boolean> runCheck(Fingerprint fingerprint, BooleanSupplier check) {
-    FutureTask<Boolean> task =
-        new FutureTask<>(
-            () -> {
-              boolean isValid = check.getAsBoolean();
-              if (isValid) {
-                validChecks.add(fingerprint);
-              }
-              return isValid;
-            });
-    FutureTask<Boolean> running = runningChecks.putIfAbsent(fingerprint, task);
-    if (running != null) {
-      return running;
-    }
-    task.run();
-    runningChecks.remove(fingerprint);
-    return task;
+  private FutureTask<Boolean> createCheck(Fingerprint fingerprint, BooleanSupplier check) {
+    return new FutureTask<>(
+        () -> {
+          if (validChecks.contains(fingerprint)) {
+            return true;
+          }
+          boolean isValid = check.getAsBoolean();
+          if (isValid) {
+            validChecks.add(fingerprint);
+          }
+          return isValid;
+        });
+  }
+
+  /** Stops at the first failure. */
+  private static boolean runChecks(List<FutureTask<Boolean>> checks) {
+    return StreamSupport.stream(checks.spliterator(), checks.size() >= MIN_PARALLEL_COUNT)
+            .allMatch(
+                check -> {
+                  check.run(); // It returns at once if another thread has started the check.
+                  return !check.isDone() || awaitResult(check);
+                })
+        && checks.stream().allMatch(BallotSignatureCache::awaitResult);
   }
 
   private static boolean awaitResult(Future<Boolean> task) {

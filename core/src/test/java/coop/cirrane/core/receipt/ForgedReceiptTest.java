@@ -395,6 +395,21 @@ class ForgedReceiptTest {
         () -> verifyWithSets(verifier, receipt, List.of(sets.get(1), sets.get(2), forged)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 39})
+  void oneInvalidSignatureAmongParallelChecksRefusesAll(int invalidIndex) {
+    Digest openingHash = new Digest(1, 0, 0, 0);
+    List<BallotProof> sheets = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      sheets.add(signSheet(index == invalidIndex ? Digest.ZERO : openingHash, 1 + index, 0));
+    }
+    var cache = new BallotSignatureCache(SCHEME);
+    assertFalse(cache.verifyAll(first, openingHash, sheets));
+    assertFalse(cache.verifyAll(first, openingHash, sheets));
+    sheets.remove(invalidIndex);
+    assertTrue(cache.verifyAll(first, openingHash, sheets));
+  }
+
   @Test
   void aValidSetSaysNothingAboutAnotherEpochOrBatch() {
     BallotSignatureCache cache = new BallotSignatureCache(SCHEME);
