@@ -53,3 +53,20 @@ Three 10 s runs against 4 nodes on an otherwise idle machine with 32 vCPUs:
 
 The generator keeps its schedule at 20,000/s, retries included. Verifying 20,000 receipts/s is unmeasured, because this
 network did not deliver them; what limits it was not examined.
+
+## Collector pauses
+
+Under `delayed` at 600 nodes, generators had scheduling delays of 60 to 90 ms at the p99 on under two of eight cores. The cause was G1.
+Waiting proposals and shared ballots live for seconds, so each young collection copied them, whatever its pause goal. Eight nodes on four
+cores and a generator on four others, in an overload, one run each:
+
+| Collector | Longest pause | Scheduling delay at the p99 | Generator cores |
+| --- | --- | --- | --- |
+| G1 with a goal of 10 ms, at 7,500/s | 136 ms | 93 ms | 1.5 |
+| The same at 4,500/s | 48 ms | 26 ms | 1.1 |
+| Shenandoah, at 4,500/s | 0.7 ms | 2 ms | 1.3 |
+
+ZGC was not tried: it has no compressed references, so it cannot map the startup cache. A soft heap limit stops the JVM on a machine whose
+maximum heap is lower, so a collection every 5 s keeps the heap small.
+
+The scrape of all nodes' metrics at the end of a step fell on the last 400 ms of its proposals, 2% of them. It now follows those.

@@ -24,7 +24,10 @@ final class NodeMonitor implements AutoCloseable {
   /** A second, less the jitter of two probes. */
   private static final long MIN_RATE_INTERVAL_MS = 900;
 
-  private static final long FIRST_SCRAPE_LEAD_US = 500_000;
+  private static final long FIRST_SCRAPE_LEAD_US = 250_000;
+
+  /** All nodes answer a scrape at once, which would delay the last measured proposals. */
+  private static final long LAST_SCRAPE_DELAY_US = 450_000;
 
   private final BenchSettings settings;
   private final RunClock clock;
@@ -53,7 +56,7 @@ final class NodeMonitor implements AutoCloseable {
       // A node's first scrape loads classes, so it precedes the measured period if it can.
       scheduleScrape(
           tracer, settings.getMeasuredStartUs() - FIRST_SCRAPE_LEAD_US, tracer.firstScrape);
-      scheduleScrape(tracer, settings.getMeasuredEndUs(), tracer.lastScrape);
+      scheduleScrape(tracer, settings.getMeasuredEndUs() + LAST_SCRAPE_DELAY_US, tracer.lastScrape);
     }
   }
 
@@ -71,7 +74,7 @@ final class NodeMonitor implements AutoCloseable {
         TimeUnit.MICROSECONDS);
   }
 
-  /** Waits for the scrapes at the end of the measured period. */
+  /** Waits for the scrapes after the end of the measured period. */
   List<NodeTrace> getTraces() {
     tracers.forEach(tracer -> tracer.firstScrape.runAfterBoth(tracer.lastScrape, () -> {}).join());
     return tracers.stream().map(Tracer::getTrace).toList();
