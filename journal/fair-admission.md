@@ -100,6 +100,32 @@ nullified window, and a mean of 207 ms from a block's arrival to its commit.
 
 Checking signatures as they arrive would shorten that build, and was not tried.
 
+### Ballots count toward the window
+
+At 600 nodes the window of 600 ms did what it was built for: a backlog of 100,000 proposals ran at 8,000/s in blocks of 780 KB. Those needed
+over 400 ms to arrive, a third of the windows were lost as silent, and the window kept its size through each loss, so the next first
+block was as large. Under slow webhooks it ignored the ballots, which were about half of the bytes.
+
+| Option | Verdict |
+| --- | --- |
+| Follow each node's newest recorded ballot | It would cover slow nodes, but a member with a slow webhook, or a faulty fifth of the weight, could throttle everyone |
+| Follow the lag of the leader's own ballots | A leader that was slow as a follower would throttle the cluster |
+| Open nothing while a block that is not final is old | Stateless, but nothing bounds the burst before that, and a distant cluster would starve |
+| Let the rate grow slowly, so that late ballots show their cost first | A step to 10,000/s would queue for many seconds |
+| **Measure the window in bytes too, aim at 400 ms, and let a stall shrink it** | Chosen. Ballots are never held back, so proposals get the rest, and it removes a special case |
+
+Waiting to be opened costs a proposal with slow answers nothing after its deciding answer, while every large block delays all ballots. A
+reserve of 256 proposals keeps a stream of ballots from starving them. A block may take a third of the window, not a quarter, so that the
+smaller window still drains a short stall. A backlog has 1 s in flight, not 1.5, and a burst 256 proposals, not 1,024, since each leader gets them again.
+
+Eight nodes on four cores, `delayed` at 1,500/s and then at three times that for 10 s, one run each. The second build also has a faster
+signature check, so the table is not this change alone.
+
+| | Decisions a second in the overload | p99 from the deciding answer, in it | Time to a p99 under 900 ms after it |
+| --- | --- | --- | --- |
+| Before | 1,605 | 1,738 ms | 9 s |
+| After | 2,207 | 956 ms | 0 s |
+
 ### Proposals go directly
 
 Single proposals used to pass through the node's block relay while the cluster was loaded. That cost 20 ms of linger and a signature

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits on the proposals that wait in one node for a block. */
 class SubmissionQueueTest extends ClusterTest {
@@ -172,8 +174,11 @@ class SubmissionQueueTest extends ClusterTest {
     assertEquals(100, countAccepted(1, 100, "1"));
   }
 
-  @Test
-  void aBacklogOfAllMembersEntersBlocksOnlyAsEarlierOnesBecomeFinal() {
+  /** Blocks count by their bytes too, so large ones leave little beyond the reserve of 256. */
+  @ParameterizedTest
+  @CsvSource({"1, 1000, 1280, 1280", "4000, 300, 256, 400"})
+  void aBacklogOfAllMembersEntersBlocksOnlyAsEarlierOnesBecomeFinal(
+      int valueLength, int countPerMember, int minCount, int maxCount) {
     start(createOptions(1, 4));
     Map<Digest, Integer> sizesByBlock = new HashMap<>();
     cluster
@@ -187,13 +192,12 @@ class SubmissionQueueTest extends ClusterTest {
               return !carries(message, VoteKind.FINALIZE);
             });
     for (int memberIndex = 0; memberIndex < SimulatedCluster.MEMBER_COUNT; memberIndex++) {
-      assertEquals(1_000, countAccepted(memberIndex, 1_000, "1"));
+      assertEquals(
+          countPerMember, countAccepted(memberIndex, countPerMember, "1".repeat(valueLength)));
     }
     advanceSeconds(1);
-    assertEquals(
-        Tuning.MAX_BLOCK_PROPOSAL_COUNT,
-        sizesByBlock.values().stream().mapToInt(size -> size).sum());
-
+    int openedCount = sizesByBlock.values().stream().mapToInt(size -> size).sum();
+    assertTrue(openedCount >= minCount && openedCount <= maxCount, openedCount + " proposals");
     cluster.getNetwork().heal();
     cluster.runUntil(
         "the queue is empty",

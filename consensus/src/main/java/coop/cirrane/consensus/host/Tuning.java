@@ -129,7 +129,7 @@ public final class Tuning {
   // Submissions and resends.
 
   /** Proposals that arrive within this time share one message to the leader. */
-  public static final long SUBMISSION_LINGER_MS = 8;
+  public static final long SUBMISSION_LINGER_MS = 4;
 
   /** An input that no block holds after this time was probably lost or dropped. */
   public static final long SUBMISSION_RESEND_MS = 1_000;
