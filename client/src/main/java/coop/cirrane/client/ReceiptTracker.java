@@ -375,6 +375,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     budget.recordReceipt(
         latencyNs, pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
+    standbyMonitor.onReceipt(connection, pending, System.nanoTime());
     pending.holders.remove(connection);
     remove(pending);
     pending.callers.forEach(caller -> caller.result().complete(Optional.of(receipt)));

@@ -22,6 +22,11 @@ final class StandbyMonitor {
   /** After this time the caller's order of the nodes applies again. */
   private static final long MAX_PREFERENCE_NS = 10_000_000_000L;
 
+  /**
+   * No standby is preferred for this long after one may have accepted a proposal and dropped it.
+   */
+  private static final long SUSPENSION_NS = 60_000_000_000L;
+
   private static final long INITIAL_ROUND_TRIP_NS = 100_000_000L;
 
   /** The first submissions of proposals that one node has neither accepted nor refused. */
@@ -43,6 +48,7 @@ final class StandbyMonitor {
   private final List<StreamConnection> connections;
   private final Map<StreamConnection, Unanswered> unansweredByConnection = new HashMap<>();
   private int preferredIndex;
+  private long suspensionEndNs = System.nanoTime();
   private long preferenceStartNs = System.nanoTime() - MAX_PREFERENCE_NS;
 
   StandbyMonitor(StreamPool pool, EventLoop eventLoop, ResendBudget budget) {
@@ -151,15 +157,27 @@ final class StandbyMonitor {
     StreamConnection holder = pending.holders.getFirst();
     if (pool.isVerifying(holder)) {
       scheduleRequest(standby, pending);
-    } else if (!holder.equals(standby) && standby.isHealthy()) {
-      long nowNs = System.nanoTime();
+    } else if (!holder.equals(standby) && standby.isHealthy() && trySpendToken()) {
+      pending.standby = standby;
+      pool.subscribe(standby, pending.id);
+    }
+  }
+
+  /**
+   * Requires a verified receipt from {@code sender}, and that {@code pending} lists its holders.
+   */
+  void onReceipt(StreamConnection sender, PendingProposal pending, long nowNs) {
+    if (pending.holders.isEmpty() || pending.holders.getFirst().equals(sender)) {
+      return;
+    }
+    StreamConnection holder = pending.holders.getFirst();
+    if (pending.hedgeCount == 0) {
       if (nowNs - preferenceStartNs >= MIN_PREFERENCE_NS) {
-        preferStandby(holder, standby, nowNs);
+        preferStandby(holder, sender, nowNs);
       }
-      if (trySpendToken()) {
-        pending.standby = standby;
-        pool.subscribe(standby, pending.id);
-      }
+    } else if (preferredIndex > 0 && connections.get(preferredIndex).equals(holder)) {
+      preferredIndex = 0;
+      suspensionEndNs = nowNs + SUSPENSION_NS;
     }
   }
 
@@ -179,8 +197,8 @@ final class StandbyMonitor {
   }
 
   private void preferStandby(StreamConnection holder, StreamConnection standby, long nowNs) {
-    if (!connections.get(getPreferredIndex(nowNs)).isHealthy()
-        || connections.get(getPreferredIndex(nowNs)).equals(holder)) {
+    StreamConnection preferred = connections.get(getPreferredIndex(nowNs));
+    if (nowNs - suspensionEndNs >= 0 && (preferred.equals(holder) || !preferred.isHealthy())) {
       preferredIndex = connections.indexOf(standby);
       preferenceStartNs = nowNs;
     }

@@ -91,7 +91,7 @@ class StandbyMonitorTest {
 
   /** Without a tracker, no other timer can send the proposal. */
   @Test
-  void aLateReceiptIsRequestedFromTheStandby() throws InterruptedException {
+  void aStandbyIsAskedOnItsReportButPreferredOnlyForItsReceipt() throws InterruptedException {
     EventLoop eventLoop = context.selectEventLoop();
     OpenCounter openCounter = new OpenCounter();
     StreamPool pool = new StreamPool(context, eventLoop, urls, openCounter);
@@ -111,12 +111,25 @@ class StandbyMonitorTest {
 
     eventLoop.execute(() -> monitor.onDecided(standby, pending));
     assertEquals(new StreamFrame.Subscribe(0, ids), second.takeFrame());
-    assertEquals(1, monitor.getPreferredIndex(System.nanoTime()));
-    assertEquals(0, monitor.getPreferredIndex(System.nanoTime() + 10_000_000_000L));
 
     eventLoop.execute(() -> monitor.onRemoved(pending));
     eventLoop.execute(pool::flushAll);
     assertEquals(new StreamFrame.Unsubscribe(ids), second.takeFrame());
+
+    // The monitor has no timer left, so this thread may use it.
+    long nowNs = System.nanoTime();
+    assertEquals(0, monitor.getPreferredIndex(nowNs));
+    monitor.onReceipt(standby, pending, nowNs);
+    assertEquals(1, monitor.getPreferredIndex(nowNs));
+    assertEquals(0, monitor.getPreferredIndex(nowNs + 10_000_000_000L));
+
+    var dropped = new PendingProposal(createProposal().id(), 1, nowNs);
+    dropped.holders.addAll(List.of(standby, holder));
+    dropped.hedgeCount = 1;
+    monitor.onReceipt(holder, dropped, nowNs);
+    long laterNs = nowNs + 5_000_000_000L;
+    monitor.onReceipt(standby, pending, laterNs);
+    assertEquals(0, monitor.getPreferredIndex(laterNs));
   }
 
   private static final class OpenCounter implements StreamPool.Listener {

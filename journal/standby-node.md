@@ -1,0 +1,50 @@
+# A standby for each proposal
+
+## Problem
+
+The p99 is set by any 1% of the load, and the busiest member sends 6% of it to each of its three nodes. We compared each proposal's
+latency with the median of all that were submitted in the same 40 ms, which removes what the leader and the blocks add. At 600 nodes:
+
+| Run | Excess at the p99 | Proposals with over 150 ms of excess, by generator |
+| --- | --- | --- |
+| `unanimous`, two runs | 268 and 141 ms | 1.0 to 4.3%; 0.2 to 2.5% |
+| `independent` | 187 ms | 0.8 to 3.9% |
+| The three heaviest nodes throttled | 931 ms | 3 to 26% |
+
+So the accepting node alone would miss a p99 of 480 ms. The client left a node after 300 ms of silence or 450 ms of lag, and most
+stalls are over by then. A stall hurts twice: before the node has forwarded a proposal, and when it should send the receipt.
+
+## Options
+
+Only the last was built. The other figures are arithmetic.
+
+| Option | Verdict |
+| --- | --- |
+| Send every proposal to two nodes | Covers both. It doubles the leader's 2,300 submission messages a second, and the receipts, which have 100 KB under independent votes |
+| Hedge at the 95th percentile of the latency | A stall before forwarding then costs twice the latency. Under slow webhooks that percentile is 5 s |
+| Faster pings, and a lower limit on lag | 40 pings a second per stream. A small lag is common, and would move thousands of open proposals that are not decided |
+| Rank nodes by their mean latency | Avoids a slow machine, but not a pause of a fast one |
+| **Acknowledge each submission, and let a second node report the decision** | Chosen. It costs three small frames per proposal and nothing at the leader, and needs no model of the latency |
+
+## Design
+
+- The node acknowledges after its replica has taken the proposal. A pong would show only that the API thread runs.
+- The client waits for the least recent round trip plus a delay, from the node's last answer, so its own burst is no stall.
+- The standby is asked to watch only after the acknowledgement, so a refused flood costs it nothing. It sends 32 bytes and no receipt.
+- The delay is a twelfth of the smoothed latency, and at least 20 ms. A fixed 30 ms would have resent about a tenth of the proposals
+  under slow webhooks, where the median node's acceptance had a p99 of 124 ms and each extra receipt is expensive.
+- Tokens come from receipts, 0.15 each, so a cluster that decides nothing gets no extra load.
+- The node that was late stops being the first choice for 10 s, or until the other one is late. There is no score: the time at each
+  node is proportional to the time between its stalls. A heavy node thus sheds its clients when it leads or relays.
+
+The first version preferred the standby on its report alone. A faulty second node could then report every proposal at once, get the new
+ones, acknowledge them and drop them. It now needs a verified receipt that came first, and a lost hedge suspends all preferences for 60 s.
+
+A stream that takes over gets proofs until it switches to [shared blocks](receipt-path.md). That switch now happens after 1.5 MB, and
+not at the end of the second.
+
+Not covered: a node that stalls after it has forwarded a proposal to a leader whose window then ends without it.
+
+## Result
+
+Not yet measured at 600 nodes.
