@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
  */
 public final class BallotRelay {
 
+  /** A message costs a leader as much as ten sets, so sets of little weight wait for more. */
+  private static final long MAX_LINGER_MS = 3 * BallotTuning.LINGER_MS;
+
   /** Covers the linger time, and a first relay that is executing a block. */
   private static final long BACKUP_DELAY_MS = 70;
 
@@ -84,17 +87,7 @@ public final class BallotRelay {
         }
       }
     }
-    if (!bufferedSets.isEmpty() && bufferedWeight >= groups.getFlushWeight()) {
-      flushSets();
-    } else if (!bufferedSets.isEmpty() && !isFlushScheduled) {
-      isFlushScheduled = true;
-      context.runLater(
-          BallotTuning.LINGER_MS,
-          () -> {
-            isFlushScheduled = false;
-            flushSets();
-          });
-    }
+    flushIfDue();
     scheduleBackup();
   }
 
@@ -116,6 +109,30 @@ public final class BallotRelay {
       backupRelays.set(relays.backupIndex());
     } else {
       backupSets.add(pooled);
+    }
+  }
+
+  /** Half of a group's weight leaves at once, and a tenth after one linger time. */
+  private void flushIfDue() {
+    if (bufferedSets.isEmpty()) {
+      return;
+    }
+    long waitedMs = context.getNowMs() - bufferedSets.getFirst().receivedMs;
+    long remainingMs =
+        (10 * bufferedWeight >= groups.getMeanGroupWeight()
+                ? BallotTuning.LINGER_MS
+                : MAX_LINGER_MS)
+            - waitedMs;
+    if (remainingMs <= 0 || 2 * bufferedWeight >= groups.getMeanGroupWeight()) {
+      flushSets();
+    } else if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context.runLater(
+          Math.min(BallotTuning.LINGER_MS, remainingMs),
+          () -> {
+            isFlushScheduled = false;
+            flushIfDue();
+          });
     }
   }
 

@@ -32,7 +32,7 @@ final class RelayGroups {
   private final int[] groupIndexes;
 
   private final int groupCount;
-  private final long flushWeight;
+  private final long groupWeight;
   private final NavigableMap<Long, int[]> relaysByWindow = new TreeMap<>();
 
   RelayGroups(EpochContext context) {
@@ -48,8 +48,8 @@ final class RelayGroups {
         Arrays.stream(zone.nodesByWeight()).filter(index -> !directNodes.get(index)).toArray();
     int memberCount = members.length;
     groupCount = Math.ceilDiv(memberCount, MAX_GROUP_SIZE);
-    flushWeight =
-        Arrays.stream(members).mapToLong(context::getWeight).sum() / Math.max(1, 3 * groupCount);
+    groupWeight =
+        Arrays.stream(members).mapToLong(context::getWeight).sum() / Math.max(1, groupCount);
     groupIndexes = new int[context.getNodeCount()];
     Arrays.fill(groupIndexes, -1);
     for (int rank = 0; rank < memberCount; rank++) {
@@ -57,9 +57,8 @@ final class RelayGroups {
     }
   }
 
-  /** Returns the weight whose sets a relay forwards at once: a third of a group's. */
-  long getFlushWeight() {
-    return flushWeight;
+  long getMeanGroupWeight() {
+    return groupWeight;
   }
 
   /**
