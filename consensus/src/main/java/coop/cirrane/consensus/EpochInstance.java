@@ -381,8 +381,7 @@ final class EpochInstance {
         shared.forkDetector.onPastCertificate(
             context.getNodeId(senderIndex), context.getEpochNumber(), certificate);
       } else if (certificates.isNeeded(statement)
-          && !CatchUpRules.isInBulkRange(certificates, statement.view())
-          && !(context.isReplaying() && statement.kind() == VoteKind.NOTARIZE)) {
+          && CatchUpRules.isUseful(statement, certificates, context.isReplaying())) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + statement);
           return;

@@ -3,6 +3,7 @@ package coop.cirrane.consensus;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import java.util.List;
 import java.util.NavigableMap;
@@ -48,8 +49,7 @@ final class MessageRouter {
       shared.chainSync.onLaterEpochClaimed(peerId);
     }
     switch (message) {
-      case Message.ChainRequest request ->
-          shared.blockServer.serveChain(peerId, request.fromHeight());
+      case Message.ChainRequest request -> shared.blockServer.serveChain(peerId, request);
       case Message.ChainResponse response ->
           shared.chainSync.onResponse(
               context,
@@ -87,8 +87,12 @@ final class MessageRouter {
           Message.Escalation _,
           Message.Claims _ ->
           false;
+      case Message.Part _, Message.BlockAnnouncement _ ->
+          !CatchUpRules.isFarBehind(instance.certificates)
+              || message.epoch() != instance.context.getEpochNumber();
       case Message.BlockProposal proposal ->
-          proposal.block().block().view() >= instance.certificates.getFinalizedView()
+          (proposal.block().block().view() >= instance.certificates.getFinalizedView()
+                  && !CatchUpRules.isFarBehind(instance.certificates))
               || proposal.epoch() != instance.context.getEpochNumber();
       default -> true;
     };

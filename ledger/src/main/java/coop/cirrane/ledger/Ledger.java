@@ -66,9 +66,14 @@ public interface Ledger {
 
   /**
    * Returns at least one block from {@code fromHeight} on, and more until their bodies exceed
-   * {@code maxByteCount}; empty if no stored head covers that height. Thread-safe.
+   * {@code maxByteCount} or their number is {@code maxBlockCount}; empty if no stored head covers
+   * that height. Thread-safe.
    */
-  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount);
+  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount);
+
+  default Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
+  }
 
   /**
    * Returns the signed ballots of one node at {@code positions} of a batch, as the stored blocks of

@@ -59,7 +59,11 @@ public interface LedgerStore extends StateReader {
   Optional<EpochTransition> findTransition(long epochNumber);
 
   /** See {@link Ledger#readChain}. Also empty if the block at {@code fromHeight} is not stored. */
-  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount);
+  Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount);
+
+  default Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+    return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
+  }
 
   /** Returns a consistent view for exporting a checkpoint. Callable from any thread. */
   StateSnapshot openSnapshot();

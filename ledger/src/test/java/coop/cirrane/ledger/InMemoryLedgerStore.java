@@ -233,7 +233,8 @@ public final class InMemoryLedgerStore implements LedgerStore {
   }
 
   @Override
-  public synchronized Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+  public synchronized Optional<ChainSegment> readChain(
+      long fromHeight, int maxByteCount, int maxBlockCount) {
     if (!contents.blocks.containsKey(fromHeight) || contents.heads.ceilingKey(fromHeight) == null) {
       return Optional.empty();
     }
@@ -244,7 +245,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       blocks.add(contents.blocks.get(height++));
       byteCount += blocks.getLast().getBodyByteCount();
     } while (byteCount <= maxByteCount
-        && blocks.size() < ChainSegment.MAX_BLOCK_COUNT
+        && blocks.size() < maxBlockCount
         && !blocks.getLast().header().closesEpoch()
         && contents.blocks.containsKey(height)
         && contents.heads.ceilingKey(height) != null);

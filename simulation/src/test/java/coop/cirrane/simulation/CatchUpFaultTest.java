@@ -101,7 +101,7 @@ class CatchUpFaultTest extends ClusterTest {
       if (isFaultActive) {
         process.transmit(
             cluster.getHonestNodes().stream().map(SimulatedNode::getId).toList(),
-            new Message.ChainRequest(0, 1));
+            new Message.ChainRequest(0, 1, 1_024));
       }
     }
   }

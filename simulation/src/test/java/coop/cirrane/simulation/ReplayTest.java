@@ -1,5 +1,6 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
@@ -75,6 +76,29 @@ class ReplayTest extends ClusterTest {
     assertTrue(
         ballotHeights.getFirst() < missedHeight * 3 / 4,
         "first ballots at height " + ballotHeights.getFirst() + " of " + missedHeight);
+  }
+
+  @Test
+  void requestsForConsecutiveSegmentsDoNotOverlap() {
+    missBlocks(new ClusterOptions(1, WEIGHTS));
+    long missedHeight = getCommittedHeight();
+    List<Long> receivedHeights = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              if (message instanceof Message.ChainResponse response && receiver.equals(node)) {
+                response.segment().stream()
+                    .flatMap(segment -> segment.blocks().stream())
+                    .forEach(block -> receivedHeights.add(block.header().height()));
+              }
+              return true;
+            });
+    node.start();
+    cluster.runUntil(
+        "the node catches up", Duration.ofSeconds(2), () -> node.getHeadHeight() >= missedHeight);
+
+    assertEquals(Set.copyOf(receivedHeights).size(), receivedHeights.size());
   }
 
   @ParameterizedTest(name = "servesOneBlock={0}")

@@ -1,7 +1,9 @@
 package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
 
 /** Classifies how far this node's ledger is behind its finalizations. It affects only speed. */
 public final class CatchUpRules {
@@ -23,9 +25,16 @@ public final class CatchUpRules {
     return countUncommittedViews(certificates) > 2 * Views.WINDOW_LENGTH;
   }
 
-  /** Returns whether {@code view} is final, and its block will come with a proof of its own. */
-  public static boolean isInBulkRange(CertificateStore certificates, long view) {
-    return view < certificates.getFinalizedView() && isFarBehind(certificates);
+  /**
+   * Returns whether a certificate is worth its pairing. Final blocks that come in bulk bring their
+   * own proofs, so a replay needs only a few finalizations, to know how far it is behind.
+   */
+  public static boolean isUseful(
+      Statement statement, CertificateStore certificates, boolean isReplaying) {
+    long leadViewCount = statement.view() - certificates.getFinalizedView();
+    boolean isSparse = isReplaying && statement.kind() == VoteKind.FINALIZE;
+    return !(isReplaying && statement.kind() == VoteKind.NOTARIZE)
+        && !(isFarBehind(certificates) && leadViewCount < (isSparse ? MAX_LAG_VIEW_COUNT : 0));
   }
 
   private static long countUncommittedViews(CertificateStore certificates) {

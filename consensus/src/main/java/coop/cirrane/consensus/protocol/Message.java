@@ -62,7 +62,9 @@ public sealed interface Message extends Encodable {
               reader.readOptional(Statement::read));
       case 7 -> new BlockRequest(epoch, Digest.read(reader));
       case 8 -> new CertificateRequest(epoch, reader.readLong());
-      case 9 -> new ChainRequest(epoch, reader.readLong());
+      case 9 ->
+          new ChainRequest(
+              epoch, reader.readLong(), reader.readCount(ChainSegment.MAX_BLOCK_COUNT));
       case 10 -> new ChainResponse(epoch, reader.readOptional(ChainSegment::read));
       case 11 -> new BarrierQuery(epoch, reader.readLong());
       case 12 -> new BarrierReply(epoch, reader.readLong(), reader.readOptional(Certificate::read));
@@ -302,11 +304,11 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Asks for finalized blocks. */
-  record ChainRequest(long epoch, long fromHeight) implements Message {
+  /** Asks for up to {@code blockCount} finalized blocks. */
+  record ChainRequest(long epoch, long fromHeight, int blockCount) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(9).writeLong(epoch).writeLong(fromHeight);
+      writer.writeByte(9).writeLong(epoch).writeLong(fromHeight).writeCount(blockCount);
     }
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * share the rate by their weight plus the mean weight, so that each has a minimum.
  */
 public final class BlockServer {
-  static final int SEGMENT_BYTE_COUNT = 1 << 20;
+  static final int SEGMENT_BYTE_COUNT = 2 << 20;
   private static final int MAX_CONCURRENT_READ_COUNT = 2;
   private static final long MAX_RECENT_BYTES = 4 << 20;
   private static final int MAX_RECENT_COUNT = 2 * Views.WINDOW_LENGTH;
@@ -78,10 +78,11 @@ public final class BlockServer {
     }
   }
 
-  public void serveChain(String peerId, long fromHeight) {
-    if (fromHeight < 1
-        || fromHeight > replica.getFinalizedState().height()
-        || !enqueue(peerId, true, () -> readChain(peerId, fromHeight))) {
+  public void serveChain(String peerId, Message.ChainRequest request) {
+    if (request.fromHeight() < 1
+        || request.fromHeight() > replica.getFinalizedState().height()
+        || request.blockCount() == 0
+        || !enqueue(peerId, true, () -> readChain(peerId, request))) {
       sendChain(peerId, Optional.empty());
     }
   }
@@ -145,12 +146,15 @@ public final class BlockServer {
     }
   }
 
-  private void readChain(String peerId, long fromHeight) {
+  private void readChain(String peerId, Message.ChainRequest request) {
     readingPeerIds.add(peerId);
     replica
         .host()
         .offload(
-            () -> replica.ledger().readChain(fromHeight, SEGMENT_BYTE_COUNT),
+            () ->
+                replica
+                    .ledger()
+                    .readChain(request.fromHeight(), SEGMENT_BYTE_COUNT, request.blockCount()),
             segment -> {
               readingPeerIds.remove(peerId);
               charge(

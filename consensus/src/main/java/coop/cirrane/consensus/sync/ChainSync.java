@@ -6,7 +6,6 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +30,18 @@ public final class ChainSync {
   private static final int MAX_DRAW_COUNT = 8;
 
   /** The segments that are requested or wait for their commit. One peer serves 16 MB/s. */
-  private static final int MAX_SEGMENT_COUNT = 5;
+  private static final int MAX_SEGMENT_COUNT = 4;
 
-  private static final long MAX_WAITING_BYTES = 8 << 20;
-
-  /** Consecutive requests overlap by this much, since a gap costs a round trip. */
-  private static final int OVERLAP_PERCENT = 12;
+  /** Leaves a margin, since a reply that the server's limit shortens costs another round trip. */
+  private static final int TARGET_SEGMENT_BYTES = BlockServer.SEGMENT_BYTE_COUNT * 3 / 4;
 
   /** Covers a segment from a near peer. */
-  private static final long MIN_HEDGE_DELAY_MS = 120;
+  private static final long MIN_HEDGE_DELAY_MS = 150;
 
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
-  private record Request(long fromHeight, long sentMs) {}
+  /** {@code blockCount} is 0 for as many blocks as the peer has and sends. */
+  private record Request(long fromHeight, int blockCount, long sentMs) {}
 
   private final ReplicaContext replica;
   private final ForkDetector forkDetector;
@@ -55,7 +54,7 @@ public final class ChainSync {
   private @Nullable NodeSet recentSigners;
   private int leaderIndex = -1;
 
-  /** The distance between consecutive requests, or 0 for one request at a time. */
+  /** The blocks per request, or 0 for one request at a time. */
   private int strideBlockCount;
 
   private long requestMs = ReplicaContext.NEVER_MS;
@@ -63,6 +62,7 @@ public final class ChainSync {
   /** When this node fell behind, or last committed a segment. */
   private long progressMs = ReplicaContext.NEVER_MS;
 
+  private long replayStartMs;
   private boolean isBehind;
   private long timeoutMs = Tuning.MIN_SYNC_TIMEOUT_MS;
 
@@ -87,7 +87,15 @@ public final class ChainSync {
             : wasBehind && CatchUpRules.isLagging(certificates);
     if (isBehind && !wasBehind) {
       progressMs = replica.getNowMs();
+      replayStartMs = progressMs;
       request(samplePeerId(context), getHeight() + 1);
+    } else if (wasBehind && !isBehind) {
+      context.log(
+          "caught up to height "
+              + getHeight()
+              + " in "
+              + (replica.getNowMs() - replayStartMs)
+              + " ms");
     }
     context.setReplaying(
         isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS);
@@ -186,15 +194,22 @@ public final class ChainSync {
       failureCount++;
       return;
     }
+    long byteCount = segment.blocks().stream().mapToLong(BlockBudget::countBytes).sum();
+    // A segment ends at a stored head, so an honest peer too can send less than it was asked for.
     boolean isFull =
-        countBytes(segment) > BlockServer.SEGMENT_BYTE_COUNT
-            || segment.blocks().size() == ChainSegment.MAX_BLOCK_COUNT;
+        2 * byteCount > TARGET_SEGMENT_BYTES
+            || (request.blockCount() > 0 && 2 * segment.blocks().size() > request.blockCount());
     if (isFull) {
       hedgeDelayMs =
           Math.clamp(2 * (replica.getNowMs() - request.sentMs()), MIN_HEDGE_DELAY_MS, hedgeDelayMs);
     }
     strideBlockCount =
-        isFull ? Math.max(1, segment.blocks().size() * (100 - OVERLAP_PERCENT) / 100) : 0;
+        isFull
+            ? Math.clamp(
+                (long) TARGET_SEGMENT_BYTES * segment.blocks().size() / byteCount,
+                1,
+                ChainSegment.MAX_BLOCK_COUNT)
+            : 0;
     // A peer that serves a few blocks at a time must not keep this node's attention.
     failureCount = isFull ? 0 : failureCount + 1;
     segments.merge(
@@ -234,11 +249,9 @@ public final class ChainSync {
   private void requestSegments(EpochContext context) {
     int maxCount = strideBlockCount > 0 ? MAX_SEGMENT_COUNT : 2;
     long height = getHeight() + 1;
-    long waitingByteCount = 0;
-    for (int count = 0; count < maxCount && waitingByteCount < MAX_WAITING_BYTES; count++) {
+    for (int count = 0; count < maxCount; count++) {
       Map.Entry<Long, ChainSegment> held = segments.floorEntry(height);
       if (held != null && getLastHeight(held.getValue()) >= height) {
-        waitingByteCount += countBytes(held.getValue());
         height = getLastHeight(held.getValue()) + 1;
         continue;
       }
@@ -257,7 +270,7 @@ public final class ChainSync {
   private OptionalLong findRequestedEnd(long height) {
     return requestsByPeer.values().stream()
         .filter(request -> request.fromHeight() <= height)
-        .mapToLong(request -> request.fromHeight() + Math.max(1, strideBlockCount))
+        .mapToLong(request -> request.fromHeight() + Math.max(1, request.blockCount()))
         .filter(endHeight -> endHeight > height)
         .max();
   }
@@ -265,11 +278,22 @@ public final class ChainSync {
   /** A peer gets one request at a time, since a reply does not name its request. */
   private void request(String peerId, long fromHeight) {
     if (requestsByPeer.size() < 2 * MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
+      int blockCount =
+          (int)
+              LongStream.concat(
+                      requestsByPeer.values().stream().mapToLong(Request::fromHeight),
+                      segments.keySet().stream().mapToLong(Long::longValue))
+                  .filter(height -> height > fromHeight)
+                  .map(height -> height - fromHeight)
+                  .reduce(strideBlockCount, Math::min);
       requestMs = replica.getNowMs();
-      requestsByPeer.put(peerId, new Request(fromHeight, requestMs));
+      requestsByPeer.put(peerId, new Request(fromHeight, blockCount, requestMs));
       replica.send(
           peerId,
-          new Message.ChainRequest(replica.getFinalizedState().epoch().number(), fromHeight));
+          new Message.ChainRequest(
+              replica.getFinalizedState().epoch().number(),
+              fromHeight,
+              blockCount == 0 ? ChainSegment.MAX_BLOCK_COUNT : blockCount));
     }
   }
 
@@ -304,9 +328,5 @@ public final class ChainSync {
 
   private static long getLastHeight(ChainSegment segment) {
     return segment.blocks().getLast().header().height();
-  }
-
-  private static long countBytes(ChainSegment segment) {
-    return segment.blocks().stream().mapToLong(Block::getBodyByteCount).sum();
   }
 }

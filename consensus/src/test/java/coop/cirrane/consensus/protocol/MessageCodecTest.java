@@ -171,7 +171,7 @@ class MessageCodecTest {
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
         new BlockRequest(epoch, values.nextDigest()),
         new CertificateRequest(epoch, number),
-        new ChainRequest(epoch, number),
+        new ChainRequest(epoch, number, 1 + (int) (number & 511)),
         new Message.HeadAnnouncement(
             epoch, values.nextSegment().listHeaders(), values.nextSegment().head()),
         new ChainResponse(epoch, Optional.of(values.nextSegment()).filter(_ -> isPresent)),

@@ -252,8 +252,8 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
-    return getContext().store.readChain(fromHeight, maxByteCount);
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
+    return getContext().store.readChain(fromHeight, maxByteCount, maxBlockCount);
   }
 
   @Override

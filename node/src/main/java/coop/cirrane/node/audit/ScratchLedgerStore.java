@@ -137,7 +137,7 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
   }
 
   @Override
-  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     return Optional.empty();
   }
 

@@ -338,14 +338,14 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
-  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     List<Block> chain = new ArrayList<>();
     List<BlockHeader> laterHeaders = new ArrayList<>();
     long byteCount = 0;
     Head head = null;
     int coveredCount = 0;
     for (long height = fromHeight; laterHeaders.size() < ChainSegment.MAX_HEADER_COUNT; height++) {
-      boolean isFull = byteCount > maxByteCount || chain.size() == ChainSegment.MAX_BLOCK_COUNT;
+      boolean isFull = byteCount > maxByteCount || chain.size() == maxBlockCount;
       ArchivedBlock archived =
           isFull && head != null ? null : findArchivedBlock(height).orElse(null);
       if (archived == null) {

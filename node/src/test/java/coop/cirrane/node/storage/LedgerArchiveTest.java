@@ -212,6 +212,7 @@ class LedgerArchiveTest {
       assertEquals(3, shortest.laterHeaders().size());
       assertTrue(shortest.verify(sample.scheme(), Epoch.createFirst(sample.genesis())));
       assertEquals(4, ledger.readChain(1, 1 << 20).orElseThrow().blocks().size());
+      assertEquals(1, ledger.readChain(1, 1 << 20, 1).orElseThrow().blocks().size());
       assertEquals(Optional.empty(), ledger.readChain(5, 1 << 20));
     }
   }

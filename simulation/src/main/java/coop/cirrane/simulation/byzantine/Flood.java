@@ -93,7 +93,7 @@ public enum Flood {
             case 0 -> new BarrierQuery(epochNumber, process.getRandom().nextLong());
             case 1 -> new RecoveryQuery(epochNumber, process.getRandom().nextLong(), false);
             case 2 -> new Message.CertificateRequest(epochNumber, adversary.drawInt(64));
-            default -> new ChainRequest(epochNumber, adversary.drawInt(64));
+            default -> new ChainRequest(epochNumber, adversary.drawInt(64), 1_024);
           };
       case NEXT_EPOCH -> {
         Vote vote = adversary.signVote(adversary.drawStatement());

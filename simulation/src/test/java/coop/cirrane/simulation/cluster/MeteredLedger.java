@@ -105,8 +105,8 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   }
 
   @Override
-  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
-    return ledger.readChain(fromHeight, maxByteCount);
+  public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
+    return ledger.readChain(fromHeight, maxByteCount, maxBlockCount);
   }
 
   @Override
