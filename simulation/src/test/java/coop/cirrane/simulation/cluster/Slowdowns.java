@@ -8,4 +8,11 @@ public final class Slowdowns {
   public static void setCpuPercent(SimulatedNode node, int percent) {
     node.getProcess().getProcessor().setSpeedPercent(percent);
   }
+
+  /** Stops the node for {@code stoppedMs} of every 100 ms, from now on. */
+  public static void throttle(SimulatedCluster cluster, SimulatedNode node, int stoppedMs) {
+    node.pause();
+    cluster.getEvents().schedule(stoppedMs, node::start);
+    cluster.getEvents().schedule(100, () -> throttle(cluster, node, stoppedMs));
+  }
 }

@@ -31,10 +31,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -124,6 +126,10 @@ final class LatencyCommand implements Callable<Integer> {
     NONE,
     /** Pauses the leader after a third of the duration. */
     PAUSE_LEADER,
+    /** Pauses the leader for a second, every five seconds. */
+    STALL_LEADERS,
+    /** Stops the three heaviest nodes for 60 ms of every 100. */
+    THROTTLE_HEAVIEST,
     /** Pauses the three heaviest nodes after a fifth. */
     PAUSE_HEAVIEST,
     /** Gives the three heaviest nodes 40% of their core. */
@@ -140,6 +146,10 @@ final class LatencyCommand implements Callable<Integer> {
   private final Map<Digest, Request> pendingRequests = new HashMap<>();
   private final Map<SimulatedNode, List<Digest>> decidedIdsWithoutHead = new HashMap<>();
   private final Map<String, List<Double>> latenciesMsByType = new TreeMap<>();
+
+
+  /** The requests that these nodes accepted are not reported. */
+  private final Set<SimulatedNode> stalledNodes = new HashSet<>();
 
   private int[] memberIndexes;
   private @Nullable DelayedVotes delayedVotes;
@@ -273,16 +283,27 @@ final class LatencyCommand implements Callable<Integer> {
       case PAUSE_HEAVIEST ->
           events.schedule(
               START_DELAY_MS + durationMs / 5, () -> heaviest.forEach(SimulatedNode::pause));
+      case STALL_LEADERS -> events.schedule(START_DELAY_MS + 1_000, () -> stallLeader(cluster));
+      case THROTTLE_HEAVIEST -> heaviest.forEach(node -> Slowdowns.throttle(cluster, node, 60));
       case SLOW_HEAVIEST -> heaviest.forEach(node -> Slowdowns.setCpuPercent(node, 40));
       case DELAY_HEAVIEST -> cluster.getNetwork().setSendDelayMs(heaviest.getFirst(), 500);
       case NONE, FLOOD -> {}
     }
   }
 
+  private void stallLeader(SimulatedCluster cluster) {
+    SimulatedNode leader = cluster.getLeader();
+    stalledNodes.add(leader);
+    leader.pause();
+    cluster.getEvents().schedule(1_000, leader::start);
+    cluster.getEvents().schedule(5_000, () -> stallLeader(cluster));
+  }
+
   /** Clients submit to honest nodes that the fault leaves at full speed. */
   private List<SimulatedNode> listEntryNodes(SimulatedCluster cluster) {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getHonestNodes());
     if (fault == Fault.PAUSE_HEAVIEST
+        || fault == Fault.THROTTLE_HEAVIEST
         || fault == Fault.SLOW_HEAVIEST
         || fault == Fault.DELAY_HEAVIEST) {
       nodes.removeAll(listHeaviestNodes(cluster, 3));
@@ -441,8 +462,10 @@ final class LatencyCommand implements Callable<Integer> {
   }
 
   private void addLatency(Request request, double latencyMs) {
-    addSample("all", latencyMs);
-    addSample(request.type(), latencyMs);
+    if (!stalledNodes.contains(request.node())) {
+      addSample("all", latencyMs);
+      addSample(request.type(), latencyMs);
+    }
   }
 
   private static void printDistribution(String name, List<Double> values) {
