@@ -32,9 +32,6 @@ public final class Tuning {
   /** For this long before a window's end, inputs go to the next leader too: a hop each way. */
   public static final long HANDOFF_MS = 250;
 
-  /** A faulty leader can void one window of an honest successor in this many. */
-  public static final int EARLY_START_PAUSE_WINDOW_COUNT = 64;
-
   /** The longest time in which a leader has neither a block notarized nor sent a heartbeat. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;
 

@@ -95,76 +95,32 @@ public final class Proposer {
     if (!voter.isEnabled() || voter.hasNullifiedCurrentView() || isSigning) {
       return;
     }
-    long window = certificates.getCurrentWindow();
-    if (context.isLeader(window) && findLastProposal(window + 1) == null) {
-      leadCurrentWindow(window);
-    }
-    if (!isSigning && context.isLeader(window + 1) && window + 1 > lastAbandonedWindow) {
-      startNextWindow(window + 1);
-    }
-  }
-
-  /** Returns this node's newest proposal, unless it precedes {@code window}. */
-  private @Nullable PendingBlock findLastProposal(long window) {
-    return lastProposal != null && Views.getWindow(lastProposal.view()) >= window
-        ? lastProposal
-        : null;
-  }
-
-  private void leadCurrentWindow(long window) {
     long currentView = certificates.getCurrentView();
-    PendingBlock previous = findLastProposal(window);
+    long window = certificates.getCurrentWindow();
+    if (!context.isLeader(window)) {
+      return;
+    }
+    PendingBlock previous =
+        lastProposal != null && Views.getWindow(lastProposal.view()) == window
+            ? lastProposal
+            : null;
     long view = previous == null ? currentView : previous.view() + 1;
     if (previous == null && (window <= lastAbandonedWindow || !Views.isWindowStart(view))) {
       voter.nullify(currentView, "this node may have led the window before");
-    } else if (previous != null && Views.isWindowStart(currentView) && !hasSafeFirstBlock()) {
-      voter.nullify(currentView, "the parent of this node's first block was not notarized");
     } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
       return;
-    } else if (isTimeOver(window)) {
+    } else if (pacemaker.isLeaderTimeOver(0, pacer.getNotarizationWaitMs())) {
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {
       extendBlock(previous.view(), previous.hash(), view, view - currentView);
     } else {
+      // Only a notarized parent is certain to keep the window. See journal/leader-handoff.md.
       long parentView = certificates.getNotarizedView();
       extendBlock(
           parentView,
           certificates.findNotarization(parentView).map(Certificate::blockHash).orElse(Digest.ZERO),
           view,
           0);
-    }
-  }
-
-  /** An announced end is worth a short delay, since an earlier one needs a second nullification. */
-  private boolean isTimeOver(long window) {
-    boolean isEndAnnounced = voter.hasNullified(Views.getLastView(window));
-    return pacemaker.isLeaderTimeOver(
-        isEndAnnounced ? -Tuning.HANDOFF_MS / 2 : 0, pacer.getNotarizationWaitMs());
-  }
-
-  private boolean hasSafeFirstBlock() {
-    return tree.getCandidates().stream()
-        .anyMatch(
-            block -> Views.isWindowStart(block.view()) && voter.hasSafeParent(block.header()));
-  }
-
-  /**
-   * Extends the last block of the current window without waiting for its notarization, so that a
-   * change of leader leaves no gap. See journal/leader-handoff.md.
-   */
-  private void startNextWindow(long window) {
-    long firstView = Views.getFirstView(window);
-    PendingBlock lastBlock = voter.findLastBlockOfWindow();
-    if (lastBlock == null || !pacemaker.allowsEarlyStart(lastBlock.view())) {
-      return;
-    }
-    PendingBlock previous = findLastProposal(window);
-    long earlierCount = lastBlock.view() + 1 - certificates.getCurrentView();
-    if (previous == null) {
-      extendBlock(lastBlock.view(), lastBlock.hash(), firstView, earlierCount);
-    } else if (previous.view() < Views.getLastView(window)) {
-      long view = previous.view() + 1;
-      extendBlock(previous.view(), previous.hash(), view, earlierCount + view - firstView);
     }
   }
 
@@ -222,9 +178,11 @@ public final class Proposer {
     }
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
-    long endView = planEndView(view, unnotarizedCount);
+    boolean isTimeOver =
+        pacemaker.isLeaderTimeOver(
+            pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
     // The next leader lacks the ballots that were sent before the handoff began.
-    boolean isLastBlock = endView == view + 1;
+    boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
     boolean hasContent =
         ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
     hasContent |= mempool.takeOtherItems(builder);
@@ -244,34 +202,11 @@ public final class Proposer {
       ExecutedBlock executed = builder.build();
       pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);
-      if (endView <= Views.getLastView(Views.getWindow(view))) {
-        voter.nullify(endView, Pacemaker.HANDOVER_REASON);
+      // The nullification forms while the block is being notarized.
+      if (isTimeOver && !Views.isWindowStart(view + 1)) {
+        voter.nullify(view + 1, Pacemaker.HANDOVER_REASON);
       }
     }
-  }
-
-  /**
-   * Returns the first view of the window that this node will not use, as far as it is known when
-   * the block at {@code view} is built. A busy leader names it a few blocks ahead, so that the
-   * nullification exists when its successor gets the last block.
-   */
-  private long planEndView(long view, long unnotarizedCount) {
-    long window = Views.getWindow(view);
-    long endView = view + 1;
-    while (Views.getWindow(endView) == window && !voter.hasNullified(endView)) {
-      endView++;
-    }
-    if (window != certificates.getCurrentWindow() || Views.getWindow(endView) == window) {
-      return endView;
-    }
-    long spacingMs = pacer.estimateSpacingMs(unnotarizedCount);
-    long maxBlockCount = pacer.isLastBlockSmall() ? 1 : 1 + Tuning.HANDOFF_MS * 2 / 3 / spacingMs;
-    for (long blockCount = 1; blockCount <= maxBlockCount; blockCount++) {
-      if (pacemaker.isLeaderTimeOver(blockCount * spacingMs, pacer.getNotarizationWaitMs())) {
-        return Math.min(endView, view + blockCount);
-      }
-    }
-    return endView;
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */

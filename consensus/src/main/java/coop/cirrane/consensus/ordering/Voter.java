@@ -119,41 +119,21 @@ public final class Voter {
     return votes.hasNullified(certificates.getCurrentView());
   }
 
-  boolean hasSafeParent(BlockHeader header) {
-    return VotingRules.hasSafeParent(header, tree, certificates, votes);
-  }
-
-  /** Returns the block of the current window that has this node's vote and can have no child. */
-  @Nullable PendingBlock findLastBlockOfWindow() {
-    long nextFirstView = Views.getFirstView(certificates.getCurrentWindow() + 1);
-    for (PendingBlock pending : tree.getCandidates()) {
-      if (certificates.isGapNullified(pending.view(), nextFirstView)) {
-        return votes.findNotarizedHash(pending.view()).map(tree::find).orElse(null);
-      }
-    }
-    return null;
-  }
-
   /** Signs every finalize and notarize vote that the rules allow now. */
   public void signDueVotes() {
     if (!isEnabled()) {
       return;
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
-    long window = certificates.getCurrentWindow();
-    for (PendingBlock pending : tree.getBlocksFrom(certificates.getCurrentView())) {
+    for (PendingBlock pending : tree.getCandidates()) {
       arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
-      long windowOffset = Views.getWindow(pending.view()) - window;
-      if (pending.isInvalid() && windowOffset == 0) {
+      if (pending.isInvalid()) {
         nullify(certificates.getCurrentView(), "a block of its leader is invalid");
       }
-      // The first blocks of the next window are checked while their parent awaits notarization.
-      boolean isOpen =
-          windowOffset == 1 || VotingRules.isOpenForNotarize(pending.view(), certificates, votes);
       // A node that has returned from a pause does not check or store the blocks that it missed.
       if (pending.getExecuted() != null
           && !pending.isInvalid()
-          && isOpen
+          && VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
           && hasPlausibleTime(pending.header())) {
         storeAndVerify(pending);
         if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {

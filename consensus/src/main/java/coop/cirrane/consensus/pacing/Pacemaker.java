@@ -56,7 +56,6 @@ public final class Pacemaker {
   private long waitStartMs;
   private long windowToEnd = -1;
   private long lastCountedWindow = -1;
-  private long firstEarlyStartWindow;
 
   public Pacemaker(
       EpochContext context, CertificateStore certificates, BlockTree tree, ViewTimeout timeout) {
@@ -96,34 +95,16 @@ public final class Pacemaker {
   }
 
   /**
-   * Returns whether a leader must stop proposing before {@code delayMs} have passed. A negative
-   * delay extends its time, but not that of the last notarization.
+   * Returns whether a leader must stop proposing before {@code delayMs} have passed.
    *
    * @param notarizationMs how long its last block will probably wait for a notarization
    */
   public boolean isLeaderTimeOver(long delayMs, long notarizationMs) {
     long workMs = clock.getWorkMs();
     return workMs + delayMs >= timeout.getLeaderLimitMs()
-        || workMs + Math.max(0, delayMs) + notarizationMs >= getLastNotarizationMs()
+        || workMs + delayMs + notarizationMs >= getWindowLimitMs() - timeout.getAllowanceMs() / 2
         || (windowToEnd >= window.number
             && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
-  }
-
-  /**
-   * Returns whether the next leader may extend the last block, at {@code lastView}, before it is
-   * notarized. Its window is void if that never happens, so it does not while this window is about
-   * to time out. A faulty leader can still cause that, so each loss suspends this for many windows.
-   */
-  public boolean allowsEarlyStart(long lastView) {
-    return window.number + 1 >= firstEarlyStartWindow
-        && !presence.isDeclined(window.number + 1)
-        && window.votes.getHonestView() > lastView
-        && clock.getWorkMs() < getLastNotarizationMs();
-  }
-
-  /** Returns the work time by which a window's last block should be notarized. */
-  private long getLastNotarizationMs() {
-    return getWindowLimitMs() - timeout.getAllowanceMs() / 2;
   }
 
   /** Requires that {@link #updateView} has followed the current view. */
@@ -242,20 +223,6 @@ public final class Pacemaker {
     } else if (window.hasNotarization) {
       timeout.onWindowNotarized(window.longestWaitMs);
     }
-    if (!window.hasNotarization && hasVoidBlock()) {
-      firstEarlyStartWindow = window.number + Tuning.EARLY_START_PAUSE_WINDOW_COUNT;
-    }
-  }
-
-  /** Returns whether the first block of the window extends a block that was not notarized. */
-  private boolean hasVoidBlock() {
-    long firstView = Views.getFirstView(window.number);
-    if (!tree.hasBlockAt(firstView)) {
-      return false;
-    }
-    BlockHeader header = tree.getBlocksFrom(firstView).getFirst().header();
-    return !tree.isChildOfCommitted(header)
-        && !certificates.isNotarized(header.parentView(), header.parentHash());
   }
 
   private void startWindow(long number) {

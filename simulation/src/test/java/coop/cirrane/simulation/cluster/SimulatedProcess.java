@@ -278,7 +278,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
       schedule(Behavior.REFUSAL_DELAY_MS, () -> onResult.accept(Behavior.REFUSAL));
       return;
     }
-    cluster.getInvariants().onSigningRequested(node, request);
     pendingSignatures.add(new PendingSignature(request, onResult));
     if (!isSignerBusy) {
       isSignerBusy = true;

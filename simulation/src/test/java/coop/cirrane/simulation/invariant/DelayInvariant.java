@@ -25,9 +25,8 @@ import java.util.function.Supplier;
 
 /**
  * While the network delivers in time and no honest node fails, faulty nodes delay a proposal, an
- * expiry or a proof only by a fixed time for each window that they lead. They cost an honest leader
- * its window only by voiding its early start, and rarely. All times are measured here, none by the
- * protocol.
+ * expiry or a proof only by a fixed time for each window that they lead. They cost no honest leader
+ * its window. All times are measured here, none by the protocol.
  */
 public final class DelayInvariant {
   public static final long DECISION_DELAY_MS = 2_500;
@@ -35,7 +34,6 @@ public final class DelayInvariant {
   private static final long EPOCH_CHANGE_MS = 1_000;
   private static final long EVIDENCE_DELAY_MS = 10_000;
   private static final long BALLOT_DELAY_MS = 5_000;
-  private static final long VOID_WINDOW_INTERVAL = 64;
   private static final long POLL_INTERVAL_MS = 50;
 
   /** The votes for a block have all been cast this long after it was signed. */
@@ -53,11 +51,6 @@ public final class DelayInvariant {
   private final List<Expectation> expectations = new ArrayList<>();
   private final Map<Window, List<Statement>> honestProposals = new HashMap<>();
   private Window window = new Window(-1, -1);
-  private Window voidWindow = new Window(-1, -1);
-
-  /** The windows whose leader proposed before it had entered them. */
-  private final Set<Window> earlyWindows = new HashSet<>();
-
   private boolean isLeaderFaulty;
   private long excusedMs;
   private boolean isStopped;
@@ -142,12 +135,6 @@ public final class DelayInvariant {
     }
   }
 
-  void onProposalRequested(ReplicaStatus status, Statement statement) {
-    if (Views.getWindow(status.view()) < statement.window()) {
-      earlyWindows.add(new Window(status.epoch(), statement.window()));
-    }
-  }
-
   void onProposed(SimulatedNode node, Snapshot snapshot, Statement statement) {
     Window proposedWindow = new Window(snapshot.epoch(), statement.window());
     if (!honestProposals.containsKey(proposedWindow)) {
@@ -171,24 +158,11 @@ public final class DelayInvariant {
         isStopped
             || isNotarized
             || window.epoch() > proposedWindow.epoch()
-            || window.number() <= proposedWindow.number()
-            || excuseVoidWindow(snapshot, proposedWindow),
+            || window.number() <= proposedWindow.number(),
         Kind.LOST_WINDOW,
         "no block that honest leader %s proposed in %s was notarized",
         leader,
         proposedWindow);
-  }
-
-  /** A faulty leader can void its successor's early start, once in a fixed number of windows. */
-  private boolean excuseVoidWindow(Snapshot snapshot, Window lost) {
-    boolean isRepeated =
-        lost.epoch() == voidWindow.epoch()
-            && lost.number() < voidWindow.number() + VOID_WINDOW_INTERVAL;
-    voidWindow = lost;
-    int predecessor = new Schedule(invariants.getEpoch(lost.epoch())).getLeader(lost.number() - 1);
-    return !isRepeated
-        && earlyWindows.contains(lost)
-        && invariants.isFaulty(snapshot.getNode(predecessor).nodeId());
   }
 
   private void expect(

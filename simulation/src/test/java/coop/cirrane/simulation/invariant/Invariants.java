@@ -269,14 +269,6 @@ public final class Invariants {
     }
   }
 
-  public void onSigningRequested(SimulatedNode node, SigningRequest request) {
-    if (delays != null
-        && request instanceof SignVote vote
-        && vote.statement().kind() == VoteKind.PROPOSE) {
-      delays.onProposalRequested(node.getStatus(), vote.statement());
-    }
-  }
-
   public void onSigned(SimulatedNode node, SigningRequest request) {
     String nodeId = node.getId();
     Rollback rollback = rollbacks.get(nodeId);
