@@ -360,7 +360,7 @@ final class EpochInstance {
   }
 
   private void onStatus(int senderIndex, Message.Status status) {
-    pacemaker.onHeartbeat(senderIndex);
+    pacemaker.onStatus(senderIndex);
     addCertificates(senderIndex, status.certificates());
     long window = certificates.getCurrentWindow();
     status

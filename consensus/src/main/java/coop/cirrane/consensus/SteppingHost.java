@@ -27,6 +27,11 @@ record SteppingHost(
   }
 
   @Override
+  public long getStalledTimeMs() {
+    return host.getStalledTimeMs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return host.getRandom();
   }

@@ -52,6 +52,7 @@ public final class NodeHost implements Host, AutoCloseable {
   private final Function<Class<?>, Counter> createSentCounter;
   private final SecureRandom random = new SecureRandom();
   private final long startTimeNs = System.nanoTime();
+  private final StallMeter stallMeter = new StallMeter();
 
   @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService workers =
@@ -138,6 +139,11 @@ public final class NodeHost implements Host, AutoCloseable {
   @Override
   public long getWallTimeMs() {
     return clock.millis();
+  }
+
+  @Override
+  public long getStalledTimeMs() {
+    return stallMeter.getStalledMs();
   }
 
   @Override
@@ -235,6 +241,7 @@ public final class NodeHost implements Host, AutoCloseable {
   /** Waits for the work in progress. The replica thread must have ended. */
   @Override
   public void close() {
+    stallMeter.close();
     workers.close();
     signerThread.close();
     blockLogThread.close();

@@ -137,7 +137,7 @@ class BadLeaderTest extends ClusterTest {
   }
 
   @Test
-  void aWindowOfSlowEmptyBlocksEndsWithinTwoSeconds() {
+  void aWindowOfSlowEmptyBlocksEndsSoonAfterAnInputWaits() {
     start(createOptions(1, 7).setBehavior(0, new StallingLeader()));
     while (cluster.getLeader().isHonest()) {
       cluster.getLeader().execute(Replica::yieldLeadership);
@@ -146,7 +146,7 @@ class BadLeaderTest extends ClusterTest {
     long window = getWindow();
 
     SignedProposal proposal = submitProposal();
-    cluster.runUntil("the window ends", Duration.ofSeconds(2), () -> getWindow() > window);
+    cluster.runUntil("the window ends", Duration.ofMillis(1_200), () -> getWindow() > window);
     assertOutcome(Outcome.PASSED, proposal);
   }
 
@@ -224,7 +224,7 @@ class BadLeaderTest extends ClusterTest {
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
     String value = "1".repeat(Limits.MAX_VALUE_BYTES);
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 600; round++) {
       for (SimulatedNode node : getFollowers()) {
         // Some are late, and some become late on their way to the leader.
         Duration lifetime =

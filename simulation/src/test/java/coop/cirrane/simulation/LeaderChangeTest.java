@@ -20,6 +20,7 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -71,10 +72,13 @@ class LeaderChangeTest extends ClusterTest {
         .toList();
   }
 
-  /** A window ends by its views at 45 ms, and otherwise by its time. */
+  /**
+   * A window ends by its views at 45 ms, and otherwise by its time. A notarization takes up to the
+   * longest round trip, of 70 ms, and three syncs.
+   */
   @ParameterizedTest(name = "blockIntervalMs={0}")
-  @CsvSource({"45, 55", "55, 55", "100, 100"})
-  void aChangeOfLeaderLeavesNoGapBetweenBlocks(int blockIntervalMs, long maxGapMs) {
+  @CsvSource({"45, 80", "55, 80", "100, 100"})
+  void aChangeOfLeaderTakesNoLongerThanOneNotarization(int blockIntervalMs, long maxGapMs) {
     start(createOptions(1, 9).setConfig(Configs.createWithInterval(blockIntervalMs)));
     long height = getCommittedHeight();
 
@@ -83,6 +87,76 @@ class LeaderChangeTest extends ClusterTest {
     List<Long> gapsMs = listHandoffGapsMs(height);
     assertTrue(gapsMs.size() >= 6 && Collections.max(gapsMs) <= maxGapMs, "gaps in ms: " + gapsMs);
     assertEquals(0, countNullifiedWindows());
+  }
+
+  /** Returns the longest time between two blocks after {@code fromHeight}. */
+  private long measureMaxGapMs(long fromHeight) {
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    return IntStream.range((int) fromHeight, blocks.size())
+        .mapToLong(
+            index ->
+                blocks.get(index).header().timestampMs()
+                    - blocks.get(index - 1).header().timestampMs())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Runs load until a window has just begun whose leader does not lead the next two. */
+  private SimulatedNode startLoad(long seed, CostModel costs) {
+    start(createOptions(seed, 9).setCosts(costs).setConfig(Configs.createWithInterval(45)));
+    submitFor(Duration.ofSeconds(2));
+    Schedule schedule = new Schedule(getEpoch());
+    long window = getWindow() + 1;
+    while (schedule.getLeader(window) == schedule.getLeader(window + 1)
+        || schedule.getLeader(window) == schedule.getLeader(window + 2)) {
+      window++;
+    }
+    while (getWindow() < window) {
+      submitFor(Duration.ofMillis(10));
+    }
+    return cluster.getNode(schedule.getLeader(window));
+  }
+
+  @ParameterizedTest(name = "seed={0}, delayMs={1}")
+  @CsvSource({"1, 300", "2, 500", "3, 700", "4, 900"})
+  void aLeaderThatStallsUnderLoadIsReplacedBeforeTheTimeout(long seed, int delayMs) {
+    SimulatedNode leader = startLoad(seed, CostModel.FREE);
+    submitFor(Duration.ofMillis(delayMs));
+    long height = getCommittedHeight();
+    leader.pause();
+    submitFor(Duration.ofSeconds(1));
+
+    long gapMs = measureMaxGapMs(height);
+    assertTrue(gapMs < 350, "no block for " + gapMs + " ms");
+    assertEquals(1, countNullifiedWindows());
+  }
+
+  @Test
+  void aLeaderWhoseBlocksAreLostIsNotTakenForStalled() {
+    startLoad(1, CostModel.FREE);
+    submitFor(Duration.ofMillis(300));
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.BlockProposal));
+    submitFor(Duration.ofMillis(700));
+    assertEquals(0, countNullifiedWindows());
+  }
+
+  @Test
+  void theEndOfALoadReplacesNoLeader() {
+    startLoad(1, CostModel.FREE);
+    submitFor(Duration.ofMillis(300));
+    advanceSeconds(3);
+    assertEquals(0, countNullifiedWindows());
+  }
+
+  @Test
+  void aLeaderThatIsMuchSlowerThanItsPredecessorsHandsOver() {
+    SimulatedNode leader = startLoad(1, CostModel.FREE);
+    long window = getWindow();
+    leader.setSignerDelayMs(90);
+    submitFor(Duration.ofMillis(900));
+
+    assertEquals(window + 1, getWindow());
+    assertEquals(1, countNullifiedWindows());
   }
 
   @Test
@@ -100,7 +174,7 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   @Test
-  void aFaultyLeaderVoidsOnlyOneWindowOfItsSuccessors() {
+  void aFaultyLeaderVoidsNoWindowOfItsSuccessors() {
     Set<Long> lastBlockWindows = new HashSet<>();
     Behavior spoiler =
         new Behavior() {
@@ -135,7 +209,7 @@ class LeaderChangeTest extends ClusterTest {
         .getInvariants()
         .getBlocks()
         .forEach(block -> lostWindows.remove(Views.getWindow(block.view())));
-    assertEquals(1, lostWindows.size(), "lost windows: " + lostWindows);
+    assertEquals(Set.of(), lostWindows);
   }
 
   @Test

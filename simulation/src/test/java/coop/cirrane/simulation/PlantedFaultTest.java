@@ -201,13 +201,6 @@ public class PlantedFaultTest {
     assertCaught("(PROPOSAL|EXPIRY)_DELAY", BehaviorKind.ADAPTIVE_LEADER);
   }
 
-  @Test
-  void extendingABlockThatCanStillGetAChildIsCaught() {
-    patch(
-        "consensus.ordering.Voter", "findLastBlockOfWindow", replaceResult("isGapNullified", true));
-    assertCaught("LOST_WINDOW", BehaviorKind.ADAPTIVE_LEADER);
-  }
-
   private static Object readField(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);

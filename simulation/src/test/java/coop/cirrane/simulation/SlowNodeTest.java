@@ -32,6 +32,7 @@ class SlowNodeTest extends ClusterTest {
     DISK,
     LINK,
     CPU,
+    THROTTLE,
     CLOCK;
 
     void apply(SimulatedCluster cluster, SimulatedNode node) {
@@ -41,6 +42,7 @@ class SlowNodeTest extends ClusterTest {
         case DISK -> node.setMaxStallMs(1_000);
         case LINK -> cluster.getNetwork().setSendDelayMs(node, 500);
         case CPU -> Slowdowns.setCpuPercent(node, 5);
+        case THROTTLE -> Slowdowns.throttle(cluster, node, 60);
         case CLOCK -> node.setClockOffsetMs(-60_000);
       }
     }

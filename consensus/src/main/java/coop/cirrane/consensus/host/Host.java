@@ -20,6 +20,11 @@ public interface Host {
 
   long getWallTimeMs();
 
+  /** Returns the total time in which this process could not run, or 0 if that is unknown. */
+  default long getStalledTimeMs() {
+    return 0;
+  }
+
   /** Returns a generator whose output is unpredictable to peers and differs after each restart. */
   RandomGenerator getRandom();
 

@@ -31,6 +31,11 @@ public final class StepDelays {
   private final long viewTimeoutMs;
   private long tickTimeMs;
   private boolean isLeader;
+  private long stalledTimeMs;
+
+  /** The stalled time of about the last {@link Tuning#STALL_MEMORY_MS}. */
+  private double recentStalledMs;
+
   private final Map<Resource, Meter> meters = new EnumMap<>(Resource.class);
 
   public StepDelays(Host host, long viewTimeoutMs) {
@@ -65,6 +70,17 @@ public final class StepDelays {
     }
     this.isLeader = isLeader;
     addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
+    // One long stall is no reason to expect another.
+    long newStalledTimeMs = host.getStalledTimeMs();
+    recentStalledMs =
+        recentStalledMs * Math.exp(-(double) elapsedMs / Tuning.STALL_MEMORY_MS)
+            + Math.min(newStalledTimeMs - stalledTimeMs, Tuning.MAX_TICK_DELAY_MS);
+    stalledTimeMs = newStalledTimeMs;
+  }
+
+  /** Returns whether this process lately could not run for over a quarter of the time. */
+  public boolean isOftenStalled() {
+    return recentStalledMs > Tuning.STALL_MEMORY_MS / 4.0;
   }
 
   private void addThreadDelay(long delayMs) {

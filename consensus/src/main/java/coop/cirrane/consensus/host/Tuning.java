@@ -53,8 +53,8 @@ public final class Tuning {
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
-  /** At 600 nodes, 45 ms saturated the leader and doubled the p99 (journal/block-pacing.md). */
-  public static final long MAX_BLOCK_INTERVAL_MS = 75;
+  /** At this interval, the views of a window end just before its time. */
+  public static final long MAX_BLOCK_INTERVAL_MS = 45;
 
   /** {@link #HANDOFF_MS} for a window that ends by its views. */
   public static final int HANDOFF_VIEW_COUNT = 5;
@@ -106,6 +106,9 @@ public final class Tuning {
 
   /** A node that was slow declines for this long, since it may be slow only while it leads. */
   public static final long SLOW_STATE_MS = 10_000;
+
+  /** A process that lost a quarter of about this time declines. */
+  public static final long STALL_MEMORY_MS = 3_000;
 
   // Recovery. Safety against a rolled-back journal depends on answers within the stall timeout.
 

@@ -5,6 +5,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.vote.Views;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -26,6 +27,12 @@ final class BlockPacer {
   private long readUntilMs = ReplicaContext.NEVER_MS;
 
   private boolean isLastBlockSmall;
+
+  /** Whether something other than this node's speed has delayed the next block. */
+  private boolean hasWaited;
+
+  /** By how much this node's last blocks in this window were late, less what others made up. */
+  private long lagMs;
 
   BlockPacer(EpochContext context, CertificateStore certificates) {
     this.context = context;
@@ -68,8 +75,25 @@ final class BlockPacer {
         : Math.max(spacingMs, Math.min(context.getNowMs() - lastBuiltMs, Tuning.HANDOFF_MS));
   }
 
-  boolean isLastBlockSmall() {
-    return isLastBlockSmall;
+  /** Notes that the next block waits for an input or for a notarization. */
+  void onWait() {
+    hasWaited = true;
+  }
+
+  /**
+   * Takes the start of a block, and returns whether this node has been much slower than the leaders
+   * before it for several blocks. One late block counts no more than an interval.
+   */
+  boolean updateLag(long view, long usualGapMs) {
+    long intervalMs = getBlockIntervalMs();
+    long toleratedMs =
+        Math.max(usualGapMs, Math.max(intervalMs, Tuning.MAX_BLOCK_INTERVAL_MS)) * 3 / 2;
+    lagMs =
+        hasWaited || Views.isWindowStart(view)
+            ? 0
+            : Math.max(
+                0, lagMs + Math.min(intervalMs, context.getNowMs() - lastBuiltMs - toleratedMs));
+    return lagMs > 2 * intervalMs;
   }
 
   /** Returns how long the oldest of this node's unnotarized blocks has waited. */
@@ -80,6 +104,7 @@ final class BlockPacer {
 
   void onBlockBuilt(Block block, long startMs) {
     lastBuiltMs = startMs;
+    hasWaited = false;
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
     isLastBlockSmall = block.getBodyByteCount() < Tuning.HALF_INTERVAL_BLOCK_BYTES;

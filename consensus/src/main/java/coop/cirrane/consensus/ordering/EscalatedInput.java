@@ -10,6 +10,7 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
@@ -37,6 +38,9 @@ public final class EscalatedInput {
   private long adoptedView;
   private long sentWindow = -1;
 
+  /** When the leader was sent the input, or last had a block with inputs in flight. */
+  private long servedMs;
+
   public EscalatedInput(
       EpochContext context,
       CertificateStore certificates,
@@ -63,11 +67,22 @@ public final class EscalatedInput {
     return input != null;
   }
 
-  /** Requires an escalatable input. While blocks are notarized, the clock runs without one. */
+  /**
+   * Returns whether the leader has proposed no input at all for a timeout since it got this one.
+   */
+  boolean isIgnored() {
+    return input != null
+        && sentWindow == certificates.getCurrentWindow()
+        && !context.isLeader(sentWindow)
+        && Math.min(context.getNowMs() - servedMs, pacemaker.getInputIdleMs())
+            >= pacemaker.getTimeoutMs();
+  }
+
+  /** Requires an escalatable input. While inputs are notarized, the clock runs without one. */
   public void offerInput(int senderIndex, BlockBody offered) {
     long minIdleMs = pacemaker.getTimeoutMs() / 2;
     if (input != null
-        || pacemaker.getIdleMs() < minIdleMs
+        || pacemaker.getInputIdleMs() < minIdleMs
         || context.getNowMs() < nextCheckMs[senderIndex]) {
       return;
     }
@@ -93,14 +108,19 @@ public final class EscalatedInput {
   public void updateInput() {
     if (input != null && needsBlock(inputSenderIndex, input)) {
       sendToLeader(input);
+      if (tree.getCandidates().stream().allMatch(PendingBlock::isEmpty)) {
+        return;
+      }
     } else if (certificates.getCurrentView() != adoptedView) {
       input = null;
     }
+    servedMs = context.getNowMs();
   }
 
   private void sendToLeader(BlockBody held) {
     if (sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
+      servedMs = context.getNowMs();
       context.send(
           context.schedule.getLeader(sentWindow),
           new Message.Escalation(context.getEpochNumber(), held));

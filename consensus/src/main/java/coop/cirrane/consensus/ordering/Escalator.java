@@ -13,7 +13,7 @@ import coop.cirrane.core.vote.Views;
 import java.util.stream.Stream;
 
 /**
- * Sends one overdue input to all nodes after a timeout without a notarization. The leader of an
+ * Sends one overdue input to all nodes after a timeout without a notarized input. The leader of an
  * idle cluster could otherwise omit it for ever, since no window's clock would run.
  */
 public final class Escalator {
@@ -48,7 +48,7 @@ public final class Escalator {
 
   public void escalateIfDue() {
     long nowMs = context.getNowMs();
-    long idleMs = pacemaker.getIdleMs();
+    long idleMs = pacemaker.getInputIdleMs();
     // A silent leader is being replaced, and an input that this node holds needs no second one.
     boolean isRedundant =
         voter.hasNullifiedCurrentView()

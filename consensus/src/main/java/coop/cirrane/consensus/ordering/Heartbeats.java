@@ -11,6 +11,8 @@ import coop.cirrane.consensus.safety.CertificateStore;
 
 /** Tells all nodes whether this node will lead its current and upcoming windows. */
 public final class Heartbeats {
+  private static final int PEERS_PER_STEP = 64;
+
   private final EpochContext context;
   private final CertificateStore certificates;
 
@@ -45,29 +47,55 @@ public final class Heartbeats {
     if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT) {
       availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
     }
-    if (!CatchUpRules.isLagging(certificates) && isHeartbeatDue(window)) {
-      sentMs = context.getNowMs();
-      context.send(
-          context.streamPeers(),
-          new Message.Status(
-              context.getEpochNumber(),
-              context.replica.getFinalizedState().height(),
-              certificates.getHighestCertificates(),
-              proposer.findOutstandingProposal()));
+    if (isHeartbeatDue(window)) {
+      sendHeartbeat();
+    }
+    long dueMs = pacemaker.getHeartbeatDueMs();
+    if (context.isLeader(window) && dueMs < context.getNowMs() + Tuning.TICK_INTERVAL_MS) {
+      context.runLater(Math.max(0, dueMs - context.getNowMs()), this::sendOwedHeartbeat);
     }
   }
 
-  /** Progress serves as the leader's heartbeat, and postpones one that would delay a handoff. */
+  private void sendOwedHeartbeat() {
+    if (context.isLeader(certificates.getCurrentWindow())
+        && context.getNowMs() >= pacemaker.getHeartbeatDueMs()) {
+      sendHeartbeat();
+    }
+  }
+
+  private void sendHeartbeat() {
+    if (CatchUpRules.isLagging(certificates)) {
+      return;
+    }
+    sentMs = context.getNowMs();
+    pacemaker.onStatus(context.selfIndex);
+    sendFrom(
+        0,
+        new Message.Status(
+            context.getEpochNumber(),
+            context.replica.getFinalizedState().height(),
+            certificates.getHighestCertificates(),
+            proposer.findOutstandingProposal()));
+  }
+
+  /** Sends to the peers from {@code firstRank} on, in steps between which a block can be built. */
+  private void sendFrom(int firstRank, Message heartbeat) {
+    context.send(context.streamPeers().skip(firstRank).limit(PEERS_PER_STEP), heartbeat);
+    if (firstRank + PEERS_PER_STEP < context.getNodeCount()) {
+      context.runLater(0, () -> sendFrom(firstRank + PEERS_PER_STEP, heartbeat));
+    }
+  }
+
+  /** Progress serves as the leader's heartbeat, but the start of its window does not. */
   private boolean isHeartbeatDue(long window) {
     long silenceMs = context.getNowMs() - sentMs;
     if (context.isLeader(window)) {
-      return silenceMs >= Tuning.HEARTBEAT_INTERVAL_MS && !pacemaker.hasRecentProgress();
+      return pacemaker.hasRecentProgress()
+          ? silenceMs >= Tuning.UPCOMING_HEARTBEAT_INTERVAL_MS && !pacemaker.hasNotarization()
+          : silenceMs >= Tuning.HEARTBEAT_INTERVAL_MS;
     }
     // A slow node may learn too late of a window that it should decline, and is then absent.
-    return lastDeclinedWindow < window
-        && silenceMs
-            >= Tuning.UPCOMING_HEARTBEAT_INTERVAL_MS
-                + (isBusyLeader() ? Tuning.HEARTBEAT_INTERVAL_MS : 0);
+    return lastDeclinedWindow < window && silenceMs >= Tuning.UPCOMING_HEARTBEAT_INTERVAL_MS;
   }
 
   /** Returns whether this node proposes blocks now, or is about to take over from one that does. */

@@ -43,13 +43,16 @@ public final class ProgressMonitor {
   }
 
   public void nullifyIfDue() {
-    pacemaker.findDueNullify().ifPresent(due -> voter.nullify(due.view(), due.reason()));
+    pacemaker
+        .findDueNullify(escalatedInput.isIgnored())
+        .ifPresent(due -> voter.nullify(due.view(), due.reason()));
   }
 
   public void tick() {
     long timeoutMs = pacemaker.getTimeoutMs();
     escalatedInput.updateInput();
     pacemaker.runTimers(isWaiting());
+    scheduleStallCheck();
     voter.resendVotes();
     fetcher.requestMissingBlocks();
     long waitMs = pacemaker.getWaitMs();
@@ -72,6 +75,24 @@ public final class ProgressMonitor {
           context.schedule.getLeader(certificates.getCurrentWindow()),
           new Message.Certificates(
               context.getEpochNumber(), certificates.getHighestCertificates()));
+    }
+  }
+
+  /**
+   * A check that runs late shows that this node itself was held up, so the next tick repeats it.
+   */
+  private void scheduleStallCheck() {
+    long nowMs = context.getNowMs();
+    if (pacemaker.getStallDueMs() < nowMs + Tuning.TICK_INTERVAL_MS) {
+      long dueMs = Math.max(pacemaker.getStallDueMs(), nowMs + Tuning.POLL_INTERVAL_MS);
+      context.runLater(
+          dueMs - nowMs,
+          () -> {
+            if (context.getNowMs() - dueMs < Tuning.TICK_INTERVAL_MS / 2) {
+              pacemaker.detectStall();
+              nullifyIfDue();
+            }
+          });
     }
   }
 

@@ -125,6 +125,9 @@ public final class Proposer {
   }
 
   private void extendBlock(long parentView, Digest parentHash, long view, long unnotarizedCount) {
+    if (unnotarizedCount >= context.replica.config().pipelineDepth()) {
+      pacer.onWait();
+    }
     if (pacer.isPipelineFull(unnotarizedCount)) {
       return;
     }
@@ -170,6 +173,7 @@ public final class Proposer {
             ? ReplicaContext.NEVER_MS
             : Math.min(batchDueMs, ballotPool.getDueMs(parent));
     if (nowMs < workDueMs) {
+      pacer.onWait();
       if (workDueMs != Long.MAX_VALUE) {
         // A ballot or proposal that arrives meanwhile can make a block due earlier.
         scheduleWakeUp(Math.min(workDueMs - nowMs, Tuning.POLL_INTERVAL_MS));
@@ -178,9 +182,11 @@ public final class Proposer {
     }
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    boolean isTooSlow = pacer.updateLag(view, pacemaker.getUsualGapMs());
     boolean isTimeOver =
-        pacemaker.isLeaderTimeOver(
-            pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
+        isTooSlow
+            || pacemaker.isLeaderTimeOver(
+                pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
     // The next leader lacks the ballots that were sent before the handoff began.
     boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
     boolean hasContent =
@@ -196,6 +202,7 @@ public final class Proposer {
     }
     hasContent |= ballotPool.takeLateBallots(builder, parent);
     if (!hasContent && !isRequired) {
+      pacer.onWait();
       scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
       streamer.flushInputs();
@@ -204,7 +211,8 @@ public final class Proposer {
       sign(executed.block(), executed);
       // The nullification forms while the block is being notarized.
       if (isTimeOver && !Views.isWindowStart(view + 1)) {
-        voter.nullify(view + 1, Pacemaker.HANDOVER_REASON);
+        voter.nullify(
+            view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
     }
   }

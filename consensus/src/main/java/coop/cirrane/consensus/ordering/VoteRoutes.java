@@ -29,9 +29,6 @@ final class VoteRoutes {
       return schedule.streamNodesByWeight();
     }
     IntStream.Builder recipients = IntStream.builder();
-    if (isNullify) {
-      recipients.add(schedule.getLeader(window + 1)); // It waits for this certificate.
-    }
     schedule.streamCollectors(statement).forEach(recipients);
     if (isNullify || attempt > 0) {
       recipients.add(schedule.getLeader(window));

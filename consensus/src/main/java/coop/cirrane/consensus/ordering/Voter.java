@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Casts this node's notarize, finalize and nullify votes, and resends those that yield no
@@ -167,6 +166,7 @@ public final class Voter {
         }
       }
       signVote(Statement.createNullify(view), Optional.empty());
+      context.requestAdvance(); // The next leader gets this node's inputs from now on.
     }
   }
 

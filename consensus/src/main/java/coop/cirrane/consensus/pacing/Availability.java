@@ -41,6 +41,9 @@ public final class Availability {
     if (clockProbe.isLinkSlow()) {
       return Optional.of("its round trips to peers exceed the view timeout");
     }
+    if (context.delays.isOftenStalled()) {
+      return Optional.of("its process is often stalled");
+    }
     return context
         .delays
         .findSlowResource()

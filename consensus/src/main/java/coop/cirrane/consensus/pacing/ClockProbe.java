@@ -34,7 +34,6 @@ public final class ClockProbe {
   private long sentMs = ReplicaContext.NEVER_MS;
   private long dueMs;
   private long offsetMs;
-  private long roundTripMs;
 
   public ClockProbe(ReplicaContext replica, ViewTimeout timeout) {
     this.timeout = timeout;
@@ -54,7 +53,7 @@ public final class ClockProbe {
 
   /** While views take long the whole network may be slow, so the link is not blamed. */
   public boolean isLinkSlow() {
-    return roundTripMs > timeout.getTimeoutMs() && !timeout.isClusterSlow();
+    return timeout.getRoundTripMs() > timeout.getTimeoutMs() && !timeout.isClusterSlow();
   }
 
   /** Nodes that start together must not ask the heavy nodes at the same moment. */
@@ -121,7 +120,7 @@ public final class ClockProbe {
     offsetMs =
         findSupportedValue(Sample::offsetMs, totalWeight)
             - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
-    roundTripMs = findSupportedValue(Sample::roundTripMs, totalWeight);
+    timeout.setRoundTripMs(findSupportedValue(Sample::roundTripMs, totalWeight));
     if (isClockWrong() != wasClockWrong) {
       replica
           .listener()

@@ -6,7 +6,8 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Views;
 import java.util.Optional;
@@ -33,6 +34,8 @@ public final class Pacemaker {
     boolean hasNotarization;
     boolean hasTimedOut;
     boolean hasLeaderNullified;
+    boolean isLeaderStalled;
+    long usualGapMs;
     long longestWaitMs;
 
     Window(long number, long startMs, NullifyVotes votes) {
@@ -48,11 +51,13 @@ public final class Pacemaker {
   private final ViewTimeout timeout;
   private final LeaderPresence presence;
   private final WindowClock clock;
+  private final ProgressPace pace;
   private Window window;
   private NullifyVotes nextVotes;
   private long view = Views.BASE_VIEW;
   private long notarizedView = Views.BASE_VIEW;
   private long notarizedMs = ReplicaContext.NEVER_MS;
+  private long inputNotarizedMs = ReplicaContext.NEVER_MS;
   private long waitStartMs;
   private long windowToEnd = -1;
   private long lastCountedWindow = -1;
@@ -65,6 +70,7 @@ public final class Pacemaker {
     this.timeout = timeout;
     presence = new LeaderPresence(context, timeout);
     clock = new WindowClock(context);
+    pace = new ProgressPace(context);
     window = new Window(-1, context.getNowMs(), new NullifyVotes(context, 0));
     nextVotes = new NullifyVotes(context, 0);
   }
@@ -83,10 +89,48 @@ public final class Pacemaker {
     return context.getNowMs() - notarizedMs;
   }
 
+  /** Like {@link #getIdleMs}, and leaves out the blocks that are known to be empty. */
+  public long getInputIdleMs() {
+    return context.getNowMs() - inputNotarizedMs;
+  }
+
+  /** Returns the mean time between view changes before the current window. */
+  public long getUsualGapMs() {
+    return window.usualGapMs;
+  }
+
+  /** Returns when the leader owes a heartbeat for this view, or {@code Long.MAX_VALUE}. */
+  public long getHeartbeatDueMs() {
+    return pace.getHeartbeatDueMs();
+  }
+
+  /**
+   * Returns when this node takes the leader for stalled, or {@code Long.MAX_VALUE}. That is when a
+   * heartbeat that it owes has had time to arrive, and no block of it awaits notarization.
+   */
+  public long getStallDueMs() {
+    return pace.getHeartbeatDueMs() == Long.MAX_VALUE
+            || context.isLeader(window.number)
+            || tree.hasBlockAt(view)
+            || timeout.isClusterSlow()
+        ? Long.MAX_VALUE
+        : pace.getHeartbeatDueMs() + Math.max(getTimeoutMs() / 4, timeout.getRoundTripMs());
+  }
+
+  /** Requires that this node has handled the messages that arrived before now. */
+  public void detectStall() {
+    window.isLeaderStalled |=
+        view == certificates.getCurrentView() && context.getNowMs() >= getStallDueMs();
+  }
+
   /** Returns whether a notarization or the window's start is recent enough to show progress. */
   public boolean hasRecentProgress() {
     return context.getNowMs() - Math.max(notarizedMs, window.startMs)
         < Tuning.HEARTBEAT_INTERVAL_MS;
+  }
+
+  public boolean hasNotarization() {
+    return window.hasNotarization;
   }
 
   /** Returns the work time after which this node nullifies a window of another leader. */
@@ -114,6 +158,7 @@ public final class Pacemaker {
     boolean isComplete = view >= endView || isExecuted(endView - 1);
     boolean isNearEnd =
         isComplete
+            || window.hasTimedOut
             || window.votes.getLeaderView() != NullifyVotes.NO_VIEW
             || view >= handoffView
             || tree.hasBlockAt(handoffView)
@@ -135,6 +180,14 @@ public final class Pacemaker {
     presence.onHeartbeat(nodeIndex);
   }
 
+  /** Takes a heartbeat that is a message of its own, which this node may have sent. */
+  public void onStatus(int nodeIndex) {
+    onHeartbeat(nodeIndex);
+    if (nodeIndex == context.schedule.getLeader(window.number)) {
+      pace.onLeaderHeartbeat();
+    }
+  }
+
   public void onDecline(int nodeIndex, long lastWindow) {
     presence.onDecline(nodeIndex, lastWindow);
   }
@@ -149,7 +202,7 @@ public final class Pacemaker {
 
   /**
    * Takes a new nullification, and returns whether it is the first to end a window early. One by
-   * which a leader hands over, after its time or for a rejoin, does not.
+   * which a leader hands over after its whole time does not.
    */
   public boolean onNullification(Certificate nullification) {
     long number = nullification.statement().window();
@@ -165,7 +218,7 @@ public final class Pacemaker {
     return isFirst
         && (!window.hasLeaderNullified
             || window.hasTimedOut
-            || (clock.getWorkMs() < Tuning.WINDOW_WORK_MS / 2 && windowToEnd < number));
+            || clock.getWorkMs() < Tuning.WINDOW_WORK_MS - Tuning.HANDOFF_MS);
   }
 
   /** Makes the end of {@code endedWindow} count as work. Requires a reason that the chain shows. */
@@ -182,12 +235,22 @@ public final class Pacemaker {
     window.longestWaitMs = Math.max(window.longestWaitMs, getWaitMs());
     if (view != Views.BASE_VIEW && certificates.getNotarizedView() > notarizedView) {
       notarizedMs = context.getNowMs();
+      PendingBlock block =
+          tree.find(
+              certificates
+                  .findHighestNotarization()
+                  .map(Certificate::blockHash)
+                  .orElse(Digest.ZERO));
+      if (block == null || !block.isEmpty()) {
+        inputNotarizedMs = notarizedMs;
+      }
       window.hasNotarization |= certificates.getNotarizedView() >= view;
       onHeartbeat(context.schedule.getLeader(Views.getWindow(certificates.getNotarizedView())));
       clock.setRunning(true);
     }
     notarizedView = certificates.getNotarizedView();
     boolean isNewWindow = Views.getWindow(newView) != window.number;
+    pace.onViewChanged(isNewWindow);
     if (isNewWindow) {
       rateWindow();
       startWindow(Views.getWindow(newView));
@@ -232,6 +295,7 @@ public final class Pacemaker {
             context.getNowMs(),
             number == window.number + 1 ? nextVotes : new NullifyVotes(context, number));
     nextVotes = new NullifyVotes(context, number + 1);
+    window.usualGapMs = pace.getMeanGapMs();
     clock.reset();
     presence.onWindowStarted(number);
     window.isMandatory =
@@ -266,15 +330,20 @@ public final class Pacemaker {
     timeout.onWait(getWaitMs());
   }
 
-  /** Returns the lowest view that this node should nullify, if there is one. */
-  public Optional<DueNullify> findDueNullify() {
+  /**
+   * Returns the lowest view that this node should nullify, if there is one.
+   *
+   * @param isInputIgnored whether the leader has proposed no input for a timeout since this node
+   *     sent it an escalated one. Its heartbeats and empty blocks then count as silence
+   */
+  public Optional<DueNullify> findDueNullify(boolean isInputIgnored) {
     if (view != certificates.getCurrentView()) {
       return Optional.empty(); // The timers are those of an earlier view until updateView runs.
     }
     if (!window.isMandatory && presence.isDeclined(window.number)) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
-    boolean isSilent = isSilent();
+    boolean isSilent = window.isLeaderStalled || isInputIgnored || isSilent();
     if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
       window.hasTimedOut = true;
       return Optional.of(

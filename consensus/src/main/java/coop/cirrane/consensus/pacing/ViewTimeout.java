@@ -19,6 +19,7 @@ public final class ViewTimeout {
 
   private @Nullable String failedLeaderId;
   private boolean isClusterSlow;
+  private long roundTripMs;
 
   public ViewTimeout(long minTimeoutMs) {
     this.minTimeoutMs = minTimeoutMs;
@@ -46,6 +47,15 @@ public final class ViewTimeout {
   /** Returns whether a view has taken long since the last prompt window. */
   boolean isClusterSlow() {
     return isClusterSlow;
+  }
+
+  /** Returns the round trip that a third of the weight reached in the last probe. */
+  long getRoundTripMs() {
+    return roundTripMs;
+  }
+
+  void setRoundTripMs(long roundTripMs) {
+    this.roundTripMs = roundTripMs;
   }
 
   void onWait(long waitMs) {

@@ -16,6 +16,8 @@ public final class Processor {
   private boolean isPaused;
   private boolean isStopped;
   private int speedPercent = 100;
+  private long pauseStartUs;
+  private long pausedUs;
   private long chargedNs;
   private long totalBusyNs;
   private long signatureCheckCount;
@@ -35,6 +37,10 @@ public final class Processor {
 
   boolean isPaused() {
     return isPaused;
+  }
+
+  long getPausedUs() {
+    return pausedUs;
   }
 
   void setSpeedPercent(int speedPercent) {
@@ -83,6 +89,8 @@ public final class Processor {
   }
 
   void setPaused(boolean isPaused) {
+    pausedUs += this.isPaused ? events.getTimeUs() - pauseStartUs : 0;
+    pauseStartUs = events.getTimeUs();
     this.isPaused = isPaused;
     runTasks();
   }

@@ -229,6 +229,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   @Override
+  public long getStalledTimeMs() {
+    return processor.getPausedUs() / 1_000;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return SimulatedCluster.START_TIME_MS + processor.getTimeUs() / 1_000 + node.getClockOffsetMs();
   }

@@ -147,7 +147,6 @@ final class LatencyCommand implements Callable<Integer> {
   private final Map<SimulatedNode, List<Digest>> decidedIdsWithoutHead = new HashMap<>();
   private final Map<String, List<Double>> latenciesMsByType = new TreeMap<>();
 
-
   /** The requests that these nodes accepted are not reported. */
   private final Set<SimulatedNode> stalledNodes = new HashSet<>();
 
