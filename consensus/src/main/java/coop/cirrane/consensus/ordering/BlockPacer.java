@@ -6,6 +6,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.vote.Views;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -27,6 +28,9 @@ final class BlockPacer {
   private long readUntilMs = ReplicaContext.NEVER_MS;
 
   private boolean isLastBlockSmall;
+
+  /** The recent time from the start of a block to its notarization. */
+  private double meanNotarizationMs;
 
   /** Whether something other than this node's speed has delayed the next block. */
   private boolean hasWaited;
@@ -61,10 +65,15 @@ final class BlockPacer {
   /** Each unnotarized block beyond the pipeline depth adds one interval. */
   private long getSpacingMs(long unnotarizedCount) {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
-    if (excessCount > 0) {
-      return (1 + excessCount) * getBlockIntervalMs();
+    long intervalMs = getBlockIntervalMs();
+    if (isLastBlockSmall && excessCount <= 0) {
+      return intervalMs / 2;
     }
-    return isLastBlockSmall ? getBlockIntervalMs() / 2 : getBlockIntervalMs();
+    // Notarizations that take over two intervals show busy cores, which fewer blocks relieve.
+    long extraMs = Math.round(meanNotarizationMs / 2) - Tuning.MAX_BLOCK_INTERVAL_MS;
+    return Math.max(
+        intervalMs + Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS),
+        (1 + excessCount) * intervalMs);
   }
 
   /** Returns the likely time from a block that is built now to the next, which may be the build. */
@@ -96,9 +105,22 @@ final class BlockPacer {
     return lagMs > 2 * intervalMs;
   }
 
+  /** Continues at the pace of the earlier leaders, until this node has measured its own. */
+  void startWindow(long usualGapMs) {
+    builtMsByView.clear();
+    meanNotarizationMs = 2.0 * Math.min(usualGapMs, 2 * Tuning.MAX_BLOCK_INTERVAL_MS);
+  }
+
+  void measureNotarizations() {
+    Map<Long, Long> notarized = builtMsByView.headMap(certificates.getCurrentView());
+    for (long builtMs : notarized.values()) {
+      meanNotarizationMs += (context.getNowMs() - builtMs - meanNotarizationMs) / 4;
+    }
+    notarized.clear();
+  }
+
   /** Returns how long the oldest of this node's unnotarized blocks has waited. */
   long getNotarizationWaitMs() {
-    builtMsByView.headMap(certificates.getCurrentView()).clear();
     return builtMsByView.isEmpty() ? 0 : context.getNowMs() - builtMsByView.firstEntry().getValue();
   }
 

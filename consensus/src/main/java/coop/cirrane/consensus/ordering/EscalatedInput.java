@@ -10,7 +10,6 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
@@ -108,7 +107,7 @@ public final class EscalatedInput {
   public void updateInput() {
     if (input != null && needsBlock(inputSenderIndex, input)) {
       sendToLeader(input);
-      if (tree.getCandidates().stream().allMatch(PendingBlock::isEmpty)) {
+      if (tree.getCandidates().stream().allMatch(block -> block.header().hasEmptyBody())) {
         return;
       }
     } else if (certificates.getCurrentView() != adoptedView) {

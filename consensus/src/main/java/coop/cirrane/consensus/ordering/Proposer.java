@@ -104,6 +104,10 @@ public final class Proposer {
         lastProposal != null && Views.getWindow(lastProposal.view()) == window
             ? lastProposal
             : null;
+    if (previous == null) {
+      pacer.startWindow(pacemaker.getUsualGapMs());
+    }
+    pacer.measureNotarizations();
     long view = previous == null ? currentView : previous.view() + 1;
     if (previous == null && (window <= lastAbandonedWindow || !Views.isWindowStart(view))) {
       voter.nullify(currentView, "this node may have led the window before");

@@ -241,7 +241,7 @@ public final class Pacemaker {
                   .findHighestNotarization()
                   .map(Certificate::blockHash)
                   .orElse(Digest.ZERO));
-      if (block == null || !block.isEmpty()) {
+      if (block == null || !block.header().hasEmptyBody()) {
         inputNotarizedMs = notarizedMs;
       }
       window.hasNotarization |= certificates.getNotarizedView() >= view;

@@ -71,10 +71,6 @@ public final class PendingBlock {
     return storage == Storage.DURABLE;
   }
 
-  public boolean isEmpty() {
-    return header().bodyHash().equals(Block.EMPTY_BODY_HASH);
-  }
-
   public Block block() {
     return signed.block();
   }

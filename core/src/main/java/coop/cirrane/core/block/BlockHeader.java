@@ -156,4 +156,8 @@ public record BlockHeader(
   public boolean isTail() {
     return !boundaryHash.isZero();
   }
+
+  public boolean hasEmptyBody() {
+    return bodyHash.equals(Block.EMPTY_BODY_HASH);
+  }
 }
