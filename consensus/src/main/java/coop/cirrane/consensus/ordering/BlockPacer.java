@@ -108,7 +108,8 @@ final class BlockPacer {
   /** Continues at the pace of the earlier leaders, until this node has measured its own. */
   void startWindow(long usualGapMs) {
     builtMsByView.clear();
-    meanNotarizationMs = 2.0 * Math.min(usualGapMs, 2 * Tuning.MAX_BLOCK_INTERVAL_MS);
+    long extraMs = Math.min(usualGapMs - getBlockIntervalMs(), Tuning.MAX_BLOCK_INTERVAL_MS);
+    meanNotarizationMs = 2.0 * (Tuning.MAX_BLOCK_INTERVAL_MS + extraMs);
   }
 
   void measureNotarizations() {

@@ -113,7 +113,9 @@ public final class Proposer {
       voter.nullify(currentView, "this node may have led the window before");
     } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
       return;
-    } else if (pacemaker.isLeaderTimeOver(0, pacer.getNotarizationWaitMs())) {
+    } else if (pacemaker.isLeaderTimeOver(
+        -Tuning.MAX_BLOCK_INTERVAL_MS, pacer.getNotarizationWaitMs())) {
+      // No last block came, with which the vote would have traveled.
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {
       extendBlock(previous.view(), previous.hash(), view, view - currentView);

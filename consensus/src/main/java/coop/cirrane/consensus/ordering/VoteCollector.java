@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.ordering;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.collect.Bisection;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -106,30 +107,14 @@ public final class VoteCollector {
     }
     round.isVerifying = true;
     context.offload(
-        () -> {
-          List<Integer> invalidSigners = new ArrayList<>();
-          bisect(statement, shares, invalidSigners);
-          return invalidSigners;
-        },
-        invalidSigners -> {
+        () -> Bisection.findInvalidElements(shares, part -> aggregate(statement, part).isPresent()),
+        invalidShares -> {
           round.isVerifying = false;
-          invalidSigners.forEach(
-              index -> context.ignoreNode(index, "invalid signature for " + statement));
+          invalidShares.forEach(
+              share ->
+                  context.ignoreNode(share.signerIndex(), "invalid signature for " + statement));
           aggregateIfComplete(round, statement);
         });
-  }
-
-  /** Requires that the aggregate of {@code shares} is invalid. */
-  private void bisect(Statement statement, List<Share> shares, List<Integer> invalidSigners) {
-    if (shares.size() == 1) {
-      invalidSigners.add(shares.getFirst().signerIndex());
-      return;
-    }
-    for (List<Share> half : Lists.partition(shares, Math.ceilDiv(shares.size(), 2))) {
-      if (aggregate(statement, half).isEmpty()) {
-        bisect(statement, half, invalidSigners);
-      }
-    }
   }
 
   /** Returns the aggregate of {@code shares} if it is valid, whatever its weight. */
