@@ -92,14 +92,32 @@ public final class Proposer {
 
   /** Proposes the next block if one is due, or ends the window if its time is over. */
   public void propose() {
-    if (!voter.isEnabled() || voter.hasNullifiedCurrentView() || isSigning) {
+    if (!voter.isEnabled() || isSigning) {
       return;
     }
-    long currentView = certificates.getCurrentView();
     long window = certificates.getCurrentWindow();
-    if (!context.isLeader(window)) {
-      return;
+    if (context.isLeader(window) && !voter.hasNullifiedCurrentView()) {
+      leadWindow(window);
     }
+    // The next leader sends its inputs ahead while the last block awaits notarization.
+    if (context.getTargets().currentWindow() > window
+        && context.isLeader(window + 1)
+        && !isSigning) {
+      LedgerState tip = tree.getTipState();
+      if (tip.epoch().number() == context.getEpochNumber()) {
+        stageInputs(tip, Views.getFirstView(window + 1));
+        scheduleWakeUp(Math.ceilDiv(pacer.getBlockIntervalMs(), 4));
+      }
+    }
+  }
+
+  private void stageInputs(LedgerState parent, long view) {
+    streamer.startView(view);
+    mempool.proposals.stageProposals(parent);
+  }
+
+  private void leadWindow(long window) {
+    long currentView = certificates.getCurrentView();
     PendingBlock previous =
         lastProposal != null && Views.getWindow(lastProposal.view()) == window
             ? lastProposal
@@ -153,8 +171,7 @@ public final class Proposer {
   }
 
   private void proposeIfDue(LedgerState parent, long parentView, long view, long unnotarizedCount) {
-    streamer.startView(view);
-    mempool.proposals.stageProposals(parent);
+    stageInputs(parent, view);
     long nowMs = context.getNowMs();
     long blockIntervalMs = pacer.getBlockIntervalMs();
     long allowedMs = pacer.getAllowedMs(unnotarizedCount);

@@ -107,8 +107,8 @@ public final class BlockFetcher {
 
   /** A block that is only late arrives within this time. It grows when the network is congested. */
   private long getRequestDelayMs() {
-    // The next leader does not wait, since the current one may keep its blocks from it.
-    return context.isLeader(certificates.getCurrentWindow() + 1) ? 0 : pacemaker.getTimeoutMs() / 4;
+    // A new leader does not wait, since its predecessor may have kept blocks from it.
+    return context.isNextBlockOwn() ? 0 : pacemaker.getTimeoutMs() / 4;
   }
 
   /**

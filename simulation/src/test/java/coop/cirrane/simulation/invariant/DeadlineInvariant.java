@@ -9,7 +9,7 @@ import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Nothing passes after its deadline, from rules version 2 on. */
+/** A proposal can only expire after its deadline, from rules version 2 on. */
 final class DeadlineInvariant {
   /** How far a block's time may be ahead of the clocks of its voters. */
   static final long MAX_LEAD_MS = 2_000;
@@ -26,10 +26,10 @@ final class DeadlineInvariant {
         long deadlineMs = deadlinesMs.remove(decision.proposalId());
         Violation.check(
             executed.epoch().isVersion1()
-                || decision.outcome() != Outcome.PASSED
+                || decision.outcome() == Outcome.EXPIRED
                 || timestampMs <= deadlineMs,
             Kind.LATE_PASS,
-            "%s passed %d ms after its deadline",
+            "%s was decided %d ms after its deadline",
             decision.proposalId(),
             timestampMs - deadlineMs);
       }
