@@ -18,7 +18,8 @@ public final class WordPairSet {
     hasZeroPair |= (firstWord | secondWord) == 0;
     if (++size > slots.length / 8 * 3) {
       long[] oldSlots = slots;
-      slots = new long[2 * oldSlots.length];
+      // The collector rounds a large array up to whole regions, which doubles a power of two.
+      slots = new long[oldSlots.length / 4 * 6];
       for (int index = 0; index < oldSlots.length; index += 2) {
         putWords(oldSlots[index], oldSlots[index + 1]);
       }
@@ -56,10 +57,9 @@ public final class WordPairSet {
 
   /** Returns the slot that holds the words, or else the empty slot where they belong. */
   private int findSlot(long firstWord, long secondWord) {
-    int mask = slots.length - 2;
-    int index = (int) firstWord & mask;
+    int index = 2 * (((int) firstWord >>> 1) % (slots.length / 2));
     while (!isEmptySlot(index) && (slots[index] != firstWord || slots[index + 1] != secondWord)) {
-      index = (index + 2) & mask;
+      index = index + 2 == slots.length ? 0 : index + 2;
     }
     return index;
   }

@@ -64,9 +64,16 @@ public final class StorageMaintenance implements AutoCloseable {
   private final HistoryPruner pruner;
   private final ReceiptVerifier verifier;
   private final Optional<Duration> retention;
+
+  @SuppressWarnings("ThreadPriorityCheck") // A scrub reads for seconds, and the replica goes first.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("storage-maintenance").daemon().factory());
+          Thread.ofPlatform()
+              .name("storage-maintenance")
+              .priority(Thread.MIN_PRIORITY + 1)
+              .daemon()
+              .factory());
+
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
   private long nextScrubHeight;
 
