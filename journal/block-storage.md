@@ -172,6 +172,36 @@ The first rule was worse than none: one short flush discarded an array, and each
 Reusing RocksDB's write batch was tried too, since its growth is 0.4% of the samples on one-core machines. The replay showed no
 gain (5.9 us against 6.2 to 6.3), and it was dropped.
 
+## The record's write
+
+On one-core machines, encoding and writing a block's record took 7 of a commit's 18 ms per second on the replica thread, and a `write`
+can wait for the file system's journal. A commit now queues the record, and the flush thread writes it at once. A read of that height, a
+sync or a seal writes the queue first, so callers see no difference, and a kill loses what a power loss could lose before. Writing only at
+each sync would save system calls, but keep the decoded blocks for 500 ms, which each young collection would copy.
+
+The scrubber assumed that each block of the manifest has its file. It would have repaired queued blocks into a file that the appender
+was about to create, so it now takes the manifest before its sync. No test had shown that.
+
+## Fewer rows
+
+A decision costs about two rows: its ID, 0.65 values and 0.3 to 0.4 postings. On the cluster the skip list takes 7 ms per second, other
+copying in the flush 8, and writing table files 7, all at a lower priority than the replica. We tried to merge more writes in the buffer.
+`ReplayBenchmark`, us of CPU per proposal, two runs side by side at a load of 30:
+
+| Flush after | `independent`: commit | Flush | `delayed`: commit | Flush | Live heap under `delayed` |
+| --- | --- | --- | --- | --- | --- |
+| **0.5 s** | 7.1, 7.0 | 4.6, 4.5 | 13.3, 13.9 | 6.2, 6.1 | 87 MB |
+| 1.5 s | 7.8, 7.5 | 3.5, 3.6 | 15.6, 16.1 | 5.1, 4.9 | 114 MB |
+| 4 s | 9.1, 8.9 | 3.1, 3.1 | 20.9, 20.5 with most flushes | 0.8, 0.7 | 115 MB |
+
+The work only moves to the replica thread, which merges each block into a longer sorted buffer. These were not built:
+
+| Option | Why not |
+| --- | --- |
+| A buffer with a hash index, sorted at the flush | It would save about 2 us per proposal, but a state beyond the row hashes in memory scans the buffer in every block |
+| Table files written from the buffer and ingested | About 3 us, but the Java binding cannot ingest into both tables atomically |
+| Direct I/O for flushes and compactions | The replica's reads of new files would wait for the disk |
+
 ## Open
 
 - On one-core machines at 600 nodes, storage is about 12% of a node's samples: commits 4.7%, of which the `write` call is 1.8%; the sweep and

@@ -40,7 +40,7 @@ After they were packed, with the JDK's trap limits:
 
 ## Choice
 
-The serial collector stays. Shenandoah meets the pause budget, but costs a quarter more CPU time and twice the compile time, and the
+The serial collector stayed, until [G1 replaced it](collector.md). Shenandoah meets the pause budget, but costs a quarter more CPU time and twice the compile time, and the
 network in that run had twice the usual p99. G1 is the runner-up: it has no full pauses for 5% more CPU time, but stayed small only
 with a heap limit that the queues' limits exceed. It has not run on all nodes of a network.
 

@@ -24,7 +24,7 @@ and paused, at about the same time.
 | A small `-Xmx` | not run | The queues' limits add up to more, so an overload would kill the node |
 | `HeapTrimmer`: a full collection after about 48 MB of growth | 338 MB after 60 s, all 179,893 receipts verified | Pauses of 100 to 150 ms every 9 s on the loaded machine |
 
-`HeapTrimmer` is used. Its threshold is randomized, and a leader postpones it. Its effect on p99 has not
+`HeapTrimmer` was used until [G1 replaced the serial collector](collector.md). Its threshold is randomized, and a leader postpones it. Its effect on p99 has not
 been measured on a quiet machine; `-XX:+DisableExplicitGC` gives the comparison.
 
 The launcher later got 16 MB survivor spaces as well (journal/cpu-cost.md). With both, at a load

@@ -1,0 +1,67 @@
+# The node's garbage collector
+
+## Problem
+
+With the serial collector, a node of 600 stopped for 190 ms at the median and for up to 800 ms at each full collection. That happened
+every few minutes under prompt votes, and every 23 s under `delayed`. One such pause of a leader or a gateway set a run's p99. The budget
+is 15 ms of collection per second, no pause over 15 ms, and 768 MB of resident memory.
+
+## What a heap holds
+
+Heap dumps with the unreachable objects included, and a dominator tree of each part, show what is live and what was promoted in vain.
+They are of one real follower among 599 emulated peers at 3,000/s.
+
+| Live, MB | `independent` | `delayed` with 100,000 open proposals |
+| --- | --- | --- |
+| Comb tables | 25 | 25 |
+| Row hashes, key versions and opened IDs | 17 | 22 |
+| Packed ballots for receipts | 14 | 34 |
+| Tallies and their deltas | 2 | 22 |
+| Terms of batches | 2 | 14 |
+| Write buffers and scratch arrays | 5 | 11 |
+| Votes kept as evidence; recent blocks for peers | 3; 3 | 4; 3 |
+| All | 95 in 470,000 objects | 163 in 540,000 |
+
+The first guess was that a large live set made full collections long. It is nearly all primitive arrays already. The first full
+collection of a process took 168 ms with 14 MB live, and a quarter of a later one went into compiled methods. No packing reaches 15 ms.
+
+The second guess was that promotion could be avoided. Under `independent` a third of it was the blocks kept for peers, a quarter the
+terms of batches, which the rules keep for 10 s, and most of the rest evidence and indexes that live for 30 to 60 s. Under `delayed` the
+survivor space overflowed, and dead old objects then kept pending blocks alive: 8 MB/s, where G1 promoted 2 to 3. Moving each of these off
+the heap would make full collections rarer, and the next cache or backlog would bring them back.
+
+## Options
+
+Side by side on 600 one-core nodes, every fifth with the same options, in one run. CPU is the median in ms per second, and pauses are the
+median, the p99 and the maximum in ms. The `delayed` step collapsed, for other reasons.
+
+| | `unanimous`: CPU, pauses | `independent` | `delayed` | Resident MB |
+| --- | --- | --- | --- | --- |
+| Serial, 64 MB young, full collections by a trimmer | 412; 12, 33, 282 | 506; 17, 69, 417 | 502; 21, 261, 761 | 432, 484, 662 |
+| Serial, 128 MB young, tenuring at age 2 | 412; 22, 48, 288 | 496; 31, 195, 519 | 484; 38, 302, 532 | 496, 543, 722 |
+| **G1**, 4 MB regions, tenuring at age 5 | 421; 17, 47, 73 | 508; 13, 42, 65 | 543; 18, 67, 164 | 520, 533, 715 |
+
+An [earlier comparison](jvm-options.md) had put G1 5% behind, and Shenandoah 25%. G1 replaces the serial collector, and the trimmer with its
+exceptions for leaders is gone.
+
+| Setting | Reason |
+| --- | --- |
+| Tenuring at age 1 | What survives two collections lives for many seconds, so each further copy is wasted. Age 2 promoted a third less, and its median pause under `delayed` was 15 ms against 12 on a loaded machine. |
+| No class unloading while marking | The remark pause takes 1 ms. A node loads no classes that it could drop. |
+| No refinement thread, one worker | There is one core. Scanning the dirty cards takes 2.5 ms of a pause. |
+| Marking at a nice value of 5 | A cycle takes 170 to 200 ms of wall time, and the JVM gives its thread the highest priority. No option lowers that thread alone. |
+| `GCTimeRatio=1` | By default G1 grows a heap far below its limit once pauses take 1 to 4% of the time. That is why it seemed to need a small limit. |
+| Marking starts at 75%, and a cycle leaves 10% free | The two must add up to less than 100%. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. |
+| The default regions of 1 MB | With 4 MB, arrays of 2 MB held 90 MB of regions under `delayed`. An array of a power of two is the worst case, so the packed ballots' chunks are slightly smaller, and ID sets grow by half. |
+
+Not chosen: a heap that is touched at the start. Serial young pauses that grew the heap into new pages took 14 ms against 10 under prompt votes,
+and 40 against 17 under `delayed`, which a heap that stays at one size pays only once.
+
+## Garbage
+
+A pause copies the blocks in flight, 6 to 9 MB, whatever the young generation's size. Less allocation therefore gives fewer pauses, not
+shorter ones. Of 76 MB/s under `delayed`, the block log's two encodings were 4.8, shared receipts' reading of a block that was still in memory
+6.0, and the flush's copy of each row 3.0. These are removed. No other site has over 4%.
+
+Jackson kept its buffers per thread, and each API request has a new virtual thread. While a backlog was submitted over HTTP, those buffers
+were over a third of 300 MB that four seconds promoted. They are pooled now.
