@@ -70,7 +70,8 @@ public final class BallotPool {
   private boolean isPreparationScheduled;
 
   /**
-   * {@code onVerified} gets valid and useful sets that the next blocks will very likely hold whole.
+   * {@code onVerified} gets valid and useful sets that the next blocks will very likely hold whole,
+   * and again those that a block takes.
    */
   public BallotPool(
       EpochContext context, Supplier<LedgerState> getTip, Consumer<List<BallotSet>> onVerified) {
@@ -139,7 +140,7 @@ public final class BallotPool {
   }
 
   /** Does ahead of a block what needs no builder. A set that seems useless is left to the block. */
-  void prepareSets() {
+  public void prepareSets() {
     isPreparationScheduled = false;
     LedgerState tip = getTip.get();
     if (tip.epoch().number() != context.getEpochNumber()) {
@@ -265,9 +266,9 @@ public final class BallotPool {
             pooled -> -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)));
     int[] backlogBallotCounts = new int[peers.size()];
     int byteCount = 0;
-    int setCount = 0;
+    List<BallotSet> takenSets = new ArrayList<>();
     for (List<PooledSet> chunk : Lists.partition(dueSets, PooledSet.VERIFICATION_CHUNK_SIZE)) {
-      if (byteCount >= MAX_SET_BYTES_PER_BLOCK || setCount >= MAX_SETS_PER_BLOCK) {
+      if (byteCount >= MAX_SET_BYTES_PER_BLOCK || takenSets.size() >= MAX_SETS_PER_BLOCK) {
         break;
       }
       for (PooledSet pooled : chunk) {
@@ -280,11 +281,12 @@ public final class BallotPool {
             && takeSet(builder, tip, pooled, backlogBallotCounts)) {
           byteCount +=
               pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().getLeafCount();
-          setCount++;
+          takenSets.add(pooled.getSet());
         }
       }
     }
-    return setCount > 0;
+    onVerified.accept(takenSets);
+    return !takenSets.isEmpty();
   }
 
   private boolean takeSet(

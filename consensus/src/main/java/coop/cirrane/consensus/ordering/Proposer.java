@@ -203,6 +203,9 @@ public final class Proposer {
       }
       return;
     }
+    // What has arrived travels while the block is built.
+    ballotPool.prepareSets();
+    streamer.flushInputs();
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
     boolean isTooSlow = pacer.updateLag(view, pacemaker.getUsualGapMs());
