@@ -4,10 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
-import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,9 +14,6 @@ import picocli.CommandLine.Option;
 /** Runs one node until a signal or a failure stops it. */
 @Command(name = "node", description = "Run a node.")
 public final class NodeCommand implements Callable<Integer> {
-  /** With the value {@code false}, this environment variable disables the {@link WarmUp}. */
-  public static final String WARM_UP_VARIABLE = "CIRRANE_WARM_UP";
-
   @Option(
       names = "--config",
       required = true,
@@ -34,6 +29,9 @@ public final class NodeCommand implements Callable<Integer> {
     checkArgument(
         dataDirectory == null || !dataDirectory.toString().isBlank(),
         "--data-dir must not be empty");
+    // C1 replaces interpreted code, which is urgent. C2 only improves on C1
+    // (journal/cold-start.md).
+    ThreadPriorities.lowerPriority("C2 Compiler", 10);
     NodeConfig config = NodeConfig.read(configFile);
     CirraneNode node =
         CirraneNode.start(
@@ -44,16 +42,7 @@ public final class NodeCommand implements Callable<Integer> {
     node.startTableVerifier();
     // On one core, the collector's concurrent marking yields to the replica and the signatures.
     ThreadPriorities.lowerPriority("G1 Conc", 5);
-    Resources resources = new Resources();
-    if (!"false".equals(System.getenv(WARM_UP_VARIABLE))) {
-      Path scratchDirectory = node.getConfig().dataDirectory().resolve("warm-up");
-      for (WarmUpLoad load : ServiceLoader.load(WarmUpLoad.class)) {
-        resources
-            .add(new WarmUp(scratchDirectory, load, new ActivitySampler(node), () -> {}))
-            .start();
-      }
-    }
-    resources.add(node);
-    return ServiceProcess.runUntilStopped(node.getTermination(), resources::close);
+    EagerCompilation.start();
+    return ServiceProcess.runUntilStopped(node.getTermination(), node::close);
   }
 }

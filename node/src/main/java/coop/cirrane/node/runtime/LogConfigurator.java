@@ -8,9 +8,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
-import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.spi.FilterReply;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.json.InvisibleCharacters;
 import coop.cirrane.core.json.Json;
@@ -19,9 +17,6 @@ import org.slf4j.Logger;
 
 /** Writes logs to stderr as one JSON object per line, at the level in CIRRANE_LOG_LEVEL. */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
-  /** The threads of a group with this name log only at the debug level. */
-  public static final String SILENT_THREAD_GROUP_NAME = "silent";
-
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
     LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
@@ -39,19 +34,6 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setContext(loggerContext);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
-    appender.addFilter(
-        new Filter<>() {
-          @Override
-          public FilterReply decide(ILoggingEvent event) {
-            return Thread.currentThread()
-                        .getThreadGroup()
-                        .getName()
-                        .equals(SILENT_THREAD_GROUP_NAME)
-                    && !loggerContext.getLogger("coop.cirrane").isDebugEnabled()
-                ? FilterReply.DENY
-                : FilterReply.NEUTRAL;
-          }
-        });
     appender.start();
     var root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);

@@ -33,7 +33,12 @@ final class PeerTls {
   }
 
   private static SslContext build(SslContextBuilder builder) throws IOException {
-    return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+    // The key store exists only in memory. The default type spends 0.3 s on encrypting its key.
+    return builder
+        .keyStoreType("JKS")
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .build();
   }
 
   SslHandler createHandler(Channel channel, boolean isClient) {

@@ -2,73 +2,103 @@ package coop.cirrane.testbed.devnet;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.reflect.ClassPath;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Main;
+import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.node.CirraneNode;
+import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import picocli.CommandLine;
 
 /**
- * The run that the launcher records in the JVM's AOT cache: temporary loopback networks in one
- * process, the common commands, and a short load. The load gives the cache the method profiles of
- * leaders, relays and collectors, so that a new node need not collect them (journal/cpu-cost.md).
+ * The run that the launcher records in the JVM's AOT caches: a temporary loopback network, the
+ * common commands, and a load of each vote pattern. One node has its own JVM and its own cache,
+ * which thus holds the profiles of a node in every role, and nothing else (journal/cold-start.md).
  */
 public final class StartupTraining {
-  private static final int BLOCK_INTERVAL_MS = 10;
-  private static final String POLICY =
-      "{version: 1, rules: [{when: 'key != \"reserve\" || value.mw > 0', vote: yes}]}";
+  /** The recorded node is the first. It leads often, and the others have a quorum without it. */
+  private static final ImmutableList<Integer> WEIGHTS = ImmutableList.of(31, 25, 22, 14, 8);
 
-  private interface NetworkTask {
-    void run(Devnet devnet) throws IOException;
-  }
+  private static final Duration PAUSE_START = Duration.ofSeconds(3);
+  private static final Duration PAUSE_DURATION = Duration.ofSeconds(2);
 
   private StartupTraining() {}
 
-  public static void main(String[] arguments) throws IOException {
-    var _ =
-        ClassPath.from(StartupTraining.class.getClassLoader())
-            .getTopLevelClassesRecursive("coop.cirrane")
-            .stream()
-            .map(ClassPath.ClassInfo::load)
-            .toList();
+  /**
+   * {@code arguments} are the output file for the names of the classes that the recorded node
+   * initializes, and then the command line of its JVM without a main class.
+   */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    RecordedNode.loadClasses("coop\\.cirrane\\..*");
     Path directory = Files.createTempDirectory("cirrane-training-");
-    try {
-      Path policyFile = Files.writeString(directory.resolve("policy.yaml"), POLICY);
-      runNetwork(
-          directory.resolve("rules"),
-          policyFile,
-          devnet -> {
-            runMemberCommands(devnet);
-            runLoad(devnet, "unanimous", "--timeout=10s");
-          });
-      runNetwork(
-          directory.resolve("patterns"),
-          null,
-          devnet -> {
-            runLoad(devnet, "independent", "--timeout=10s");
-            runLoad(devnet, "delayed", "--timeout=2s", "--backlog=100");
-          });
+    try (Resources ports = new Resources()) {
+      Devnet devnet = createNetwork(directory, ports);
+      List<DevnetNode> nodes = devnet.readNodes();
+      Process recordedNode =
+          RecordedNode.startProcess(
+              List.of(arguments).subList(1, arguments.length),
+              devnet.getConfigFile(nodes.getFirst().nodeId()),
+              Path.of(arguments[0]));
+      try (Resources peers = new Resources()) {
+        for (DevnetNode node : nodes.subList(1, nodes.size())) {
+          peers.add(CirraneNode.start(NodeConfig.read(devnet.getConfigFile(node.nodeId()))));
+        }
+        runSteps(devnet, recordedNode);
+      } finally {
+        recordedNode.getOutputStream().close();
+        recordedNode.waitFor();
+      }
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     System.exit(ExitCode.SUCCESS);
   }
 
-  private static void runNetwork(Path directory, @Nullable Path policyFile, NetworkTask task)
-      throws IOException {
-    try (Resources resources = new Resources()) {
-      task.run(ScratchNetwork.start(directory, policyFile, BLOCK_INTERVAL_MS, resources));
-    }
+  private static void runSteps(Devnet devnet, Process recordedNode)
+      throws IOException, InterruptedException {
+    runMemberCommands(devnet);
+    runLoad(devnet, "unanimous", "--duration=5s", "--timeout=10s");
+    Thread load =
+        Thread.ofPlatform()
+            .start(() -> runLoad(devnet, "independent", "--duration=7s", "--timeout=10s"));
+    // The node then catches up, and decides the proposals that waited for its weight.
+    List<NodeProcess> processes = NodeProcess.find(recordedNode.pid()).stream().toList();
+    Thread.sleep(PAUSE_START);
+    NodeProcess.sendSignal(NodeProcess.Signal.STOP, processes);
+    Thread.sleep(PAUSE_DURATION);
+    NodeProcess.sendSignal(NodeProcess.Signal.CONT, processes);
+    load.join();
+    runLoad(devnet, "delayed", "--duration=5s", "--timeout=2s", "--backlog=100");
+  }
+
+  private static Devnet createNetwork(Path directory, Resources resources) throws IOException {
+    var devnet = new Devnet(directory);
+    // These settings give few nodes the relays and both kinds of ballot record of a large network.
+    NodeOverrides overrides =
+        CommandLine.populateCommand(
+            new NodeOverrides(),
+            "--set=replica.direct_send_limit=0",
+            "--set=replica.min_ballot_group_size=2",
+            "--set=replica.part_bytes=8192",
+            "--set=replica.pipeline_depth=4",
+            "--set=replica.block_interval_ms=15");
+    var ports = resources.add(PortReservation.reserveEphemeral(WEIGHTS.size()));
+    new NetworkCreator(devnet, null, ports::getPort, null, overrides)
+        .createNetwork(WeightTable.createFromWeights(WEIGHTS));
+    return devnet;
   }
 
   private static void runMemberCommands(Devnet devnet) throws IOException {
@@ -104,7 +134,6 @@ public final class StartupTraining {
       "--votes",
       votePattern,
       "--rate=1000",
-      "--duration=3s",
       "--head-reads=5"
     };
     runCommand(ObjectArrays.concat(arguments, options, Object.class));

@@ -2,7 +2,6 @@ package coop.cirrane.testbed.devnet;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.Main;
-import coop.cirrane.cli.node.NodeCommand;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.config.NodeConfig;
 import java.io.BufferedReader;
@@ -82,9 +81,6 @@ final class Supervisor {
     coreIndex.ifPresent(
         index ->
             builder.command().addAll(List.of("taskset", "--cpu-list", Integer.toString(index))));
-    if (devnet.readManifest().isLoopback()) { // Its nodes would take the cores from each other.
-      builder.environment().putIfAbsent(NodeCommand.WARM_UP_VARIABLE, "false");
-    }
     addLauncher(builder, javaOptions);
     builder.command().addAll(List.of("node", "--config", configFile.toString()));
     long pid;
