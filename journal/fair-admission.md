@@ -112,13 +112,16 @@ block was as large. Under slow webhooks it ignored the ballots, which were about
 | Follow the lag of the leader's own ballots | A leader that was slow as a follower would throttle the cluster |
 | Open nothing while a block that is not final is old | Stateless, but nothing bounds the burst before that, and a distant cluster would starve |
 | Let the rate grow slowly, so that late ballots show their cost first | A step to 10,000/s would queue for many seconds |
-| **Measure the window in bytes too, aim at 400 ms, and let a stall shrink it** | Chosen. Ballots are never held back, so proposals get the rest, and it removes a special case |
+| **Measure the window in bytes too, aim at 500 ms, and let a stall shrink it** | Chosen. Ballots are never held back, so proposals get the rest, and it removes a special case |
+
+The first target was 400 ms. A healthy cluster under slow webhooks commits in about 270 ms and opens a batch only every 150 ms, which left
+almost no margin, and beyond the target the ballots' fixed cost makes the rate fall steeply.
 
 Waiting to be opened costs a proposal with slow answers nothing after its deciding answer, while every large block delays all ballots. A
 reserve of 256 proposals keeps a stream of ballots from starving them. A block may take a third of the window, not a quarter, so that the
 smaller window still drains a short stall. A backlog has 1 s in flight, not 1.5, and a burst 256 proposals, not 1,024, since each leader gets them again.
 
-Eight nodes on four cores, `delayed` at 1,500/s and then at three times that for 10 s, one run each. The second build also has a faster
+Eight nodes on four cores, `delayed` at 1,500/s and then at three times that for 10 s, one run each, with 400 ms. The second build also has a faster
 signature check, so the table is not this change alone.
 
 | | Decisions a second in the overload | p99 from the deciding answer, in it | Time to a p99 under 900 ms after it |

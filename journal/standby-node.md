@@ -47,4 +47,10 @@ Not covered: a node that stalls after it has forwarded a proposal to a leader wh
 
 ## Result
 
-Not yet measured at 600 nodes.
+Six local nodes at 500 proposals/s, on a shared machine with a load average near 35. A node without weight, which took a fifth of the
+proposals, was stopped for 200 ms every 2 s. The clients alternated, for 12 s each; p50 and p99 in ms:
+
+| Client | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Release 0.2.0 | 59, 227 | 68, 254 | 61, 243 |
+| With the standby | 68, 120 | 68, 107 | 111, 193 |

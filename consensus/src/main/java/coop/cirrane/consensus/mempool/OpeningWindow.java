@@ -13,8 +13,11 @@ import coop.cirrane.ledger.LedgerState;
  * leave, and a backlog waits at the accepting nodes. See journal/fair-admission.md.
  */
 final class OpeningWindow {
-  /** The window is the load of about this time, so it stops growing at this commit latency. */
-  private static final double TARGET_LATENCY_MS = 400;
+  /**
+   * The window is the load of about this time. It stops growing when the commit latency and half
+   * the time between two batches reach it.
+   */
+  private static final double TARGET_LATENCY_MS = 500;
 
   /** A block that took the whole window would keep a busy leader silent for a timeout. */
   private static final int MIN_BLOCK_COUNT = 3;
