@@ -254,22 +254,28 @@ class StreamingTest extends ClusterTest {
   @Test
   void aLeaderThatFloodsPartsCausesBoundedTraffic() {
     Adversary adversary = startWithFaultyLeader();
-    countMessages((_, _, _) -> true);
     long firstView = adversary.getStatus().view();
     SimulatedNode gateway = getFollowers().getFirst();
-    for (long view = firstView; view < firstView + 200; view++) {
-      for (int variant = 0; variant < 10; variant++) {
-        BlockPart part = PartForger.signPart(adversary, new PartId(view, 0), new byte[variant]);
-        adversary
-            .process()
-            .transmit(List.of(gateway.getId()), new Message.Part(0, part, List.of(), 0));
-      }
+    Multiset<PartId> forwardedIds = HashMultiset.create();
+    countMessages(
+        (sender, _, message) -> {
+          if (sender.equals(gateway) && message instanceof Message.Part sent) {
+            forwardedIds.add(sent.part().id());
+          }
+          return true;
+        });
+    for (int count = 0; count < 2 * 3_000; count++) {
+      PartId id = new PartId(firstView + count / 2 / 100, count / 2 % 100);
+      BlockPart part = PartForger.signPart(adversary, id, new byte[count % 2]);
+      adversary
+          .process()
+          .transmit(List.of(gateway.getId()), new Message.Part(0, part, List.of(), 0));
     }
-    messageCounts.clear();
     cluster.advanceTime(Duration.ofMillis(300));
 
-    int forwardedCount = messageCounts.count(Message.Part.class);
-    assertTrue(forwardedCount > 0 && forwardedCount <= 12 * 4, forwardedCount + " parts");
+    // 16 MiB at 8 KiB each, and one variant of each to the three other nodes of the zone.
+    assertEquals(2_048, forwardedIds.elementSet().size());
+    assertTrue(forwardedIds.entrySet().stream().allMatch(entry -> entry.getCount() <= 3));
   }
 
   @Test

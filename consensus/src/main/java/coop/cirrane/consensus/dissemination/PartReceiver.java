@@ -43,6 +43,9 @@ public final class PartReceiver {
   /** The same for the next window, whose leader shares the network with the current one. */
   private static final int MAX_NEXT_WINDOW_BYTES = 3 << 20;
 
+  /** A smaller part counts as this, since its messages and signatures cost as much. */
+  private static final int MIN_CHARGED_BYTES = 8 << 10;
+
   /** What this node has done at one view. It outlasts the eviction of the parts. */
   private static final class ViewState {
     final BitSet receivedIndexes = new BitSet();
@@ -86,7 +89,12 @@ public final class PartReceiver {
   public void onPart(int senderIndex, Message.Part message) {
     BlockPart part = message.part();
     PartId id = part.id();
-    if (context.selfIndex < 0 || isObsolete(id.view()) || !relay.isWithinLead(id.view())) {
+    // After a pause a node can read parts before the certificates of many earlier views.
+    boolean isNear =
+        id.isCompactBlock()
+            ? relay.isWithinLead(id.view())
+            : Views.getWindow(id.view()) <= certificates.getCurrentWindow() + 1;
+    if (context.selfIndex < 0 || !isNear || isObsolete(id.view())) {
       return;
     }
     int leaderIndex = context.schedule.getLeader(Views.getWindow(id.view()));
@@ -112,7 +120,7 @@ public final class PartReceiver {
     }
     int gatewayPath = isGateway ? message.gatewayPath() : -1;
     if (!id.isCompactBlock()) {
-      state.byteCount += part.payload().length;
+      state.byteCount += Math.max(MIN_CHARGED_BYTES, part.payload().length);
       onInputs(senderIndex, part, gatewayPath, isNew);
       return;
     }
