@@ -96,7 +96,8 @@ final class BlockPacer {
   boolean updateLag(long view, long usualGapMs) {
     long intervalMs = getBlockIntervalMs();
     long toleratedMs =
-        Math.max(usualGapMs, Math.max(intervalMs, Tuning.MAX_BLOCK_INTERVAL_MS)) * 3 / 2;
+        Math.max(
+            Math.max(usualGapMs, Tuning.MAX_BLOCK_INTERVAL_MS) * 3 / 2, getSpacingMs(0) * 5 / 4);
     lagMs =
         hasWaited || Views.isWindowStart(view)
             ? 0
