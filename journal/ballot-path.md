@@ -80,6 +80,60 @@ their targets. Held ballots took the three heaviest nodes at most 31 ms of a sec
 CPU time of building blocks. Proposals waited for their opening block as much longer as for their ballots: a change of leader took 192 ms,
 and nodes that led for the first time needed 80 to 135 ms per block, against 15 to 45 for the others.
 
+## Work ahead of the block, and fewer leaves
+
+On 600 nodes at `f80079ff` a leader built a block in 25 to 30 ms under prompt votes and in 60 to 130 ms under delayed ones. Its profiles showed
+where the ballots' part went.
+
+| Finding | Change |
+| --- | --- |
+| Whole sets were judged twice, then verified, inside the build | The leader judges and verifies them every 8 ms while it waits. A build only adds them. |
+| The groups of identical sheets were rebuilt for each question | They grow with the arrivals until the parent changes. |
+| Under independent votes each leaf carried a useless share, and 8 blocs cost a follower more as aggregates than as sets (156 against 125 ms of the worker per second) | A node compares its recorded leaf with those of 16 others, and sends shares only while 40% match. It needs no probing, since whole sets show the match too. |
+| Forwarded nullify votes cost more than the whole pool, also under unanimous votes: 1,770 against 1,600 ms in 12 profiles of 10 s. Some honest node times out alone in most windows, and each of the next three leaders then sent to all 600 twice a second. | Later leaders do it, every 2 s. |
+| A slow leader made all nodes resend directly after 400 ms, and then bypass their relays. It verified each copy again. | Only a block that was built after the timeout, or silence, shows a loss. A copy inherits the check. |
+| A message costs its receiver about 85 us on those machines, and a set under 10 | A relay holds sets of little weight for up to 24 ms. |
+
+`LeaderBenchmark` before and after the first three changes (`3af3dc37~1` and `c7598c2b`), in ms of thread CPU time per second, three alternating runs on a
+loaded machine. Its load is the same for both, except that the differing sheets lose their shares.
+
+| Pattern | Inside the build, before | After | In all, before | After |
+| --- | --- | --- | --- | --- |
+| Unanimous | 70 to 76 | 66 to 71 | 87 to 95 | 86 to 92 |
+| Independent | 32 to 35 | 8 to 9 | 91 to 100 | 77 to 79 |
+| Delayed, 168,000 leaves/s | 114 to 134 | 53 to 54 | 184 to 210 | 193 to 204 |
+
+So the work moved, and did not shrink. It shrinks with the leaves. A late answer costs a leaf per open batch, so leaves are proportional to the rate of
+batches, and shorter block intervals would have multiplied them. A model of the delayed pattern (600 reference weights, 6,000 proposals per
+threshold, no network) gave the wait from the deciding answer until the last needed set is signed:
+
+| Batch interval; set interval | Wait p50; p99 at 80% | Sets/s | Leaves/s | MB/s |
+| --- | --- | --- | --- | --- |
+| 75; 440 ms | 262; 418 ms | 1,280 | 77,000 | 1.38 |
+| 45; 440 ms | 262; 419 ms | 1,280 | 127,000 | 1.50 |
+| 150; 400 ms | 236; 381 ms | 1,410 | 43,000 | 1.32 |
+| **150; 310 ms** | 178; 295 ms | 1,810 | 54,000 | 1.42 |
+| 150; 250 ms | 139; 239 ms | 2,250 | 66,000 | 1.51 |
+| 150; 150 ms for the 32 heaviest and 340 for the others | 146; 283 ms | 1,770 | 53,000 | 1.40 |
+| 150; by the fourth root of the weight | 126; 325 ms | 1,820 | 54,000 | 1.41 |
+
+The leader now spaces batches by the leaves that one costs, which does not depend on the spacing, so the rule has no feedback of its own. It adds up to
+50 ms on average before a webhook is asked. The bytes hardly move: two dense leaves per node and batch would still take 0.85 MB/s.
+
+| Option | Result |
+| --- | --- |
+| A leaf that covers a run of batches (rules version 3) | Not built. It removes leaves, of which 54,000 a second are left, but not the bytes. |
+| Holding ballots that are far from a threshold, or on decided proposals | Computed: 45% fewer leaves and 11% fewer bytes. A proposal whose members all answer at once would wait a further round. |
+| Relays sum the shares of their groups | Not built. In a profile of an emulated leader, all that it would save was 3.3 of the replica thread's 34 ms per block. A relay would need a pairing per message, or one faulty member would void its group's sum. |
+| A block comes early once the pooled ballots decide a whole batch, so that blocks lock onto the ballots' round trip | In the cost model with 126 nodes (one run each): p50 and p99 of 211 and 257 ms at 30 to 60 ms between blocks, against 218 and 267 ms at a fixed 45, with more blocks and aggregates. The pool's part is in `c7598c2b`, and was removed. |
+
+Two faults came with this work.
+
+| Fault | Fix |
+| --- | --- |
+| A merged set whose parts a block then recorded was dropped as padded, and its new ballots waited up to 2 s for a resend | The signer applies the leader's rule to its own sets after each commit. |
+| Useless sets with shares no longer left the pool before a build. Two faulty nodes could fill a signer's limit with them, so that an escalated set was dropped and honest leaders were replaced. | An escalated set has its sender's own slot, and a full limit first drops what adds nothing. |
+
 ## What a faulty signer can make a leader do
 
 | Input | Before | Now |
@@ -106,7 +160,6 @@ machine, three alternating rounds). The rest is the pairing.
 | Idea | Estimate | Why not |
 | --- | --- | --- |
 | The lightest 15% of the weight keeps its token pace even when it aggregates | 7,300 sets a second in place of 12,000, with the same leaves | Blocs and pauses need those nodes, 170 ms later. |
-| No shares while a node's sets are recorded whole | 5 ms of each second on every node, and half of a leader's ballot bytes | Nodes that agree again would never find out, without a rule for probing. |
 | The next leader drops recorded sets during the handoff | Up to 3,000 fewer sets in its first plan | Only a final state is safe for that, and it lags by nearly the whole handoff. |
 | A leaf that covers a run of batches, or more tokens for light nodes | The largest gains that remain | Both change signed bytes or the validity of blocks. |
 

@@ -44,6 +44,7 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -298,12 +299,10 @@ final class EpochInstance {
     if (input.ballotSets().isEmpty()) {
       submissions.onSubmission(senderIndex, input);
     } else {
-      onBallots(
-          senderIndex,
-          new Message.Ballots(
-              context.getEpochNumber(),
-              false,
-              List.of(new SharedSet(input.ballotSets().getFirst()))));
+      BallotSet set = input.ballotSets().getFirst();
+      claimExchange.onSets(senderIndex, List.of(new SharedSet(set)));
+      ballotPool.addEscalatedSet(senderIndex, set);
+      proposeSoon();
     }
     escalatedInput.offerInput(senderIndex, input);
   }

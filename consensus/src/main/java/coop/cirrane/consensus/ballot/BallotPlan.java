@@ -50,7 +50,6 @@ final class BallotPlan {
     long firstReceivedMs = Long.MAX_VALUE;
     long dueMs;
     boolean hasNewSets;
-    boolean isDecided;
 
     /** Whether no further ballot can join these, so that any block may take them. */
     boolean isComplete;
@@ -140,12 +139,8 @@ final class BallotPlan {
     planned.groups.forEach((choices, group) -> choices.addWeight(weights, group.weight));
     long totalWeight = context.epoch.snapshot().totalWeight();
     boolean hasOpenBallot = false;
-    int openCount = 0;
-    int decidedCount = 0;
     planned.isComplete = true;
     for (int position = 0; position < batch.size(); position++) {
-      boolean isOpen = !batch.isDecided(position);
-      openCount += isOpen ? 1 : 0;
       long yesWeight = ChoiceVector.getWeight(weights, position, Choice.YES);
       long dissentWeight =
           ChoiceVector.getWeight(weights, position, Choice.NO)
@@ -158,19 +153,15 @@ final class BallotPlan {
           batch.getRecordedWeight(position, Choice.NO)
               + batch.getRecordedWeight(position, Choice.ABSTAIN);
       planned.isComplete &= yesWeight + dissentWeight >= totalWeight;
-      if (isOpen) {
+      if (!batch.isDecided(position)) {
         hasOpenBallot = true;
         long requiredWeight = batch.getRequiredWeight(position, context.epoch);
         if (yesWeight + wholeWeight >= requiredWeight
             || totalWeight - dissentWeight < requiredWeight) {
-          decidedCount++;
+          planned.dueMs = ReplicaContext.NEVER_MS - batch.openingHeader().height();
+          return;
         }
       }
-    }
-    planned.isDecided = openCount > 0 && decidedCount == openCount;
-    if (decidedCount > 0) {
-      planned.dueMs = ReplicaContext.NEVER_MS - batch.openingHeader().height();
-      return;
     }
     long holdMs =
         planned.isComplete
@@ -189,10 +180,6 @@ final class BallotPlan {
         .mapToLong(planned -> planned.dueMs)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  boolean decidesBatch() {
-    return updateBatches(0).stream().anyMatch(planned -> planned.isDecided);
   }
 
   /**

@@ -41,7 +41,7 @@ public final class BallotPool {
   /** Counts toward that limit for each leaf, whose execution costs more than its few bytes. */
   private static final int LEAF_COST_BYTES = 12;
 
-  /** What the pool knows of one signer. */
+  /** What the pool knows of one node, as a signer and as a sender. */
   private static final class Peer {
     final List<PooledSet> sets = new ArrayList<>(2);
 
@@ -49,6 +49,7 @@ public final class BallotPool {
     @Nullable PooledSet lastRecordedSet;
 
     long lastRecordedWindow;
+    @Nullable PooledSet escalatedSet;
     long retryMs = ReplicaContext.NEVER_MS;
 
     /** The senders from which an invalid share of this signer came. */
@@ -101,6 +102,23 @@ public final class BallotPool {
     }
   }
 
+  /**
+   * The sender's window clock runs until a block holds {@code set}. So it takes the sender's own
+   * slot, which no other node can fill, and waits for nothing.
+   */
+  public void addEscalatedSet(int senderIndex, BallotSet set) {
+    Peer sender = peers.get(senderIndex);
+    if (sender.escalatedSet != null) {
+      peers.get(sender.escalatedSet.signerIndex).sets.remove(sender.escalatedSet);
+    }
+    if (set.signerIndex() < peers.size()) {
+      sender.escalatedSet = new PooledSet(new SharedSet(set), senderIndex, context.getNowMs());
+      sender.escalatedSet.stopWaiting();
+      peers.get(set.signerIndex()).sets.add(sender.escalatedSet);
+      signerIndexes.set(set.signerIndex());
+    }
+  }
+
   private boolean admitSet(Peer signer, PooledSet pooled) {
     if (signer.lastRecordedSet != null
         && signer.lastRecordedWindow == context.getTargets().currentWindow()
@@ -121,12 +139,17 @@ public final class BallotPool {
         || (pooled.shared.shares().isEmpty() && BallotTuning.usesShares(context))) {
       pooled.stopWaiting();
     }
-    if (!hasSpace(signer, pooled)) {
-      // Anyone can relay forgeries in the signer's name.
-      PooledSet.verifySignatures(context, pooled.isRelayed() ? signer.sets : List.of());
-      return hasSpace(signer, pooled) && signer.sets.add(pooled);
+    if (pooled.isRelayed() && !hasSpace(signer, pooled)) {
+      // Anyone can relay forgeries in the signer's name, or replay its recorded sets.
+      LedgerState tip = getTip.get();
+      for (PooledSet held : PooledSet.verifySignatures(context, signer.sets)) {
+        if (held.isRelayed() && !judge.judgeSet(held, tip, false)) {
+          held.state = State.DONE;
+          plan = null;
+        }
+      }
     }
-    return signer.sets.add(pooled);
+    return hasSpace(signer, pooled) && signer.sets.add(pooled);
   }
 
   /** A signer has two limits, so that what a relay replays cannot displace its own sets. */
@@ -183,11 +206,6 @@ public final class BallotPool {
       dueMs = Math.min(dueMs, peers.get(pooled.signerIndex).retryMs);
     }
     return dueMs;
-  }
-
-  /** Returns whether the waiting sets decide all open proposals of a batch of {@code tip}. */
-  public boolean decidesBatch(LedgerState tip) {
-    return getPlan(tip).decidesBatch();
   }
 
   /** Returns the least time between two batches at which their ballots stay affordable. */

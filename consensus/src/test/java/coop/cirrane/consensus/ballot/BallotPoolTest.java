@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
@@ -90,18 +91,34 @@ class BallotPoolTest {
   }
 
   @Test
-  void aBatchIsDecidedOnlyWithItsHighestThreshold() {
-    Digest openingHash =
-        chain.openBatch(
-            chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"),
-            chain.createProposal(ProposalType.TARIFF_PARAMETER, "key", "1"));
-    Batch batch = chain.getState().findBatch(openingHash).orElseThrow();
-    long requiredWeight = batch.getRequiredWeight(1, leader.context.epoch);
-    assertTrue(requiredWeight > batch.getRequiredWeight(0, leader.context.epoch) + 10);
-    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
-      assertEquals(10L * nodeIndex >= requiredWeight, leader.pool.decidesBatch(chain.getState()));
-      leader.pool.addSets(nodeIndex, List.of(signWithShares(nodeIndex, Map.of(openingHash, "yy"))));
+  void uselessSetsDoNotKeepOutARelayedSet() {
+    Digest openingHash = openBatch(1);
+    for (int index = 0; index < 100; index++) {
+      leader.pool.addSets(1, List.of(signWithShares(0, Map.of(new Digest(index, 1, 2, 3), "y"))));
     }
+    BallotSet set = chain.signSet(0, Map.of(openingHash, "y"));
+    leader.pool.addSets(2, List.of(new SharedSet(set)));
+
+    assertEquals(List.of(set), commitBlock().ballotSets());
+  }
+
+  @Test
+  void anEscalatedSetIsRecordedAlthoughItsSignersLimitIsFull() {
+    Digest openingHash = openBatch(1);
+    Digest paddingHash = openBatch(16);
+    for (int index = 1; index < 100; index++) {
+      String choices = "%16s".formatted(Integer.toBinaryString(index)).replaceAll("[ 0]", "n");
+      leader.pool.addSets(
+          1, List.of(signWithShares(0, Map.of(paddingHash, choices.replace('1', 'y')))));
+    }
+    BallotSet set = chain.signSet(0, Map.of(openingHash, "y"));
+    leader.pool.addEscalatedSet(2, set);
+    leader.pool.addEscalatedSet(1, set);
+    leader.pool.addEscalatedSet(1, chain.signSet(0, Map.of(Digest.ZERO, "y")));
+
+    commitBlock(); // It takes one of the padding sets, which makes the others redundant.
+    chain.advanceTime(Tuning.TICK_INTERVAL_MS);
+    assertEquals(List.of(set), commitBlock().ballotSets());
   }
 
   @Test

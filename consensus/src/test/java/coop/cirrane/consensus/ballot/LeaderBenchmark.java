@@ -165,7 +165,7 @@ class LeaderBenchmark {
             () -> messages.forEach(message -> leader.pool.addSets(relayIndex, message.sets())));
         measure("prepare", leader.pool::prepareSets);
         leader.verifiedSets.clear();
-        measure("due", () -> leader.pool.decidesBatch(leader.chain.getState()));
+        measure("due", () -> leader.pool.getDueMs(leader.chain.getState()));
       }
     }
   }
