@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -93,6 +95,9 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--min-ballot-group-size")
   private int minBallotGroupSize = ReplicaConfig.DEFAULT.minBallotGroupSize();
 
+  @Option(names = "--part-bytes")
+  private int partBytes = ReplicaConfig.DEFAULT.partBytes();
+
   @Option(names = "--fault", description = "A fault of honest nodes: ${COMPLETION-CANDIDATES}.")
   private Fault fault = Fault.NONE;
 
@@ -128,6 +133,8 @@ final class LatencyCommand implements Callable<Integer> {
     PAUSE_LEADER,
     /** Pauses the leader for a second, every five seconds. */
     STALL_LEADERS,
+    /** Pauses a random 1% of the followers for a second, every second. */
+    STALL_FOLLOWERS,
     /** Stops the three heaviest nodes for 60 ms of every 100. */
     THROTTLE_HEAVIEST,
     /** Pauses the three heaviest nodes after a fifth. */
@@ -237,7 +244,7 @@ final class LatencyCommand implements Callable<Integer> {
                     directSendLimit,
                     pipelineDepth,
                     minBallotGroupSize,
-                    ReplicaConfig.DEFAULT.partBytes(),
+                    partBytes,
                     List.of()))
             .setVotePattern(
                 switch (votes) {
@@ -283,11 +290,25 @@ final class LatencyCommand implements Callable<Integer> {
           events.schedule(
               START_DELAY_MS + durationMs / 5, () -> heaviest.forEach(SimulatedNode::pause));
       case STALL_LEADERS -> events.schedule(START_DELAY_MS + 1_000, () -> stallLeader(cluster));
+      case STALL_FOLLOWERS ->
+          events.schedule(START_DELAY_MS, () -> stallFollowers(cluster, new Random(seed)));
       case THROTTLE_HEAVIEST -> heaviest.forEach(node -> Slowdowns.throttle(cluster, node, 60));
       case SLOW_HEAVIEST -> heaviest.forEach(node -> Slowdowns.setCpuPercent(node, 40));
       case DELAY_HEAVIEST -> cluster.getNetwork().setSendDelayMs(heaviest.getFirst(), 500);
       case NONE, FLOOD -> {}
     }
+  }
+
+  private void stallFollowers(SimulatedCluster cluster, Random random) {
+    List<SimulatedNode> followers = new ArrayList<>(cluster.getActiveNodes());
+    followers.remove(cluster.getLeader());
+    Collections.shuffle(followers, random);
+    for (SimulatedNode node : followers.subList(0, Math.ceilDiv(followers.size(), 100))) {
+      stalledNodes.add(node);
+      node.pause();
+      cluster.getEvents().schedule(1_000, node::start);
+    }
+    cluster.getEvents().schedule(1_000, () -> stallFollowers(cluster, random));
   }
 
   private void stallLeader(SimulatedCluster cluster) {
