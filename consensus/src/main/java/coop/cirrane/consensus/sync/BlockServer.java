@@ -12,7 +12,6 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.vote.Views;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +29,9 @@ public final class BlockServer {
   static final int SEGMENT_BYTE_COUNT = 2 << 20;
   private static final int MAX_CONCURRENT_READ_COUNT = 2;
   private static final long MAX_RECENT_BYTES = 4 << 20;
-  private static final int MAX_RECENT_COUNT = 2 * Views.WINDOW_LENGTH;
+
+  /** A peer that lacks an older block syncs the chain. Each young collection copies these. */
+  private static final int MAX_RECENT_COUNT = 16;
 
   private static final long BYTES_PER_MS = 32_000;
   private static final long PEER_BYTES_PER_MS = 16_000;

@@ -24,11 +24,11 @@ final class BallotReader {
 
   private final DiskLedgerStore store;
 
-  /** Holds eight seconds of late answers at the peak. */
-  private final BallotCache recentBallots = new BallotCache(24, true);
+  /** Holds twelve seconds of late answers at the peak. */
+  private final BallotCache recentBallots = new BallotCache(16, true);
 
   /** Apart from the recent blocks, so that readers of history cannot evict those. */
-  private final BallotCache loadedBallots = new BallotCache(12, false);
+  private final BallotCache loadedBallots = new BallotCache(8, false);
 
   BallotReader(DiskLedgerStore store) {
     this.store = store;

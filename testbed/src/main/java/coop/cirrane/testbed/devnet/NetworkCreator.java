@@ -81,6 +81,19 @@ record NetworkCreator(
     return placements;
   }
 
+  private boolean hasSharedCores(int nodeCount) {
+    return hosts == null && nodeCount > Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Many nodes on one machine take memory only as their load needs it. */
+  private List<String> listJavaOptions(int nodeCount) {
+    List<String> options = new ArrayList<>(overrides.getJavaOptions());
+    if (hasSharedCores(nodeCount)) {
+      options.addFirst("-XX:-AlwaysPreTouch");
+    }
+    return options;
+  }
+
   private void writeFiles(List<Placement> placements) throws IOException {
     if (policyFile != null) {
       PolicyFile.load(policyFile);
@@ -124,7 +137,7 @@ record NetworkCreator(
         new Devnet.Manifest(
             Devnet.FORMAT_VERSION,
             hosts == null,
-            overrides.getJavaOptions(),
+            listJavaOptions(placements.size()),
             hosts == null ? List.of() : hosts.hosts());
     List<Host> webhookHosts = manifest.listHosts(Host.Role.WEBHOOK);
     if (!webhookHosts.isEmpty()) {
@@ -162,7 +175,7 @@ record NetworkCreator(
     ObjectNode fields = Json.MAPPER.valueToTree(NodeConfig.read(file));
     if (hosts != null) {
       fields.withObjectProperty("api").withArrayProperty("allowed_hosts").add(placement.host());
-    } else if (nodeCount > Runtime.getRuntime().availableProcessors()) {
+    } else if (hasSharedCores(nodeCount)) {
       // Every block costs every node several pairings. On shared cores, pipelined blocks only
       // queue, while a leader that awaits each notarization slows down under load
       // (journal/cpu-cost.md).
