@@ -67,7 +67,10 @@ public final class ChoiceVector implements Encodable {
   /** Returns the vector whose choice i is the two bits at 2 * (i % 32) of word i / 32. */
   public static ChoiceVector fromWords(int size, long[] words) {
     byte[] packed = new byte[Math.ceilDiv(size, 4)];
-    for (int index = 0; index < packed.length; index++) {
+    for (int index = 0; index < packed.length / Long.BYTES; index++) {
+      WORDS.set(packed, Long.BYTES * index, words[index]);
+    }
+    for (int index = packed.length & -Long.BYTES; index < packed.length; index++) {
       packed[index] = (byte) (words[index >> 3] >>> (index << 3));
     }
     return new ChoiceVector(size, packed);

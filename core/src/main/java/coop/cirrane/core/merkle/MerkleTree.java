@@ -24,6 +24,8 @@ public final class MerkleTree implements MerkleNodeSource {
   /** The hashes of the complete subtrees, level by level. */
   private final byte[] nodes;
 
+  private final Digest root;
+
   /** Supplies the encodings of the leaves. */
   @FunctionalInterface
   public interface LeafSource {
@@ -50,6 +52,25 @@ public final class MerkleTree implements MerkleNodeSource {
         hasher.hashChildren(nodes, childOffset + 2 * index * Digest.LENGTH, nodes, offset);
       }
     }
+    root = size == 0 ? MerkleHashes.EMPTY_ROOT : hashPeaks(hasher);
+  }
+
+  /** Joins the complete subtrees that cover the leaves, the smallest first. */
+  private Digest hashPeaks(Hasher hasher) {
+    byte[] pair = new byte[2 * Digest.LENGTH];
+    for (int rest = size; rest != 0; rest &= rest - 1) {
+      int level = Integer.numberOfTrailingZeros(rest);
+      int offset = rest == size ? Digest.LENGTH : 0;
+      if (level < firstStoredLevel) {
+        hasher.hashSubtree(level, (size >> level) - 1, pair, offset);
+      } else {
+        System.arraycopy(nodes, getOffset(level, (size >> level) - 1), pair, offset, Digest.LENGTH);
+      }
+      if (rest != size) {
+        hasher.hashChildren(pair, 0, pair, Digest.LENGTH);
+      }
+    }
+    return Digest.fromBytes(pair, Digest.LENGTH);
   }
 
   /**
@@ -64,7 +85,7 @@ public final class MerkleTree implements MerkleNodeSource {
   }
 
   public Digest computeRoot() {
-    return computeRoot(size);
+    return root;
   }
 
   public List<Digest> proveInclusion(int index) {

@@ -42,6 +42,10 @@ final class BatchUpdate {
     return hasBallots;
   }
 
+  boolean hasWithdrawals() {
+    return !withdrawalsByPosition.isEmpty();
+  }
+
   /** Returns false if the block already withdraws the position. */
   boolean addWithdrawal(int position, Withdrawal withdrawal) {
     if (withdrawalsByPosition.isEmpty()) {

@@ -71,47 +71,35 @@ final class OutcomeEvaluator {
       requiredWeights[index] = getRequiredWeight(terms.getTypeLists().get(index));
     }
     BitSet open = batch.open().positions();
-    Outcome[] outcomes = null;
-    for (int position = open.nextSetBit(0);
+    BitSet decided = update.getTally().findDecidedPositions(open, terms, requiredWeights);
+    if (update.hasWithdrawals()
+        || batch.open().firstDeadlineMs() < Math.max(timestampMs, expiryTimeMs)) {
+      for (int position = open.nextSetBit(0);
+          position >= 0;
+          position = open.nextSetBit(position + 1)) {
+        decided.set(position, findOutcome(update, terms, requiredWeights, position) != null);
+      }
+    }
+    if (decided.isEmpty()) {
+      return batch;
+    }
+    BitSet remaining = (BitSet) open.clone();
+    remaining.andNot(decided);
+    BatchSummary next = batch.withOpen(OpenProposals.create(terms, remaining), timestampMs);
+    Batch view = new BatchView(next, update.getTally());
+    IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher(decided);
+    for (int position = decided.nextSetBit(0);
         position >= 0;
-        position = open.nextSetBit(position + 1)) {
-      Outcome outcome =
-          findOutcome(
-              update,
-              position,
-              terms.getDeadlineMs(position),
-              requiredWeights[terms.getTypeListIndex(position)]);
-      if (outcome != null) {
-        outcomes = outcomes == null ? new Outcome[terms.size()] : outcomes;
-        outcomes[position] = outcome;
-      }
+        position = decided.nextSetBit(position + 1)) {
+      appendDecision(
+          update,
+          view,
+          position,
+          batch.contents().getProposal(position),
+          requireNonNull(findOutcome(update, terms, requiredWeights, position)),
+          ballotsHasher.apply(position));
     }
-    return outcomes == null ? batch : appendDecisions(batch, update, outcomes);
-  }
-
-  private BatchSummary appendDecisions(BatchSummary batch, BatchUpdate update, Outcome[] outcomes) {
-    BitSet remaining = (BitSet) batch.open().positions().clone();
-    for (int position = 0; position < outcomes.length; position++) {
-      if (outcomes[position] != null) {
-        remaining.clear(position);
-      }
-    }
-    BatchSummary decided =
-        batch.withOpen(OpenProposals.create(batch.getTerms(), remaining), timestampMs);
-    Batch view = new BatchView(decided, update.getTally());
-    IntFunction<Digest> ballotsHasher = update.getTally().createBallotsHasher();
-    for (int position = 0; position < outcomes.length; position++) {
-      if (outcomes[position] != null) {
-        appendDecision(
-            update,
-            view,
-            position,
-            batch.contents().getProposal(position),
-            outcomes[position],
-            ballotsHasher.apply(position));
-      }
-    }
-    return decided;
+    return next;
   }
 
   private long getRequiredWeight(List<String> types) {
@@ -123,18 +111,15 @@ final class OutcomeEvaluator {
   }
 
   private @Nullable Outcome findOutcome(
-      BatchUpdate update, int position, long deadlineMs, long requiredWeight) {
+      BatchUpdate update, BatchTerms terms, long[] requiredWeights, int position) {
+    long deadlineMs = terms.getDeadlineMs(position);
     if (!parent.epoch().isVersion1() && deadlineMs < timestampMs) {
       return Outcome.EXPIRED;
     }
-    Tally tally = update.getTally();
-    if (tally.getWeight(position, Choice.YES) >= requiredWeight) {
-      return Outcome.PASSED;
-    }
-    long dissentWeight =
-        tally.getWeight(position, Choice.NO) + tally.getWeight(position, Choice.ABSTAIN);
-    if (parent.epoch().snapshot().totalWeight() - dissentWeight < requiredWeight) {
-      return Outcome.REJECTED;
+    Outcome counted =
+        update.getTally().findOutcome(position, requiredWeights[terms.getTypeListIndex(position)]);
+    if (counted != null) {
+      return counted;
     }
     if (update.findWithdrawal(position) != null) {
       return Outcome.WITHDRAWN;

@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open proposals of one state, counted by member and type. Its counts are immutable. It shares
@@ -19,6 +21,7 @@ public final class OpenUsage {
   public static final String MIXED_TYPE = "(mixed)";
 
   private static final int SPARE_SCOPE_COUNT = 16;
+  private static final int ENCLOSING_SCOPE_COUNT = 4;
 
   /** The proposals of a member and a type, each of which can be {@link #ANY}. */
   public record Scope(String memberId, String type) {
@@ -41,6 +44,19 @@ public final class OpenUsage {
     public List<Scope> listEnclosingScopes() {
       return List.of(this, forAnyMember(), forAnyType(), ALL);
     }
+
+    /** A record's own methods use method handles, which the node's compiler options leave slow. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Scope scope
+          && memberId.equals(scope.memberId)
+          && type.equals(scope.type);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * memberId.hashCode() + type.hashCode();
+    }
   }
 
   /** Open proposals, and the number of batches that hold them. */
@@ -51,17 +67,29 @@ public final class OpenUsage {
   /** The index of each scope that has occurred; for a pair, then those of its enclosing scopes. */
   private final Map<Scope, int[]> indexesByScope;
 
+  /** The indexes of a batch's categories in one array, since many blocks can change a batch. */
+  private final Map<BatchTerms, int[]> indexesByTerms;
+
   private final int[] proposalCounts;
   private final int[] batchCounts;
 
-  private OpenUsage(Map<Scope, int[]> indexesByScope, int[] proposalCounts, int[] batchCounts) {
+  private OpenUsage(
+      Map<Scope, int[]> indexesByScope,
+      Map<BatchTerms, int[]> indexesByTerms,
+      int[] proposalCounts,
+      int[] batchCounts) {
     this.indexesByScope = indexesByScope;
+    this.indexesByTerms = indexesByTerms;
     this.proposalCounts = proposalCounts;
     this.batchCounts = batchCounts;
   }
 
   public static OpenUsage createEmpty() {
-    return new OpenUsage(new HashMap<>(Map.of(Scope.ALL, new int[] {0})), new int[1], new int[1]);
+    return new OpenUsage(
+        new HashMap<>(Map.of(Scope.ALL, new int[] {0})),
+        new WeakHashMap<>(),
+        new int[1],
+        new int[1]);
   }
 
   /** Thread-safe. */
@@ -74,6 +102,20 @@ public final class OpenUsage {
     return indexes == null || indexes[0] >= proposalCounts.length
         ? Count.NONE
         : new Count(proposalCounts[indexes[0]], batchCounts[indexes[0]]);
+  }
+
+  private int[] listIndexes(BatchTerms terms) {
+    List<BatchTerms.Category> categories = terms.getCategories();
+    int[] indexes = new int[ENCLOSING_SCOPE_COUNT * categories.size()];
+    for (int category = 0; category < categories.size(); category++) {
+      System.arraycopy(
+          getIndexes(Scope.of(categories.get(category))),
+          0,
+          indexes,
+          ENCLOSING_SCOPE_COUNT * category,
+          ENCLOSING_SCOPE_COUNT);
+    }
+    return indexes;
   }
 
   private int[] getIndexes(Scope scope) {
@@ -110,34 +152,31 @@ public final class OpenUsage {
 
     /** Counts a change of the open positions of one batch. */
     public void updateBatch(BatchTerms terms, BitSet previousPositions, BitSet positions) {
-      int[][] indexesByCategory = new int[terms.getCategories().size()][];
-      addCounts(terms, indexesByCategory, previousPositions, 0);
-      addCounts(terms, indexesByCategory, positions, 1);
-      for (int[] indexes : indexesByCategory) {
-        for (int offset = 0; indexes != null && offset < indexes.length; offset++) {
-          int index = indexes[offset];
-          proposalCounts[index] += scratch[2 * index + 1] - scratch[2 * index];
-          batchCounts[index] +=
-              Integer.signum(scratch[2 * index + 1]) - Integer.signum(scratch[2 * index]);
-          scratch[2 * index] = 0;
-          scratch[2 * index + 1] = 0;
-        }
+      int[] indexes = base.indexesByTerms.computeIfAbsent(terms, base::listIndexes);
+      if (positions.isEmpty()) {
+        base.indexesByTerms.remove(terms);
+      }
+      ensureCapacity(base.indexesByScope.size());
+      addCounts(terms, indexes, previousPositions, 0);
+      addCounts(terms, indexes, positions, 1);
+      for (int index : indexes) {
+        proposalCounts[index] += scratch[2 * index + 1] - scratch[2 * index];
+        batchCounts[index] +=
+            Integer.signum(scratch[2 * index + 1]) - Integer.signum(scratch[2 * index]);
+        scratch[2 * index] = 0;
+        scratch[2 * index + 1] = 0;
       }
     }
 
-    private void addCounts(
-        BatchTerms terms, int[][] indexesByCategory, BitSet positions, int column) {
-      for (int position = positions.nextSetBit(0);
-          position >= 0;
-          position = positions.nextSetBit(position + 1)) {
-        int category = terms.getCategoryIndex(position);
-        if (indexesByCategory[category] == null) {
-          indexesByCategory[category] =
-              base.getIndexes(Scope.of(terms.getCategories().get(category)));
-          ensureCapacity(base.indexesByScope.size());
-        }
-        for (int index : indexesByCategory[category]) {
-          scratch[2 * index + column]++;
+    private void addCounts(BatchTerms terms, int[] indexes, BitSet positions, int column) {
+      long[] words = positions.toLongArray();
+      for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+        for (long rest = words[wordIndex]; rest != 0; rest &= rest - 1) {
+          int position = Long.SIZE * wordIndex + Long.numberOfTrailingZeros(rest);
+          int firstOffset = ENCLOSING_SCOPE_COUNT * terms.getCategoryIndex(position);
+          for (int offset = 0; offset < ENCLOSING_SCOPE_COUNT; offset++) {
+            scratch[2 * indexes[firstOffset + offset] + column]++;
+          }
         }
       }
     }
@@ -153,7 +192,7 @@ public final class OpenUsage {
     }
 
     public OpenUsage build() {
-      return new OpenUsage(base.indexesByScope, proposalCounts, batchCounts);
+      return new OpenUsage(base.indexesByScope, base.indexesByTerms, proposalCounts, batchCounts);
     }
   }
 }

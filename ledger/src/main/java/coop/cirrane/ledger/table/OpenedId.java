@@ -4,6 +4,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What identifies a proposal in the check that it is opened only once: its deadline and the first
@@ -34,5 +35,19 @@ public record OpenedId(long deadlineMs, long highBits, long lowBits) implements 
   @Override
   public void write(ByteWriter writer) {
     writer.writeLong(deadlineMs).writeLong(highBits).writeLong(lowBits);
+  }
+
+  /** A record's own methods use method handles, which the node's compiler options leave slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof OpenedId id
+        && highBits == id.highBits
+        && lowBits == id.lowBits
+        && deadlineMs == id.deadlineMs;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(highBits);
   }
 }

@@ -4,6 +4,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 
 /**
@@ -14,25 +15,28 @@ final class ColumnHasher implements IntFunction<Digest> {
   private static final int SIDE = Tally.POSITIONS_PER_WORD;
 
   /** Transposing a word of every row costs about as much as reading this many columns singly. */
-  private static final int TRANSPOSITION_COST = 3;
+  private static final int TRANSPOSITION_COST = 4;
 
   private long[] cells = {};
   private int nodeCount;
   private int wordCount;
-  private int wordIndex;
-  private int requestCount;
+  private long[] requestedWords = {};
 
-  /** For each 32 nodes, their choices at each of the 32 positions of {@link #wordIndex}. */
+  /** The word that {@link #transposed} holds, or -1. */
+  private int transposedIndex;
+
+  /** For each 32 nodes, their choices at each of the 32 positions of a word. */
   private long[] transposed = {};
 
   private long[] column = {};
   private long[] lastColumn = {};
   private Digest lastHash = Digest.ZERO;
 
-  void reset(long[] tableCells, int tableNodeCount, int tableWordCount) {
+  void reset(long[] tableCells, int tableNodeCount, int tableWordCount, BitSet positions) {
     cells = tableCells;
     wordCount = tableWordCount;
-    wordIndex = -1;
+    requestedWords = Arrays.copyOf(positions.toLongArray(), Math.ceilDiv(wordCount, 2));
+    transposedIndex = -1;
     if (nodeCount != tableNodeCount) {
       nodeCount = tableNodeCount;
       column = new long[Math.ceilDiv(nodeCount, SIDE)];
@@ -44,13 +48,14 @@ final class ColumnHasher implements IntFunction<Digest> {
 
   @Override
   public Digest apply(int position) {
-    requestCount = position / SIDE == wordIndex ? requestCount + 1 : 1;
-    wordIndex = position / SIDE;
+    int wordIndex = position / SIDE;
+    int requestCount =
+        Integer.bitCount((int) (requestedWords[wordIndex / 2] >>> (SIDE * wordIndex)));
     if (requestCount < TRANSPOSITION_COST) {
-      readColumn(2 * (position % SIDE));
+      readColumn(wordIndex, 2 * (position % SIDE));
     } else {
-      if (requestCount == TRANSPOSITION_COST) {
-        transposeWords();
+      if (wordIndex != transposedIndex) {
+        transposeWords(wordIndex);
       }
       for (int index = 0; index < column.length; index++) {
         column[index] = transposed[SIDE * index + position % SIDE];
@@ -63,7 +68,7 @@ final class ColumnHasher implements IntFunction<Digest> {
     return lastHash;
   }
 
-  private void readColumn(int shift) {
+  private void readColumn(int wordIndex, int shift) {
     for (int index = 0, cell = wordIndex; index < column.length; index++) {
       int bitCount = Math.min(Long.SIZE, 2 * nodeCount - index * Long.SIZE);
       long word = 0;
@@ -75,14 +80,16 @@ final class ColumnHasher implements IntFunction<Digest> {
   }
 
   /** Swaps the off-diagonal quadrants of each square of choices, from side 32 down to side 2. */
-  private void transposeWords() {
+  private void transposeWords(int wordIndex) {
+    transposedIndex = wordIndex;
     for (int node = 0; node < nodeCount; node++) {
       transposed[node] = cells[node * wordCount + wordIndex];
     }
     Arrays.fill(transposed, nodeCount, transposed.length, 0);
     long mask = 0xffff_ffffL;
     for (int half = SIDE / 2; half > 0; mask ^= mask << half, half /= 2) {
-      for (int row = 0; row < transposed.length; row = (row + half + 1) & ~half) {
+      for (int pair = 0; pair < transposed.length / 2; pair++) {
+        int row = pair + (pair & -half);
         long difference = (transposed[row] >>> (2 * half) ^ transposed[row + half]) & mask;
         transposed[row] ^= difference << (2 * half);
         transposed[row + half] ^= difference;

@@ -9,9 +9,11 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.AddedBallots;
+import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -189,6 +191,35 @@ public final class Tally {
     int[] weights = findWeights();
     Objects.checkIndex(position, size);
     return weights == null ? 0 : Weights.get(weights, position, choice);
+  }
+
+  /** Returns the outcome that the ballots make certain, if any. */
+  public @Nullable Outcome findOutcome(int position, long requiredWeight) {
+    int[] weights = findWeights();
+    return weights == null
+        ? null
+        : Weights.findOutcome(weights, position, requiredWeight, snapshot.totalWeight());
+  }
+
+  /**
+   * Returns those of {@code positions} for which {@link #findOutcome} has a result.
+   *
+   * @param requiredWeights by the index of a list of types in {@code terms}
+   */
+  public BitSet findDecidedPositions(BitSet positions, BatchTerms terms, long[] requiredWeights) {
+    int[] weights = findWeights();
+    long[] words = weights == null ? new long[0] : positions.toLongArray();
+    for (int index = 0; weights != null && index < words.length; index++) {
+      for (long rest = words[index]; rest != 0; rest &= rest - 1) {
+        int position = Long.SIZE * index + Long.numberOfTrailingZeros(rest);
+        long requiredWeight = requiredWeights[terms.getTypeListIndex(position)];
+        if (Weights.findOutcome(weights, position, requiredWeight, snapshot.totalWeight())
+            == null) {
+          words[index] ^= 1L << position;
+        }
+      }
+    }
+    return BitSet.valueOf(words);
   }
 
   /** Returns a node's choices in a buffer that the next call of any tally overwrites. */
@@ -383,11 +414,11 @@ public final class Tally {
 
   /**
    * Returns a function from a position to its ballots hash, valid until a tally's choices are used
-   * again.
+   * again. It is fastest for {@code positions} in ascending order.
    */
-  public IntFunction<Digest> createBallotsHasher() {
+  public IntFunction<Digest> createBallotsHasher(BitSet positions) {
     long[] cells = getCurrentTable().cells;
-    cache.columnHasher.reset(cells, snapshot.nodeCount(), wordCount);
+    cache.columnHasher.reset(cells, snapshot.nodeCount(), wordCount, positions);
     return cache.columnHasher;
   }
 }

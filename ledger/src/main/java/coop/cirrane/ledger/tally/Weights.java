@@ -2,6 +2,8 @@ package coop.cirrane.ledger.tally;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.entry.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sums of a tally: element 4 * position + the choice's ordinal. The blank element of every 32nd
@@ -26,6 +28,15 @@ final class Weights {
     return choice == Choice.YES ? own + weights[4 * position & -ELEMENTS_PER_WORD] : own;
   }
 
+  static @Nullable Outcome findOutcome(
+      int[] weights, int position, long requiredWeight, long totalWeight) {
+    if (get(weights, position, Choice.YES) >= requiredWeight) {
+      return Outcome.PASSED;
+    }
+    int dissentWeight = get(weights, position, Choice.NO) + get(weights, position, Choice.ABSTAIN);
+    return totalWeight - dissentWeight < requiredWeight ? Outcome.REJECTED : null;
+  }
+
   /** Returns one bit for each position of {@code word} that has a ballot. */
   static long listPositions(long word) {
     return Long.compress(ChoiceVector.markBallots(word), LOW_BITS);
@@ -36,18 +47,16 @@ final class Weights {
     for (int index = 0; index < wordCount; index++) {
       long word = words[index];
       int offset = index * ELEMENTS_PER_WORD;
-      long ballots = ChoiceVector.markBallots(word);
       long yesBallots = word & ~(word >>> 1) & LOW_BITS;
-      if (Long.bitCount(yesBallots) >= MIN_COMMON_YES_COUNT) {
-        weights[offset] += weight;
-        for (long rest = ~yesBallots & LOW_BITS; rest != 0; rest &= rest - 1) {
-          weights[offset + 2 * Long.numberOfTrailingZeros(rest) + Choice.YES.ordinal()] -= weight;
-        }
-        ballots ^= yesBallots;
-      }
-      for (; ballots != 0; ballots &= ballots - 1) {
-        int shift = Long.numberOfTrailingZeros(ballots);
-        weights[offset + 2 * shift + ((int) (word >>> shift) & 3)] += weight;
+      int commonWeight = Long.bitCount(yesBallots) >= MIN_COMMON_YES_COUNT ? weight : 0;
+      weights[offset] += commonWeight;
+      long exceptions = commonWeight == 0 ? ChoiceVector.markBallots(word) : ~yesBallots & LOW_BITS;
+      // One loop for both cases, since the end of each loop is a mispredicted branch.
+      for (; exceptions != 0; exceptions &= exceptions - 1) {
+        int shift = Long.numberOfTrailingZeros(exceptions);
+        int choice = (int) (word >>> shift) & 3;
+        weights[offset + 2 * shift + Choice.YES.ordinal()] -= commonWeight;
+        weights[offset + 2 * shift + choice] += weight & (-choice >> 31);
       }
     }
   }

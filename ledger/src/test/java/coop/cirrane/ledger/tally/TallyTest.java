@@ -86,7 +86,8 @@ class TallyTest {
         rows.stream().map(TestNetwork::parseChoices).toArray(ChoiceVector[]::new);
     for (int previous = 0; previous < 20; previous++) {
       for (int position = 0; position < 20; position++) {
-        IntFunction<Digest> hasher = tally.createBallotsHasher();
+        IntFunction<Digest> hasher =
+            tally.createBallotsHasher(BitSet.valueOf(new long[] {(1L << previous) - 1}));
         assertEquals(hashColumn(vectors, previous), hasher.apply(previous));
         assertEquals(hashColumn(vectors, position), hasher.apply(position));
       }
@@ -99,7 +100,7 @@ class TallyTest {
     assertTrue(tally.isLoaded());
     assertEquals(
         Entry.Decision.hashBallots(ChoiceVector.createBlank(4)),
-        tally.createBallotsHasher().apply(0));
+        tally.createBallotsHasher(new BitSet()).apply(0));
   }
 
   @Test
@@ -228,7 +229,9 @@ class TallyTest {
       assertEquals(version.expected[node].countBallots() > 0, version.tally.hasSheet(node));
       version.expected[node].addWeight(weights, snapshot.getWeight(node));
     }
-    IntFunction<Digest> hasher = version.tally.createBallotsHasher();
+    IntFunction<Digest> hasher =
+        version.tally.createBallotsHasher(
+            BitSet.valueOf(new long[] {0xffff_ffffL, -1L << 32, -1, 1}));
     for (int position = 0; position < size; position++) {
       assertEquals(hashColumn(version.expected, position), hasher.apply(position));
       for (Choice choice : List.of(Choice.YES, Choice.NO, Choice.ABSTAIN)) {
