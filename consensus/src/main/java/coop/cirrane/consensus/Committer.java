@@ -38,7 +38,7 @@ final class Committer {
       if (!instance.context.isOpen()) {
         return;
       }
-      shared.blockServer.addCommitted(next.signed());
+      shared.blockServer.addCommitted(next.signed(), next.head().isPresent());
       commitBlock(instance, next.executed(), next.head());
     }
   }

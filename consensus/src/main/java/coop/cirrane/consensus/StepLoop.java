@@ -216,7 +216,7 @@ final class StepLoop {
     for (SignedBlock signed : storedBlocks) {
       long height = signed.block().header().height();
       if (height > headHeight && height <= replica.getFinalizedState().height()) {
-        shared.blockServer.addCommitted(signed);
+        shared.blockServer.addCommitted(signed, false);
       }
     }
   }

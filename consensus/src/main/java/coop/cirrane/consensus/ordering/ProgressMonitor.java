@@ -52,7 +52,11 @@ public final class ProgressMonitor {
     long timeoutMs = pacemaker.getTimeoutMs();
     escalatedInput.updateInput();
     pacemaker.runTimers(isWaiting());
-    scheduleStallCheck();
+    if (context.isReplaying()) {
+      pacemaker.restartTimers(); // This node drops the leader's blocks.
+    } else {
+      scheduleStallCheck();
+    }
     voter.resendVotes();
     fetcher.requestMissingBlocks();
     long waitMs = pacemaker.getWaitMs();

@@ -33,6 +33,9 @@ public final class BlockServer {
   /** A peer that lacks an older block syncs the chain. Each young collection copies these. */
   private static final int MAX_RECENT_COUNT = 16;
 
+  /** Applies if the store can serve the older blocks. More would outlive the young generation. */
+  private static final int MAX_COVERED_RECENT_COUNT = 16;
+
   private static final long BYTES_PER_MS = 32_000;
   private static final long PEER_BYTES_PER_MS = 16_000;
 
@@ -62,12 +65,13 @@ public final class BlockServer {
     this.replica = replica;
   }
 
-  public void addCommitted(SignedBlock signed) {
+  /** {@code hasHead} is whether the store holds a head for the block. */
+  public void addCommitted(SignedBlock signed, boolean hasHead) {
     recentBlocks.put(
         signed.block().hash(),
         new SignedBlock(signed.block().withoutDecodedBody(), signed.signature()));
     recentByteCount += signed.block().getBodyByteCount();
-    while (recentBlocks.size() > MAX_RECENT_COUNT
+    while (recentBlocks.size() > (hasHead ? MAX_COVERED_RECENT_COUNT : MAX_RECENT_COUNT)
         || (recentByteCount > MAX_RECENT_BYTES && recentBlocks.size() > 1)) {
       recentByteCount -= recentBlocks.pollFirstEntry().getValue().block().getBodyByteCount();
     }
