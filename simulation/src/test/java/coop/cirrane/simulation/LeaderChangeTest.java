@@ -274,6 +274,31 @@ class LeaderChangeTest extends ClusterTest {
     assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(3)));
   }
 
+  @Test
+  void inAStallOnlyTheHeaviestNodesEscalate() {
+    List<Integer> weights = new ArrayList<>(Collections.nCopies(4, 100));
+    weights.addAll(Collections.nCopies(36, 10));
+    start(new ClusterOptions(1, weights).setConfig(Configs.create(true)));
+    Set<Integer> senderIndexes = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (message instanceof Message.Escalation && !receiver.equals(cluster.getLeader())) {
+                senderIndexes.add(sender.getIndex());
+              }
+              return !(message instanceof Message.Ballots
+                  || (message instanceof Message.Escalation
+                      && receiver.equals(cluster.getLeader())));
+            });
+    submitProposal();
+    cluster.advanceTime(Duration.ofMillis(800));
+
+    assertTrue(
+        senderIndexes.size() >= 3 && Collections.max(senderIndexes) < 4,
+        "senders: " + senderIndexes);
+  }
+
   /** Returns a proposal of the first member. */
   private SignedProposal createProposal(Duration lifetime) {
     return Stream.generate(

@@ -95,7 +95,7 @@ public final class Tuning {
   /** The most that a block's time may be ahead of a voter's clock. */
   public static final long MAX_CLOCK_SKEW_MS = 2_000;
 
-  /** The mean time between two comparisons of this node's clock with those of the heavy nodes. */
+  /** The mean time, per 64 nodes, between two comparisons of a clock with the heavy nodes'. */
   public static final long CLOCK_PROBE_INTERVAL_MS = 10_000;
 
   /** How long a comparison waits for answers. A leader or a suspect node repeats it at once. */

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 final class BlockPacer {
   private final EpochContext context;
   private final CertificateStore certificates;
+  private final BallotPool ballotPool;
 
   /** By view, when this node built the blocks that are not notarized yet. */
   private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
@@ -38,7 +40,8 @@ final class BlockPacer {
   /** By how much this node's last blocks in this window were late, less what others made up. */
   private long lagMs;
 
-  BlockPacer(EpochContext context, CertificateStore certificates) {
+  BlockPacer(EpochContext context, CertificateStore certificates, BallotPool ballotPool) {
+    this.ballotPool = ballotPool;
     this.context = context;
     this.certificates = certificates;
   }
@@ -71,6 +74,8 @@ final class BlockPacer {
     }
     // Notarizations that take over two intervals show busy cores, which fewer blocks relieve.
     long extraMs = Math.round(meanNotarizationMs / 2) - Tuning.MAX_BLOCK_INTERVAL_MS;
+    // So do late ballots, for which batches are spaced, and whose decisions take long anyway.
+    extraMs = Math.max(extraMs, ballotPool.getBatchIntervalMs() / 2 - Tuning.MAX_BLOCK_INTERVAL_MS);
     return Math.max(
         intervalMs + Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS),
         (1 + excessCount) * intervalMs);

@@ -12,8 +12,10 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ public final class EscalatedInput {
   /** By sender, the time from which another of its inputs is worth a check. */
   private final long[] nextCheckMs;
 
+  /** The nodes that have escalated an input in {@link #sendersView}. */
+  private final BitSet senders = new BitSet();
+
+  private long sendersView = Views.BASE_VIEW;
   private @Nullable BlockBody input;
   private int inputSenderIndex;
   private long adoptedView;
@@ -77,8 +83,21 @@ public final class EscalatedInput {
             >= pacemaker.getTimeoutMs();
   }
 
+  /** Returns whether an honest node has started the clocks of all nodes in the current view. */
+  boolean isEscalatedByHonestNode() {
+    return input != null
+        && sendersView == certificates.getCurrentView()
+        && 3 * senders.stream().mapToLong(context::getWeight).sum()
+            >= context.epoch.snapshot().totalWeight();
+  }
+
   /** Requires an escalatable input. While inputs are notarized, the clock runs without one. */
   public void offerInput(int senderIndex, BlockBody offered) {
+    if (sendersView != certificates.getCurrentView()) {
+      sendersView = certificates.getCurrentView();
+      senders.clear();
+    }
+    senders.set(senderIndex);
     long minIdleMs = pacemaker.getTimeoutMs() / 2;
     if (input != null
         || pacemaker.getInputIdleMs() < minIdleMs

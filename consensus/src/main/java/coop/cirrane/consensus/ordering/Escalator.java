@@ -25,6 +25,10 @@ public final class Escalator {
   private final Outbox outbox;
   private final BallotCaster ballotCaster;
   private final EscalatedInput escalatedInput;
+
+  /** A stall under load makes every node's inputs overdue, so the heaviest few go first. */
+  private final boolean goesFirst;
+
   private long dueMs = ReplicaContext.NEVER_MS;
   private long sentMs = ReplicaContext.NEVER_MS;
   private long sentView = Views.BASE_VIEW;
@@ -44,6 +48,12 @@ public final class Escalator {
     this.outbox = outbox;
     this.ballotCaster = ballotCaster;
     this.escalatedInput = escalatedInput;
+    goesFirst =
+        context.getNodeCount() <= context.replica.config().directSendLimit()
+            || context
+                .schedule
+                .streamHeaviestNodes(context.epoch.snapshot().totalWeight() / 2)
+                .anyMatch(nodeIndex -> nodeIndex == context.selfIndex);
   }
 
   public void escalateIfDue() {
@@ -52,11 +62,12 @@ public final class Escalator {
     // A silent leader is being replaced, and an input that this node holds needs no second one.
     boolean isRedundant =
         voter.hasNullifiedCurrentView()
+            || escalatedInput.isEscalatedByHonestNode()
             || sentView == certificates.getCurrentView()
             || (escalatedInput.isPresent() && idleMs > nowMs - sentMs);
     if (context.selfIndex < 0
         || nowMs < dueMs
-        || idleMs < pacemaker.getTimeoutMs()
+        || idleMs < pacemaker.getTimeoutMs() * (goesFirst ? 4 : 5) / 4
         || (isRedundant && Math.min(idleMs, nowMs - sentMs) < pacemaker.getWindowLimitMs())
         || certificates.getNotarizedView() > certificates.getCommittedView()) {
       return;

@@ -64,7 +64,7 @@ public final class Proposer {
     this.tree = tree;
     this.voter = voter;
     this.pacemaker = pacemaker;
-    pacer = new BlockPacer(context, certificates);
+    pacer = new BlockPacer(context, certificates, ballotPool);
     this.mempool = mempool;
     this.ballotPool = ballotPool;
     this.streamer = streamer;

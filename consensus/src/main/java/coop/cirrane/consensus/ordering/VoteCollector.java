@@ -132,9 +132,8 @@ public final class VoteCollector {
   }
 
   private void publish(Certificate certificate) {
-    Statement statement = certificate.statement();
     context.send(
-        routes.streamCertificateRecipients(statement, certificates.isNeeded(statement)),
+        routes.streamCertificateRecipients(certificate.statement()),
         new Message.Certificates(context.getEpochNumber(), List.of(certificate)));
     onCertificate.accept(certificate);
   }

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.vote.Statement;
@@ -15,10 +16,12 @@ final class VoteRoutes {
 
   private final EpochContext context;
   private final Schedule schedule;
+  private final boolean isHeavyNode;
 
   VoteRoutes(EpochContext context) {
     this.context = context;
     schedule = context.schedule;
+    isHeavyNode = schedule.streamHeavyNodes().anyMatch(this::isSelf);
   }
 
   /** Each attempt reaches more nodes, because any collector may withhold. */
@@ -29,7 +32,11 @@ final class VoteRoutes {
       return schedule.streamNodesByWeight();
     }
     IntStream.Builder recipients = IntStream.builder();
-    schedule.streamCollectors(statement).forEach(recipients);
+    // A zone's second collector reaches a quorum with the heavy nodes alone, in far fewer messages.
+    (isHeavyNode || isNullify || attempt > 0
+            ? schedule.streamCollectors(statement)
+            : schedule.streamCollectors(statement, 1))
+        .forEach(recipients);
     if (isNullify || attempt > 0) {
       recipients.add(schedule.getLeader(window));
     }
@@ -42,27 +49,26 @@ final class VoteRoutes {
   }
 
   /**
-   * A regular collector sends a certificate even if it has received one meanwhile, since that may
-   * have come from a collector that sent it to nobody else.
+   * A regular collector serves the leaders first, since the next block waits for the certificate,
+   * and then its zone's other collector, which need not send it again.
    */
-  IntStream streamCertificateRecipients(Statement statement, boolean isNew) {
-    if (schedule.streamCollectors(statement).anyMatch(this::isSelf)) {
-      return IntStream.concat(
-          streamZonePeers(statement.window()),
-          schedule.streamQuorumNodes().filter(nodeIndex -> !isSelf(nodeIndex)));
+  IntStream streamCertificateRecipients(Statement statement) {
+    int[] collectors = schedule.streamCollectors(statement).toArray();
+    if (Arrays.stream(collectors).noneMatch(this::isSelf)) {
+      return schedule.streamBackupCollectors(statement, MAX_BACKUP_COUNT).anyMatch(this::isSelf)
+          ? context.streamPeers()
+          : IntStream.empty();
     }
-    boolean isBackup =
-        isNew
-            && schedule.streamBackupCollectors(statement, MAX_BACKUP_COUNT).anyMatch(this::isSelf);
-    return isBackup ? context.streamPeers() : IntStream.empty();
-  }
-
-  /** The leaders come first and get it from every zone, since the next block waits for it. */
-  private IntStream streamZonePeers(long window) {
     Schedule.Zone zone = schedule.getZone(context.selfIndex);
-    return IntStream.concat(
+    long window = statement.window();
+    return Streams.concat(
             IntStream.of(schedule.getLeader(window), schedule.getLeader(window + 1)),
-            Arrays.stream(zone.nodesByWeight()))
+            Arrays.stream(collectors).filter(index -> schedule.getZone(index).equals(zone)),
+            Arrays.stream(zone.nodesByWeight()),
+            // No vote waits for a finalization.
+            statement.kind() == VoteKind.FINALIZE
+                ? IntStream.empty()
+                : schedule.streamQuorumNodes())
         .filter(nodeIndex -> !isSelf(nodeIndex));
   }
 

@@ -38,7 +38,7 @@ public final class ClockProbe {
   public ClockProbe(ReplicaContext replica, ViewTimeout timeout) {
     this.timeout = timeout;
     this.replica = replica;
-    dueMs = drawDueMs();
+    dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS);
   }
 
   /** Returns how far this node's clock is ahead of its peers' clocks; negative if behind. */
@@ -57,10 +57,8 @@ public final class ClockProbe {
   }
 
   /** Nodes that start together must not ask the heavy nodes at the same moment. */
-  private long drawDueMs() {
-    return replica.getNowMs()
-        + Tuning.CLOCK_PROBE_INTERVAL_MS / 2
-        + replica.host().getRandom().nextLong(Tuning.CLOCK_PROBE_INTERVAL_MS);
+  private long drawDueMs(long intervalMs) {
+    return replica.getNowMs() + intervalMs / 2 + replica.host().getRandom().nextLong(intervalMs);
   }
 
   /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
@@ -75,7 +73,7 @@ public final class ClockProbe {
     cancelRound();
     if (context.selfIndex >= 0
         && (isUrgent || isClockWrong() || isLinkSlow() || context.getNowMs() >= dueMs)) {
-      dueMs = drawDueMs();
+      dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * Math.ceilDiv(context.getNodeCount(), 64));
       epochNumber = context.getEpochNumber();
       nonce = context.nextRandomLong();
       sentMs = context.getNowMs();

@@ -117,6 +117,11 @@ public final class Schedule {
    * Returns the nodes that aggregate a statement's votes and send the certificate to their zones.
    */
   public IntStream streamCollectors(Statement statement) {
+    return streamCollectors(statement, COLLECTORS_PER_ZONE);
+  }
+
+  /** Returns the first {@code countPerZone} collectors of each zone, and all of a tiny zone. */
+  public IntStream streamCollectors(Statement statement, int countPerZone) {
     int leader = getLeader(statement.window());
     int nextLeader = getLeader(statement.window() + 1);
     return IntStream.range(0, zones.size())
@@ -141,7 +146,7 @@ public final class Schedule {
                               && (nodeIndex != nextLeader
                                   || zone.nodesByWeight().length <= 2 * COLLECTORS_PER_ZONE))
                   .distinct()
-                  .limit(COLLECTORS_PER_ZONE);
+                  .limit(countPerZone);
             });
   }
 
