@@ -48,8 +48,7 @@ final class MemberQueue {
     }
   }
 
-  private final SequencedSet<Pending> inFlight = new LinkedHashSet<>();
-  private final SequencedSet<Pending> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Pending> proposals = new LinkedHashSet<>();
   private long byteCount;
 
   /** In proposals per interval. */
@@ -72,7 +71,7 @@ final class MemberQueue {
   }
 
   int size() {
-    return inFlight.size() + waiting.size();
+    return proposals.size();
   }
 
   long getByteCount() {
@@ -80,7 +79,7 @@ final class MemberQueue {
   }
 
   Pending getOldest() {
-    return (inFlight.isEmpty() ? waiting : inFlight).getFirst();
+    return proposals.getFirst();
   }
 
   boolean isIdle(long nowMs) {
@@ -118,15 +117,13 @@ final class MemberQueue {
       stallAllowance = 0;
     }
     Pending pending = new Pending(signed, this, nowMs);
-    waiting.add(pending);
+    proposals.add(pending);
     byteCount += ProposalPool.estimateByteCount(signed);
     return pending;
   }
 
   void remove(Pending pending) {
-    if (!inFlight.remove(pending)) {
-      waiting.remove(pending);
-    }
+    proposals.remove(pending);
     byteCount -= ProposalPool.estimateByteCount(pending.proposal);
   }
 
@@ -154,22 +151,15 @@ final class MemberQueue {
    * Returns the oldest proposals, which the leaders should have. Of a backlog these are about as
    * many as blocks take in one interval, since each new leader gets them again.
    */
-  Iterable<Pending> releaseWaiting(long nowMs) {
+  Iterable<Pending> getInFlight(long nowMs) {
     int count =
         (int) Math.max(drainRate, intervalOpenedCount)
             + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
-    while (!waiting.isEmpty() && inFlight.size() < count) {
-      inFlight.add(waiting.removeFirst());
-    }
-    return Iterables.limit(inFlight, count);
+    return Iterables.limit(proposals, count);
   }
 
   /** Returns the proposals in the order of their acceptance. */
   Stream<Pending> streamAll() {
-    return Stream.concat(inFlight.stream(), waiting.stream());
-  }
-
-  Collection<Pending> getInFlight() {
-    return inFlight;
+    return proposals.stream();
   }
 }

@@ -165,7 +165,7 @@ final class ProposalOutbox {
     dropRefused();
     for (MemberQueue queue : queuesByMember.values()) {
       if (!queue.isServedBacklog(nowMs - Tuning.SUBMISSION_RESEND_MS)) {
-        for (Pending pending : queue.getInFlight()) {
+        for (Pending pending : queue.getInFlight(nowMs)) {
           if (pending.sentWindow >= 0
               && nowMs - pending.sentMs >= Outbox.computeResendDelayMs(pending.resendCount)) {
             pending.resendCount++;
@@ -199,7 +199,7 @@ final class ProposalOutbox {
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
     for (MemberQueue queue : queuesByMember.values()) {
-      for (Pending pending : queue.releaseWaiting(nowMs)) {
+      for (Pending pending : queue.getInFlight(nowMs)) {
         if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
           dueBySentWindow
               .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
