@@ -80,6 +80,20 @@ Even with every signature remembered, such a backlog is seconds of hashing, in t
 first out. Newest first was rejected: it would put ordinary late proposals last, whose latency counts too, and could starve the oldest.
 A receipt whose proposal was open for over 6 s is now due a third of that time later, in both queues.
 
+That was not enough. After a pause of 21 s under independent votes, blocks were healthy and decided new proposals on time, but their
+receipts took 2 to 3.5 s at the median, on every generator. Old receipts were verified meanwhile, so the new ones had not reached the verifiers'
+queue. Each node had written its whole backlog to its socket at once, 350 MB per generator, and a priority cannot reorder TCP.
+
+| Option | Verdict |
+| --- | --- |
+| A rate limit on old receipts | The bottleneck is the client's link, which the node does not know, and which many streams may share |
+| A second connection | The link's queue would still be full |
+| An acknowledgement frame | Released clients would lack it |
+| **One old bundle per round trip, by a WebSocket ping** | Chosen. Every client answers pings, and the round trip includes each queue on the way |
+
+A backlog is cut into about 24 bundles whatever its size, so streams that share a link end together, and a new receipt waits for a 24th of the
+whole. The node alternates between the two kinds, and the client defers old bundles by a fixed 10 s, since a third of 6 s was over too soon.
+
 ## Checks in parallel
 
 The first receipt of a block under independent votes needs about 500 new signature checks, 25 ms on one thread. Threads shared them only

@@ -36,6 +36,9 @@ final class StreamPool implements StreamConnection.Listener {
   /** It stays so until its lag is below this, so that it is not used while it catches up. */
   private static final long CAUGHT_UP_LAG_NS = 150_000_000L;
 
+  /** A deferred bundle lets others pass for this long. */
+  static final long DEFERRAL_NS = 10_000_000_000L;
+
   private record LedgerSample(long timeNs, long verifiedSize) {}
 
   /** Receives the events of all streams on the event loop. */
@@ -236,7 +239,8 @@ final class StreamPool implements StreamConnection.Listener {
       return;
     }
     unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
-    long deferralNs = ReceiptPriority.getDeferralNs(ReceiptBundle.peekOpenTimeMs(bundleBytes));
+    long deferralNs =
+        ReceiptPriority.isDeferred(ReceiptBundle.peekOpenTimeMs(bundleBytes)) ? DEFERRAL_NS : 0;
     CompletableFuture.supplyAsync(verification, context.getVerifierThreads(deferralNs))
         .whenCompleteAsync(
             (receipts, failure) -> {

@@ -19,7 +19,7 @@ class VerifierThreadsTest {
     threads.withDeferral(0).execute(start::acquireUninterruptibly);
     for (long openTimeMs : new long[] {30_000, 6_000, 15_000, 300}) {
       threads
-          .withDeferral(ReceiptPriority.getDeferralNs(openTimeMs))
+          .withDeferral(ReceiptPriority.isDeferred(openTimeMs) ? StreamPool.DEFERRAL_NS : 0)
           .execute(
               () -> {
                 order.add(openTimeMs);
@@ -29,6 +29,6 @@ class VerifierThreadsTest {
     start.release();
     done.await();
     threads.shutdown();
-    assertEquals(List.of(6_000L, 300L, 15_000L, 30_000L), order);
+    assertEquals(List.of(6_000L, 300L, 30_000L, 15_000L), order);
   }
 }

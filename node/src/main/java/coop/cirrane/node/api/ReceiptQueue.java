@@ -4,63 +4,72 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The decisions of one stream that await a bundle, by {@link ReceiptPriority}. Not thread-safe. */
+/**
+ * The decisions of one stream that await a bundle. Those that {@link ReceiptPriority} defers get
+ * small bundles of their own, which alternate with the others. Not thread-safe.
+ */
 final class ReceiptQueue {
   static final int MAX_RECEIPTS_PER_BUNDLE = 1_024;
 
-  /** Old ballots come from the disk, and a new decision waits for one such bundle. */
-  static final int MAX_GROUPS_PER_DEFERRED_BUNDLE = 8;
+  /** A backlog takes about this many bundles, so a new receipt waits for such a part of it. */
+  static final int BUNDLES_PER_BACKLOG = 24;
 
   /** A decision, with the time at which this node learned of it. */
-  record Item(Entry entry, long decisionTimeNs, long deferralNs) {
-    private long getDueNs() {
-      return decisionTimeNs + deferralNs;
-    }
-  }
+  record Item(Entry entry, long decisionTimeNs, boolean isDeferred) {}
 
-  private final Queue<Item> items =
-      new PriorityQueue<>(
-          (first, second) ->
-              first.getDueNs() == second.getDueNs()
-                  ? Long.compare(first.entry.index(), second.entry.index())
-                  : Long.signum(first.getDueNs() - second.getDueNs()));
+  private final Queue<Item> newItems = new ArrayDeque<>();
+  private final Queue<Item> deferredItems = new ArrayDeque<>();
+
+  /** The greatest number of deferred items since there was none. */
+  private int backlogCount;
+
+  private boolean isDeferredTurn;
 
   void add(Entry entry, long subscriptionTimeNs, long decisionTimeNs) {
     long waitMs = TimeUnit.NANOSECONDS.toMillis(decisionTimeNs - subscriptionTimeNs);
-    items.add(new Item(entry, decisionTimeNs, ReceiptPriority.getDeferralNs(waitMs)));
+    if (ReceiptPriority.isDeferred(waitMs)) {
+      backlogCount = deferredItems.isEmpty() ? 1 : Math.max(backlogCount, deferredItems.size() + 1);
+      deferredItems.add(new Item(entry, decisionTimeNs, true));
+    } else {
+      newItems.add(new Item(entry, decisionTimeNs, false));
+    }
   }
 
   int size() {
-    return items.size();
+    return newItems.size() + deferredItems.size();
   }
 
   void clear() {
-    items.clear();
+    newItems.clear();
+    deferredItems.clear();
   }
 
-  /**
-   * Requires an item. Deferred decisions get bundles of their own, which a client can defer too.
-   */
-  List<Item> takeBundle() {
-    boolean isDeferred = items.element().deferralNs > 0;
-    int maxGroupCount =
-        isDeferred ? MAX_GROUPS_PER_DEFERRED_BUNDLE : ApiLimits.MAX_GROUPS_PER_FRAME;
+  /** Returns the items of the next bundle, or none. */
+  List<Item> takeBundle(boolean allowsDeferred) {
+    boolean isDeferred =
+        allowsDeferred && !deferredItems.isEmpty() && (isDeferredTurn || newItems.isEmpty());
+    isDeferredTurn = !isDeferred;
+    return isDeferred
+        ? takeGroups(deferredItems, Math.ceilDiv(backlogCount, BUNDLES_PER_BACKLOG))
+        : takeGroups(newItems, ApiLimits.MAX_GROUPS_PER_FRAME);
+  }
+
+  private static List<Item> takeGroups(Queue<Item> items, int maxGroupCount) {
     List<Item> bundle = new ArrayList<>();
     Set<Map.Entry<Digest, Long>> groups = new HashSet<>();
     while (bundle.size() < MAX_RECEIPTS_PER_BUNDLE && !items.isEmpty()) {
-      Item next = items.element();
-      groups.add(
-          Map.entry(ReceiptSender.getDecision(next.entry).openingHash(), next.entry.epoch()));
-      if (groups.size() > maxGroupCount || (next.deferralNs > 0) != isDeferred) {
+      Entry next = items.element().entry;
+      groups.add(Map.entry(ReceiptSender.getDecision(next).openingHash(), next.epoch()));
+      if (groups.size() > Math.min(maxGroupCount, ApiLimits.MAX_GROUPS_PER_FRAME)) {
         break;
       }
       bundle.add(items.remove());

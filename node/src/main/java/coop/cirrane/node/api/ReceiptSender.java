@@ -9,7 +9,9 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
@@ -18,13 +20,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the receipts of one stream. It keeps one bundle in flight, so that a slow client gets fewer
- * and larger bundles. The state is confined to the event loop.
+ * and larger bundles. A deferred bundle is followed by a WebSocket ping, and the next one waits for
+ * the pong, since a new receipt cannot pass what the socket already holds. The state is confined to
+ * the event loop.
  */
 final class ReceiptSender {
+  private static final long PONG_TIMEOUT_MS = 1_000;
 
   private final StreamSession.Services services;
   private final InetAddress clientAddress;
@@ -38,7 +46,11 @@ final class ReceiptSender {
   private BundleEncoder encoder;
   private long knownEpoch;
   private long oldestDecisionTimeNs;
+  private boolean isBundleDeferred;
   private boolean isBundleInFlight;
+
+  /** Set while the client may not have read the last deferred bundle. */
+  private @Nullable Future<?> pongTimeout;
 
   ReceiptSender(
       StreamSession.Services services,
@@ -78,12 +90,15 @@ final class ReceiptSender {
 
   /** Starts a bundle, unless one is in flight. */
   void sendNextBundle() {
-    if (isBundleInFlight || (unsentDecisions.size() == 0 && splitBundles.isEmpty())) {
+    if (isBundleInFlight) {
+      return;
+    }
+    Map<Long, Digest> proposalIdsByIndex =
+        splitBundles.isEmpty() ? takeDecisions() : splitBundles.removeFirst();
+    if (proposalIdsByIndex.isEmpty()) {
       return;
     }
     isBundleInFlight = true;
-    Map<Long, Digest> proposalIdsByIndex =
-        splitBundles.isEmpty() ? takeDecisions() : splitBundles.removeFirst();
     long epoch = knownEpoch;
     long decisionTimeNs = oldestDecisionTimeNs;
     CompletableFuture.supplyAsync(
@@ -93,7 +108,7 @@ final class ReceiptSender {
             (message, failure) -> {
               if (failure == null) {
                 services.metrics().countReceipts(proposalIdsByIndex.size(), decisionTimeNs);
-                channel.writeAndFlush(message).addListener(_ -> finishBundle());
+                writeBundle(message);
               } else if (failure.getCause() instanceof BundleTooLargeException) {
                 for (List<Map.Entry<Long, Digest>> half :
                     Lists.partition(
@@ -113,6 +128,25 @@ final class ReceiptSender {
             channel.eventLoop());
   }
 
+  private void writeBundle(WebSocketFrame message) {
+    ChannelFuture written = channel.write(message);
+    if (isBundleDeferred && pongTimeout == null) {
+      channel.write(new PingWebSocketFrame());
+      pongTimeout =
+          channel.eventLoop().schedule(this::onPong, PONG_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    }
+    channel.flush();
+    written.addListener(_ -> finishBundle());
+  }
+
+  void onPong() {
+    if (pongTimeout != null) {
+      pongTimeout.cancel(false);
+      pongTimeout = null;
+      sendNextBundle();
+    }
+  }
+
   private void finishBundle() {
     isBundleInFlight = false;
     sendNextBundle();
@@ -120,12 +154,15 @@ final class ReceiptSender {
 
   private Map<Long, Digest> takeDecisions() {
     Map<Long, Digest> proposalIdsByIndex = new LinkedHashMap<>();
-    List<ReceiptQueue.Item> items = unsentDecisions.takeBundle();
-    oldestDecisionTimeNs = items.getFirst().decisionTimeNs();
+    List<ReceiptQueue.Item> items = unsentDecisions.takeBundle(pongTimeout == null);
+    if (!items.isEmpty()) {
+      oldestDecisionTimeNs = items.getFirst().decisionTimeNs();
+      isBundleDeferred = items.getFirst().isDeferred();
+      services.subscriptionLimiter().release(clientAddress, items.size());
+    }
     for (ReceiptQueue.Item item : items) {
       proposalIdsByIndex.put(item.entry().index(), getDecision(item.entry()).proposalId());
     }
-    services.subscriptionLimiter().release(clientAddress, items.size());
     return proposalIdsByIndex;
   }
 

@@ -100,6 +100,10 @@ final class StreamSession implements Subscriptions.Subscriber {
     }
   }
 
+  void onPong() {
+    receipts.onPong();
+  }
+
   private void startLookups(List<Digest> proposalIds) {
     queuedLookupCount++;
     updateAutoRead();

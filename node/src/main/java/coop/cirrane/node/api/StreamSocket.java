@@ -85,7 +85,7 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
               ByteReader.decode(ByteBufUtil.getBytes(message.content()), StreamFrame::read));
       case PingWebSocketFrame _ ->
           channel.writeAndFlush(new PongWebSocketFrame(message.content().retain()));
-      case PongWebSocketFrame _ -> {}
+      case PongWebSocketFrame _ -> session.onPong();
       case CloseWebSocketFrame _ -> closeStream(WebSocketCloseStatus.NORMAL_CLOSURE, "");
       default -> throw new IllegalArgumentException("expected a binary frame");
     }

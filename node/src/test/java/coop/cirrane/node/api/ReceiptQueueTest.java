@@ -25,20 +25,31 @@ class ReceiptQueueTest {
   }
 
   private List<Long> takeIndexes() {
-    return queue.takeBundle().stream().map(item -> item.entry().index()).toList();
+    return takeIndexes(true);
+  }
+
+  private List<Long> takeIndexes(boolean allowsDeferred) {
+    return queue.takeBundle(allowsDeferred).stream().map(item -> item.entry().index()).toList();
   }
 
   @Test
-  void sendsNewDecisionsBeforeABacklogUntilThatIsDue() {
-    LongStream.range(0, 20).forEach(index -> add(index, index, 0, 30));
-    add(20, 20, 30, 31);
-    add(21, 21, 26, 31);
-    assertEquals(List.of(20L, 21L), takeIndexes());
-    assertEquals(LongStream.range(0, 8).boxed().toList(), takeIndexes());
-    add(22, 22, 40, 41);
-    assertEquals(LongStream.range(8, 16).boxed().toList(), takeIndexes());
-    assertEquals(LongStream.range(16, 20).boxed().toList(), takeIndexes());
-    assertEquals(List.of(22L), takeIndexes());
+  void aBacklogTakesTurnsInEqualPartsAndOnlyWhenItIsAllowed() {
+    LongStream.range(0, 48).forEach(index -> add(index, index, 0, 30));
+    add(50, 50, 30, 31);
+    add(51, 51, 26, 31);
+    assertEquals(List.of(50L, 51L), takeIndexes());
+    add(52, 52, 40, 41);
+    assertEquals(List.of(0L, 1L), takeIndexes());
+    assertEquals(List.of(52L), takeIndexes());
+    add(53, 53, 40, 41);
+    assertEquals(List.of(53L), takeIndexes(false));
+    assertEquals(List.of(), takeIndexes(false));
+    for (long index = 2; index < 48; index += 2) {
+      assertEquals(List.of(index, index + 1), takeIndexes());
+    }
+    add(54, 54, 0, 50);
+    add(55, 55, 0, 50);
+    assertEquals(List.of(54L), takeIndexes());
   }
 
   @Test
