@@ -98,7 +98,8 @@ Other changes, which were not measured one by one:
 
 - A proposal that was refused until halfway to its deadline fails. In a cold overload with a p99 of 60 s, the whole
   lifetime, 421 proposals missed their expected outcome.
-- First retries go before later ones, so proposals that a quota keeps refusing cannot take the budget.
+- The first three retries go before later ones, so proposals that a quota keeps refusing cannot take the budget. Among them the earliest
+  deadline goes first: in a mild overload at 600 nodes, proposals with a deadline of 10 s failed behind those with 60 s.
 - A node counts as behind after 450 ms, not 0.5 to 1 s, and as healthy again only under 150 ms. A node that was silent counts as behind until
   its pong, since a resumed node first sends old receipts. If all nodes are behind, the least behind is used.
 - A busy client keeps a stream to its second node open, so that a failover needs no handshake.

@@ -43,6 +43,8 @@ ones, acknowledge them and drop them. It now needs a verified receipt that came 
 A stream that takes over gets proofs until it switches to [shared blocks](receipt-path.md). That switch now happens after 1.5 MB, and
 not at the end of the second.
 
+Pings are now 250 ms apart, not 100, since they no longer protect the latency. They were most of a light node's API thread.
+
 Not covered: a node that stalls after it has forwarded a proposal to a leader whose window then ends without it.
 
 ## Result
@@ -54,3 +56,6 @@ proposals, was stopped for 200 ms every 2 s. The clients alternated, for 12 s ea
 | --- | --- | --- | --- |
 | Release 0.2.0 | 59, 227 | 68, 254 | 61, 243 |
 | With the standby | 68, 120 | 68, 107 | 111, 193 |
+
+At 600 nodes under `unanimous`, one run with other changes of the same build: 0.01 to 0.27% of a generator's proposals had over 150 ms of excess, and
+the excess at the p99 was 100 ms. Under `independent` these were 0.4 to 1.1% and 136 ms. Much of the rest is the spacing of blocks.

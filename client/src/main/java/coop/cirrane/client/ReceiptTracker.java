@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,13 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final long INITIAL_HEDGE_DELAY_NS = 1_500_000_000L;
   private static final long MAX_HEDGE_DELAY_NS = 60_000_000_000L;
   private static final int MAX_HEDGED_HOLDER_COUNT = 2;
+
+  /** Earliest deadline first, but proposals that a quota keeps refusing take only what is left. */
+  private static final Comparator<PendingProposal> RETRY_ORDER =
+      Comparator.<PendingProposal, Boolean>comparing(
+              pending -> pending.retryCount > RETRIES_PER_NODE)
+          .thenComparingLong(
+              pending -> pending.proposal == null ? 0 : pending.proposal.proposal().deadlineMs());
 
   private final StreamPool pool;
   private final StandbyMonitor standbyMonitor;
@@ -147,19 +155,19 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   private void scanProposals(long nowNs) {
-    List<PendingProposal> oftenRefused = new ArrayList<>();
+    List<PendingProposal> refused = new ArrayList<>();
     for (PendingProposal pending : List.copyOf(pendingById.values())) {
       expireCallers(pending, nowNs);
       if (pending.callers.isEmpty()) {
         remove(pending);
-      } else if (pending.retryCount > 1) {
-        oftenRefused.add(pending);
-      } else {
+      } else if (pending.retryCount == 0) {
         route(pending, nowNs);
+      } else if (nowNs - pending.retryTimeNs >= 0) {
+        refused.add(pending);
       }
     }
-    // Proposals that a quota keeps refusing must not take the budget from a first retry.
-    oftenRefused.forEach(pending -> route(pending, nowNs));
+    refused.sort(RETRY_ORDER);
+    refused.forEach(pending -> route(pending, nowNs));
   }
 
   private void expireCallers(PendingProposal pending, long nowNs) {

@@ -46,6 +46,11 @@ final class SilenceDetector {
     isPingOutstanding = false;
   }
 
+  /** Suffices for a node whose late acceptances and receipts show a stall. */
+  boolean isPeriodicPingDue(long nowNs) {
+    return !isPingOutstanding && nowNs - lastPingNs >= MAX_PING_INTERVAL_NS;
+  }
+
   boolean isPingDue(long nowNs) {
     long sincePingNs = nowNs - lastPingNs;
     return !isPingOutstanding

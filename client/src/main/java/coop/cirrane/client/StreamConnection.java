@@ -209,7 +209,10 @@ final class StreamConnection {
       isSilent = true;
       isBehind = true; // Until a pong, since a node that resumes first sends old receipts.
       silentSinceNs = nowNs;
-    } else if (isOpen && silenceDetector.isPingDue(nowNs)) {
+    } else if (isOpen
+        && (sendsNotices
+            ? silenceDetector.isPeriodicPingDue(nowNs)
+            : silenceDetector.isPingDue(nowNs))) {
       silenceDetector.recordPing(nowNs);
       write(new StreamFrame.Ping());
     }

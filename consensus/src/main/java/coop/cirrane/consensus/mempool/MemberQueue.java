@@ -3,7 +3,6 @@ package coop.cirrane.consensus.mempool;
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.proposal.SignedProposal;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
