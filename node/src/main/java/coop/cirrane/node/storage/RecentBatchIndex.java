@@ -1,22 +1,22 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.ExecutedBlock;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
- * What {@link BallotIndex} holds for the batches of the last minute, in memory, so that their
- * receipts need no scan of the database. One thread writes, and any thread reads.
+ * What {@link BallotIndex} holds for the last minute's batches that are still in the state, in
+ * memory, so that their receipts need no scan of the database. One thread writes, and any thread
+ * reads.
  */
 final class RecentBatchIndex {
   /** Covers the proposals that wait while heavy nodes pause, whose receipts are due at once. */
@@ -30,7 +30,6 @@ final class RecentBatchIndex {
   /** One batch, with every later block that has added a ballot to it. */
   static final class BatchBlocks {
     final BlockHeader opening;
-    private final Digest openingHash;
     private final int rowLength;
 
     /** Per block, its height and then the bitmap of its positions. */
@@ -38,9 +37,8 @@ final class RecentBatchIndex {
 
     private volatile int usedWordCount;
 
-    private BatchBlocks(Block block) {
-      opening = block.header();
-      openingHash = block.hash();
+    private BatchBlocks(BlockHeader opening) {
+      this.opening = opening;
       rowLength = 1 + Math.ceilDiv(opening.batchSize(), Long.SIZE);
       rows = new long[8 * rowLength];
     }
@@ -48,7 +46,7 @@ final class RecentBatchIndex {
     private void addRow(long height, BitSet positions) {
       int offset = usedWordCount;
       if (offset == rows.length) {
-        rows = Arrays.copyOf(rows, 4 * offset);
+        rows = Arrays.copyOf(rows, 2 * offset);
       }
       long[] words = positions.toLongArray();
       long[] target = rows;
@@ -75,7 +73,9 @@ final class RecentBatchIndex {
   }
 
   private final Map<Digest, BatchBlocks> batchesByHash = new ConcurrentHashMap<>();
-  private final Deque<BatchBlocks> batches = new ArrayDeque<>();
+
+  /** The keys of {@link #batchesByHash}, oldest first, with their opening times. */
+  private final SequencedMap<Digest, Long> openedMsByHash = new LinkedHashMap<>();
 
   /** Requires consecutive blocks since the last {@link #clear}, each before readers can see it. */
   void addBlock(ExecutedBlock executed) {
@@ -85,18 +85,24 @@ final class RecentBatchIndex {
       if (batch != null && batch.usedWordCount < MAX_WORDS_PER_BATCH) {
         batch.addRow(header.height(), added.positions());
       } else if (batch != null) {
-        batchesByHash.remove(added.openingHash());
+        removeBatch(added.openingHash());
       }
     }
+    executed.closedBatches().forEach(this::removeBatch);
     if (header.batchSize() > 0) {
-      batches.addLast(new BatchBlocks(executed.block()));
-      batchesByHash.put(executed.block().hash(), batches.getLast());
+      openedMsByHash.put(executed.block().hash(), header.timestampMs());
+      batchesByHash.put(executed.block().hash(), new BatchBlocks(header));
     }
-    while (batches.size() > MAX_BATCH_COUNT
-        || (!batches.isEmpty()
-            && batches.getFirst().opening.timestampMs() < header.timestampMs() - MAX_AGE_MS)) {
-      batchesByHash.remove(batches.removeFirst().openingHash);
+    while (openedMsByHash.size() > MAX_BATCH_COUNT
+        || (!openedMsByHash.isEmpty()
+            && openedMsByHash.firstEntry().getValue() < header.timestampMs() - MAX_AGE_MS)) {
+      removeBatch(openedMsByHash.firstEntry().getKey());
     }
+  }
+
+  private void removeBatch(Digest openingHash) {
+    batchesByHash.remove(openingHash);
+    openedMsByHash.remove(openingHash);
   }
 
   /** The result is complete up to the height that was stored before the call. */
@@ -106,6 +112,6 @@ final class RecentBatchIndex {
 
   void clear() {
     batchesByHash.clear();
-    batches.clear();
+    openedMsByHash.clear();
   }
 }
