@@ -215,6 +215,7 @@ public final class LedgerStorage implements Closeable {
       boolean isSynced = unsyncedFlushCount >= FLUSHES_PER_INDEX_SYNC;
       boolean hasWritten = database.flush(isSynced);
       unsyncedFlushCount = isSynced ? 0 : unsyncedFlushCount + (hasWritten ? 1 : 0);
+      log.evictOldFile();
     } catch (RuntimeException e) {
       flushThread.shutdown();
       onFailure.accept(

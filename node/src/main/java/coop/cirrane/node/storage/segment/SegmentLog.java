@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.EvictingQueue;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.disk.PageCache;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,9 @@ public final class SegmentLog implements Closeable {
   /** Syncs are half a second apart, in which at most one file is sealed. */
   private static final int MAX_UNSYNCED_FILE_COUNT = 2;
 
+  /** The newest files stay in the page cache. They hold 40 s of the peak, for returning peers. */
+  private static final int CACHED_FILE_COUNT = 3;
+
   private final Path directory;
   private final int maxSegmentByteCount;
   private final NavigableMap<Long, Path> files;
@@ -50,6 +56,7 @@ public final class SegmentLog implements Closeable {
   private final Object syncLock = new Object();
 
   private final List<RandomAccessFile> unsyncedSealedFiles = new ArrayList<>();
+  private final Queue<Path> cachedSealedPaths = EvictingQueue.create(2 * CACHED_FILE_COUNT);
   private boolean hasUnsyncedNames = true;
   private @Nullable IOException syncFailure;
 
@@ -292,6 +299,20 @@ public final class SegmentLog implements Closeable {
     }
   }
 
+  /**
+   * Frees the cached pages of the next old file that this process has sealed. Appends then reuse
+   * them, which on a virtual machine is far cheaper than new pages (journal/block-storage.md).
+   */
+  public void evictOldFile() {
+    Path path;
+    synchronized (this) {
+      path = cachedSealedPaths.size() < CACHED_FILE_COUNT ? null : cachedSealedPaths.remove();
+    }
+    if (path != null) {
+      PageCache.evictFile(path);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     synchronized (syncLock) {
@@ -373,6 +394,7 @@ public final class SegmentLog implements Closeable {
         if (file != null) {
           file.write(SegmentFile.encodeFooter(offsets, count));
           unsyncedSealedFiles.add(file);
+          cachedSealedPaths.add(getPath(firstHeight));
           file = null;
           firstHeight += count;
           count = 0;
