@@ -129,8 +129,7 @@ final class EpochInstance {
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     relay = new Relay(context, certificates, tree, availability);
     receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
-    parts =
-        new PartReceiver(context, certificates, tree, relay, detector, receiver::onAssembledBlock);
+    parts = new PartReceiver(context, certificates, tree, relay, detector, this::onAssembledBlock);
     disseminator = new Disseminator(context, relay, parts);
     streamer = new BlockStreamer(context, disseminator);
     voter = new Voter(context, certificates, tree, pacemaker, parts::createSignatureCheck);
@@ -237,7 +236,7 @@ final class EpochInstance {
       case Message.BlockProposal proposal -> {
         addCertificates(senderIndex, proposal.certificates());
         receiver.onBlock(senderIndex, proposal);
-        context.requestAdvance();
+        scheduleAdvance();
       }
       case Message.BlockAnnouncement announcement -> {
         addCertificates(senderIndex, announcement.certificates());
@@ -279,6 +278,12 @@ final class EpochInstance {
           throw new IllegalArgumentException(
               "not a consensus message: " + message.getClass().getSimpleName());
     }
+  }
+
+  /** The execution follows the queued messages, and is not charged to the sender. */
+  private void onAssembledBlock(int senderIndex, SignedBlock signed) {
+    receiver.onAssembledBlock(senderIndex, signed);
+    scheduleAdvance();
   }
 
   private void onBallots(int senderIndex, Message.Ballots ballots) {

@@ -36,7 +36,7 @@ class StreamingTest extends ClusterTest {
   private static final int VALUE_BYTES = 8_000;
 
   /** With {@link #VALUE_BYTES}, this many proposals fill three parts. */
-  private static final int BURST_COUNT = 12;
+  private static final int BURST_COUNT = 15;
 
   private final Multiset<Class<?>> messageCounts = HashMultiset.create();
   private final List<String> events = new ArrayList<>();
@@ -121,7 +121,7 @@ class StreamingTest extends ClusterTest {
     assertTrue(messageCounts.contains(Message.Part.class));
     assertEquals(0, messageCounts.count(Message.PartRequest.class));
     assertEquals(0, messageCounts.count(Message.BlockRequest.class));
-    // Three zones have two gateways and three relays each, which get a part up to twice more.
+    // Three zones have two gateways and six relays each, which get a part up to once more.
     long inputBytes = 5L * BURST_COUNT * VALUE_BYTES;
     assertTrue(byteCount[0] < inputBytes * (NODE_COUNT + 3 * (2 + 2 * 3)), byteCount[0] + " bytes");
   }

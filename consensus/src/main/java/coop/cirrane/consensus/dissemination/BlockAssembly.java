@@ -11,11 +11,9 @@ import coop.cirrane.core.block.SignedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -25,8 +23,8 @@ import java.util.stream.IntStream;
  * the block's own two paths as far as the part is missing, at most to the leader.
  */
 final class BlockAssembly {
-  /** How long a part may follow a later one, or an answer its request. */
-  private static final long REPAIR_DELAY_MS = 30;
+  /** How long a part may follow a later one, or its compact block. */
+  private static final long REPAIR_DELAY_MS = 25;
 
   /** Many missing parts are probably queued behind each other, so each prolongs the wait. */
   private static final long REPAIR_DELAY_MS_PER_PART = 4;
@@ -43,10 +41,9 @@ final class BlockAssembly {
   /** By missing part, the nodes that have requested it. */
   private final Map<PartId, BitSet> requestersByMissingId = new HashMap<>();
 
-  private final SequencedSet<Integer> unaskedSources = new LinkedHashSet<>();
-  private final BitSet askedSources = new BitSet();
+  private final BitSet sources = new BitSet();
   private final BitSet unservedRecipients = new BitSet();
-  private boolean isTimerScheduled;
+  private boolean isRepairing;
 
   BlockAssembly(EpochContext context, PartStore store, BlockPart part, CompactBlock compact) {
     this.context = context;
@@ -65,7 +62,7 @@ final class BlockAssembly {
   }
 
   boolean hasRequested(int sourceIndex, PartId id) {
-    return askedSources.get(sourceIndex) && requestersByMissingId.containsKey(id);
+    return isRepairing && sources.get(sourceIndex) && requestersByMissingId.containsKey(id);
   }
 
   void addRecipients(int[] nodeIndexes) {
@@ -73,9 +70,21 @@ final class BlockAssembly {
   }
 
   void addSource(int sourceIndex) {
-    if (!isComplete() && !askedSources.get(sourceIndex) && unaskedSources.add(sourceIndex)) {
-      scheduleRequests(askedSources.isEmpty() ? computeGapAgeMs() : 0);
+    if (isComplete() || sources.get(sourceIndex)) {
+      return;
     }
+    if (sources.isEmpty()) {
+      long delayMs = REPAIR_DELAY_MS + REPAIR_DELAY_MS_PER_PART * requestersByMissingId.size();
+      context.runLater(
+          Math.max(0, delayMs - computeGapAgeMs()),
+          () -> {
+            isRepairing = true;
+            requestMissingParts(sources.stream());
+          });
+    } else if (isRepairing) {
+      requestMissingParts(IntStream.of(sourceIndex));
+    }
+    sources.set(sourceIndex);
   }
 
   /** Returns how long ago the first part arrived that was sent after all missing ones. */
@@ -91,31 +100,15 @@ final class BlockAssembly {
     return ageMs;
   }
 
-  private void scheduleRequests(long waitedMs) {
-    if (!isTimerScheduled && !unaskedSources.isEmpty()) {
-      isTimerScheduled = true;
-      long delayMs = REPAIR_DELAY_MS + REPAIR_DELAY_MS_PER_PART * requestersByMissingId.size();
-      context.runLater(Math.max(0, delayMs - waitedMs), this::requestMissingParts);
+  private void requestMissingParts(IntStream sourceIndexes) {
+    if (!isComplete()) {
+      context.send(
+          sourceIndexes,
+          new Message.PartRequest(
+              context.getEpochNumber(),
+              part.id().view(),
+              compact.partIds().stream().filter(requestersByMissingId::containsKey).toList()));
     }
-  }
-
-  /** Asks the first source, and after another delay all others, of which few are honest. */
-  private void requestMissingParts() {
-    isTimerScheduled = false;
-    if (isComplete()) {
-      return;
-    }
-    List<Integer> sources =
-        unaskedSources.stream().limit(askedSources.isEmpty() ? 1 : Long.MAX_VALUE).toList();
-    sources.forEach(unaskedSources::remove);
-    sources.forEach(askedSources::set);
-    context.send(
-        sources.stream().mapToInt(Integer::intValue),
-        new Message.PartRequest(
-            context.getEpochNumber(),
-            part.id().view(),
-            compact.partIds().stream().filter(requestersByMissingId::containsKey).toList()));
-    scheduleRequests(0);
   }
 
   /** Sends the requested parts, now or when they arrive. */
@@ -135,12 +128,17 @@ final class BlockAssembly {
     }
   }
 
-  /** Takes a part that has entered the store, and returns whether it was the last missing one. */
-  boolean addPart(BlockPart received) {
+  /**
+   * Takes a part that has entered the store, and returns whether it was the last missing one.
+   *
+   * @param recipients the nodes to which this node has just forwarded it
+   */
+  boolean addPart(BlockPart received, int[] recipients) {
     BitSet requesters = requestersByMissingId.remove(received.id());
     if (requesters == null) {
       return false;
     }
+    IntStream.of(recipients).forEach(requesters::clear);
     context.send(requesters.stream(), new Message.Part(context.getEpochNumber(), received));
     return isComplete();
   }

@@ -23,7 +23,7 @@ import java.util.Set;
  */
 public final class BlockStreamer {
   /** Less than this fraction of a part stays in the block, so a small block has no parts. */
-  private static final int MIN_PART_DIVISOR = 5;
+  private static final int MIN_PART_DIVISOR = 8;
 
   /** Limits, per window, what is sent ahead and taken by no block. */
   private static final int MAX_UNUSED_BYTES = 1 << 20;

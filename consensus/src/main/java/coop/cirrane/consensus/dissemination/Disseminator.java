@@ -34,11 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class Disseminator {
   private static final int TURN_COUNT = 3;
 
-  /**
-   * The gateways of a block get its first parts too, so they can serve those without the leader.
-   */
-  private static final int PARTS_PER_TURN = 6;
-
   /** Up to this size a block also goes straight to the primary relays, which saves a hop. */
   private static final int MAX_SHORTCUT_BYTES = 12 << 10;
 
@@ -89,7 +84,7 @@ public final class Disseminator {
   void sendInputs(PartId id, byte[] payload) {
     BlockPart part = requireNonNull(partSigner).apply(id, payload);
     sendToGateways(
-        id.view() + id.index() / PARTS_PER_TURN,
+        id.getRouteView(),
         _ -> {},
         path -> new Message.Part(context.getEpochNumber(), part, List.of(), path));
     receiver.addOwnInputs(part);

@@ -171,13 +171,13 @@ public final class PartReceiver {
     long view = part.id().view();
     List<ViewState> states =
         List.copyOf(statesByView.subMap(view, view + PartId.LIFETIME_VIEW_COUNT).values());
-    // If a relay had to request a part, then so had its group.
+    // If a relay had to request a part, then so had its half of the group.
     boolean isRequested =
         states.stream()
             .anyMatch(
                 state ->
                     state.assembly != null && state.assembly.hasRequested(senderIndex, part.id()));
-    relay.forwardInputs(part, gatewayPath, isNew && !isRequested);
+    int[] recipients = relay.forwardInputs(senderIndex, part, gatewayPath, isNew && !isRequested);
     if (!isNew) {
       return;
     }
@@ -186,7 +186,7 @@ public final class PartReceiver {
         StreamedInputs.listInputs(decodePayload(part, BlockBody::read).orElse(BlockBody.EMPTY)));
     for (ViewState state : states) {
       BlockAssembly assembly = state.assembly;
-      if (assembly != null && assembly.addPart(part)) {
+      if (assembly != null && assembly.addPart(part, recipients)) {
         completeBlock(senderIndex, state, assembly);
       }
     }

@@ -1,8 +1,8 @@
 package coop.cirrane.consensus.dissemination;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
@@ -140,23 +140,29 @@ public final class Relay {
   }
 
   /**
-   * Forwards an authenticated part with inputs. Both gateways of a zone send it to the same relays.
+   * Forwards an authenticated part with inputs, and returns the recipients. A relay sends it to its
+   * half of the group, and to the other relay, whose gateway may be late.
    *
    * @param gatewayPath the path for which this node is a gateway, or -1
-   * @param isFirstCopy whether a relay's group may still lack the part
+   * @param isFirstCopy whether a relay's half may still lack the part
    */
-  void forwardInputs(BlockPart part, int gatewayPath, boolean isFirstCopy) {
+  int[] forwardInputs(int senderIndex, BlockPart part, int gatewayPath, boolean isFirstCopy) {
+    long view = part.id().getRouteView();
     IntStream recipients = IntStream.empty();
     if (gatewayPath >= 0) {
-      recipients = groups.get().streamRelays(part.id());
+      recipients = groups.get().streamRelays(view, gatewayPath);
     }
-    if (isFirstCopy && groups.get().getOwnRelay(part.id()) == context.selfIndex) {
-      recipients = IntStream.concat(recipients, groups.get().streamOwnGroup());
+    if (isFirstCopy && groups.get().isOwnRelay(context.selfIndex, view)) {
+      recipients =
+          Streams.concat(
+              recipients,
+              groups.get().streamOwnRelays(view),
+              Arrays.stream(groups.get().listOwnHalf(context.selfIndex, view)));
     }
-    sendPart(recipients, part, List.of());
+    return sendPart(recipients.filter(index -> index != senderIndex), part, List.of());
   }
 
-  /** Like {@link #forwardInputs}, on both paths to every node. Returns the recipients. */
+  /** Like {@link #forwardInputs}, but both relays send it to the whole group. */
   int[] forwardCompactBlock(
       BlockPart part, BlockHeader header, int gatewayPath, boolean isFirstCopy) {
     long view = header.view();
@@ -179,7 +185,6 @@ public final class Relay {
     return served;
   }
 
-  @CanIgnoreReturnValue
   private int[] sendPart(IntStream nodeIndexes, BlockPart part, List<Certificate> justification) {
     int leaderIndex = context.schedule.getLeader(Views.getWindow(part.id().view()));
     int[] recipients =

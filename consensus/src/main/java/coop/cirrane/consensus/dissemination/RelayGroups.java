@@ -3,13 +3,11 @@ package coop.cirrane.consensus.dissemination;
 import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.vote.Views;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,22 +87,17 @@ final class RelayGroups {
     return groups.stream().mapToInt(group -> getRelay(group, view, path));
   }
 
-  /** Returns, for each group of the zone, the one relay of a part with inputs. */
-  IntStream streamRelays(PartId id) {
-    return groups.stream().mapToInt(group -> getRelay(group, id));
-  }
-
-  int getOwnRelay(PartId id) {
-    return getRelay(groups.get(ownGroupIndex), id);
-  }
-
-  int getOwnRelay(long view, int path) {
+  private int getOwnRelay(long view, int path) {
     return getRelay(groups.get(ownGroupIndex), view, path);
   }
 
   boolean isOwnRelay(int nodeIndex, long view) {
     return nodeIndex == getOwnRelay(view, PRIMARY_PATH)
         || nodeIndex == getOwnRelay(view, BACKUP_PATH);
+  }
+
+  IntStream streamOwnRelays(long view) {
+    return IntStream.of(getOwnRelay(view, PRIMARY_PATH), getOwnRelay(view, BACKUP_PATH));
   }
 
   /** Returns this node's group, heaviest first. */
@@ -126,23 +119,15 @@ final class RelayGroups {
             .toArray();
   }
 
-  /** The parts of a view take consecutive turns, from a pseudorandom one on. */
-  private int getRelay(Group group, PartId id) {
-    long firstTurn = new SplittableRandom(id.view()).nextInt();
-    return getMemberInTurn(group, id.view(), firstTurn + id.index());
-  }
-
-  /** Most quorums wait for the heaviest member, so it takes a turn only for the leader. */
-  private int getMemberInTurn(Group group, long view, long turn) {
-    int[] nodes = group.nodesByWeight();
-    int nodeIndex = nodes[nodes.length - 1 - Math.floorMod(turn, Math.max(1, nodes.length - 1))];
-    return nodeIndex == schedule.getLeader(Views.getWindow(view)) ? nodes[0] : nodeIndex;
-  }
-
   /** A group of one or two nodes may get the leader, or one relay for both paths. */
   private int getRelay(Group group, long view, int path) {
+    int[] nodes = group.nodesByWeight();
     int leaderIndex = schedule.getLeader(Views.getWindow(view));
-    int primaryIndex = getMemberInTurn(group, view, view);
+    // Most quorums wait for the heaviest member, so it takes a turn only for the leader.
+    int primaryIndex = nodes[nodes.length - 1 - Math.floorMod(view, Math.max(1, nodes.length - 1))];
+    if (primaryIndex == leaderIndex) {
+      primaryIndex = nodes[0];
+    }
     if (path == PRIMARY_PATH) {
       return primaryIndex;
     }

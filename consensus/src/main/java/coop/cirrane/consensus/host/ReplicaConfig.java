@@ -31,7 +31,7 @@ public record ReplicaConfig(
     int partBytes,
     List<String> bootstrapPeerIds) {
   public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(0, 0, 400, 32, 4, 16, 32 << 10, List.of());
+      new ReplicaConfig(0, 0, 400, 32, 4, 16, BlockPart.MAX_INPUT_BYTES, List.of());
 
   public ReplicaConfig {
     checkArgument(blockIntervalMs >= 0, "block_interval_ms must be >= 0, got %s", blockIntervalMs);

@@ -80,7 +80,6 @@ public final class BlockReceiver {
     if (isAdmissible(signed.block())) {
       relay.onLocalBlock(signed);
       addBlock(senderIndex, signed);
-      context.requestAdvance();
     }
   }
 

@@ -18,6 +18,9 @@ public record PartId(long view, int index) implements Encodable {
   /** The blocks of this many views, from the part's own on, may refer to a part. */
   public static final int LIFETIME_VIEW_COUNT = 4;
 
+  /** The parts that share their gateways and relays. A block waits for the slowest of those. */
+  private static final int PARTS_PER_ROUTE = 12;
+
   public PartId {
     Views.checkView(view);
   }
@@ -33,6 +36,15 @@ public record PartId(long view, int index) implements Encodable {
 
   public boolean isCompactBlock() {
     return index == COMPACT_BLOCK_INDEX;
+  }
+
+  /**
+   * Returns the view whose gateways and relays forward this part: its own, and for the further
+   * parts of a very large block the next ones of the window.
+   */
+  public long getRouteView() {
+    long offset = isCompactBlock() ? 0 : index / PARTS_PER_ROUTE;
+    return Views.getFirstView(Views.getWindow(view)) + (view + offset) % Views.WINDOW_LENGTH;
   }
 
   /** Returns whether the compact block of {@code blockView} may refer to this part. */
