@@ -15,8 +15,10 @@ public record PartId(long view, int index) implements Encodable {
   /** The index of the part that holds the view's {@link CompactBlock}. All others are lower. */
   public static final int COMPACT_BLOCK_INDEX = 127;
 
-  /** The blocks of this many views, from the part's own on, may refer to a part. */
-  public static final int LIFETIME_VIEW_COUNT = 4;
+  /**
+   * The views, from its own on, whose blocks may refer to a part. A batch can wait for 4 blocks.
+   */
+  public static final int LIFETIME_VIEW_COUNT = 6;
 
   /** The parts that share their gateways and relays. A block waits for the slowest of those. */
   private static final int PARTS_PER_ROUTE = 12;
