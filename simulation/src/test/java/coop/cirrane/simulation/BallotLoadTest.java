@@ -226,6 +226,37 @@ class BallotLoadTest extends ClusterTest {
   }
 
   @Test
+  void theRecentPartOfABacklogIsSpreadOverBlocksToo() {
+    start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
+    SimulatedNode absent = getFollowers().getFirst();
+    SimulatedNode entry = getFollowers().getLast();
+    absent.pause();
+    for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
+      List<SignedProposal> proposals =
+          Stream.generate(
+                  () ->
+                      client.createProposal(
+                          SimulatedCluster.SUPERMAJORITY_TYPE, "key", "1", LIFETIME))
+              .limit(200)
+              .toList();
+      entry.execute(replica -> proposals.forEach(replica::submitProposal));
+      cluster.advanceTime(Duration.ofMillis(80));
+    }
+    advanceSeconds(2);
+    assertEquals(6_000, cluster.getInvariants().countOpenProposals());
+    long height = getCommittedHeight();
+
+    absent.start();
+    cluster.runUntil(
+        "the backlog is decided", TIMEOUT, () -> cluster.getInvariants().countOpenProposals() == 0);
+
+    for (BlockBody body : listBodies(height)) {
+      int ballotCount = body.ballotSets().stream().mapToInt(BallotSet::countBallots).sum();
+      assertTrue(ballotCount < 2_500, "ballots in one block: " + ballotCount);
+    }
+  }
+
+  @Test
   void thePolicyIsAskedOncePerBallotWhileOtherChoicesArrive() {
     Multiset<Digest> askedIds = HashMultiset.create();
     start(

@@ -310,8 +310,11 @@ public final class BallotPool {
   private boolean takeSet(
       BlockBuilder builder, LedgerState tip, PooledSet pooled, int[] backlogBallotCounts) {
     Peer signer = peers.get(pooled.signerIndex);
+    int backlogBallotCount = backlogBallotCounts[pooled.signerIndex];
     if (signer.retryMs > context.getNowMs()
-        || backlogBallotCounts[pooled.signerIndex] >= BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
+        || (Math.min(backlogBallotCount, pooled.backlogBallotCount) > 0
+            && backlogBallotCount + pooled.backlogBallotCount
+                > BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK)) {
       return false;
     }
     if (!builder.addBallotSet(pooled.getSet())) {

@@ -24,6 +24,9 @@ final class BallotTuning {
   /** Ballots on the open proposals of a batch of this age count as backlog. */
   private static final long BACKLOG_AGE_MS = 6_000;
 
+  /** So do dense leaves of this age, which come from a node that has fallen behind. */
+  private static final long DENSE_BACKLOG_AGE_MS = 1_500;
+
   /** Many nodes make the same later choices only on a batch of at most this size. */
   static final int MAX_SMALL_BATCH_SIZE = 16;
 
@@ -53,7 +56,10 @@ final class BallotTuning {
   }
 
   static int countBacklogBallots(Batch batch, SparseChoices choices, LedgerState tip) {
-    return isBacklog(batch.openingHeader(), tip) ? batch.countOpenBallots(choices) : 0;
+    long ageMs = tip.timestampMs() - batch.openingHeader().timestampMs();
+    return ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
+        ? batch.countOpenBallots(choices)
+        : 0;
   }
 
   /**
