@@ -12,6 +12,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.vote.Views;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,9 +30,7 @@ public final class BlockServer {
   static final int SEGMENT_BYTE_COUNT = 2 << 20;
   private static final int MAX_CONCURRENT_READ_COUNT = 2;
   private static final long MAX_RECENT_BYTES = 4 << 20;
-
-  /** A peer that lacks an older block syncs the chain. Each young collection copies these. */
-  private static final int MAX_RECENT_COUNT = 16;
+  private static final int MAX_RECENT_COUNT = 2 * Views.WINDOW_LENGTH;
 
   /** Applies if the store can serve the older blocks. More would outlive the young generation. */
   private static final int MAX_COVERED_RECENT_COUNT = 16;
