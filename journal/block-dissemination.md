@@ -1,5 +1,7 @@
 # Block dissemination
 
+The inputs of a block now travel ahead of it; see [block-streaming.md](block-streaming.md).
+
 ## Problem
 
 At peak, blocks carry 10 to 15 Mbit/s. A leader that sends them to 599 nodes needs 6 to 9 Gbit/s, and most nodes by

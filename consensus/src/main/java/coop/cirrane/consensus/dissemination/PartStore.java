@@ -2,6 +2,7 @@ package coop.cirrane.consensus.dissemination;
 
 import com.google.common.base.Suppliers;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.StreamedInputs;
@@ -90,12 +91,14 @@ final class PartStore {
 
   /**
    * Verifies one part at a time, so that the check of a complete block waits for at most one, and a
-   * slow node skips the parts of the blocks that get notarized without it.
+   * slow or lagging node skips the parts of the blocks that get notarized without it.
    */
   private void verifyNextPart() {
     while (!isVerifying && !unverifiedIds.isEmpty()) {
       HeldPart held = findPart(unverifiedIds.remove());
-      if (held != null && held.part().id().view() >= certificates.getCurrentView()) {
+      if (held != null
+          && held.part().id().view() >= certificates.getCurrentView()
+          && !CatchUpRules.isLagging(certificates)) {
         isVerifying = true;
         context.offload(
             held.signatureCheck(),
