@@ -2,6 +2,7 @@ package coop.cirrane.node.transport;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.node.runtime.ReplicaThread;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +24,12 @@ final class Dialer {
   /** A restarted peer dials this node itself, so a long backoff only delays a healed partition. */
   private static final long MAX_BACKOFF_MS = 3_000;
 
+  /** This many of the heaviest peers are dialed at once, whichever end is lighter. */
+  private static final int URGENT_PEER_COUNT = 128;
+
+  /** Another peer that is lighter has this long to dial, so that a pair needs one handshake. */
+  private static final Duration LIGHTER_PEER_DELAY = Duration.ofSeconds(10);
+
   private final ReplicaThread thread;
   private final Consumer<Peer> dial;
   private List<Peer> peersByWeight = List.of();
@@ -39,6 +46,11 @@ final class Dialer {
     // Peers of equal weight are dialed in a different order by each node.
     Collections.shuffle(sorted);
     sorted.sort(Comparator.comparingInt(peer -> -peer.weight));
+    for (Peer peer : Iterables.skip(sorted, URGENT_PEER_COUNT)) {
+      if (peer.isLighter && peer.failedDialCount == 0) {
+        peer.nextDialTimeNs = System.nanoTime() + LIGHTER_PEER_DELAY.toNanos();
+      }
+    }
     peersByWeight = sorted;
     scheduleDials(0);
   }

@@ -20,6 +20,10 @@ final class Peer {
   @Nullable String address;
 
   int weight;
+
+  /** Whether the peer comes after this node in the order by weight, and then by ID. */
+  boolean isLighter;
+
   @Nullable Connection connection;
 
   /** A connection that lost to another one, and still delivers the frames that were in flight. */

@@ -83,9 +83,13 @@ final class PeerTable {
     }
     connectedCount.set(0);
     connectedWeight.set(0);
+    int localIndex = snapshot.indexOf(localNodeId);
+    int localWeight = localIndex < 0 ? 0 : snapshot.getWeight(localIndex);
     for (NodeInfo node : snapshot.nodes()) {
       if (!node.nodeId().equals(localNodeId)) {
-        updateNode(node);
+        updateNode(node).isLighter =
+            node.weight() < localWeight
+                || (node.weight() == localWeight && node.nodeId().compareTo(localNodeId) > 0);
       }
     }
   }
@@ -101,7 +105,7 @@ final class PeerTable {
     }
   }
 
-  private void updateNode(NodeInfo node) {
+  private Peer updateNode(NodeInfo node) {
     Peer peer =
         peersById.computeIfAbsent(node.nodeId(), id -> new Peer(id, node.tlsKeyHash(), totals));
     if (nodesByKeyHash.put(node.tlsKeyHash(), peer) == null) {
@@ -117,6 +121,7 @@ final class PeerTable {
     if (peer.connection != null) {
       addConnected(peer, 1);
     }
+    return peer;
   }
 
   private void remove(String peerId) {
