@@ -173,6 +173,11 @@ public final class KnownKeyScheme implements SignatureScheme {
   }
 
   @Override
+  public boolean verifyAllPossessions(List<Map.Entry<BlsPublicKey, BlsSignature>> proofs) {
+    return LIBRARY.verifyAllPossessions(proofs);
+  }
+
+  @Override
   public Optional<BlsSignature> aggregate(List<BlsSignature> signatures) {
     return LIBRARY.aggregate(signatures);
   }

@@ -1,6 +1,8 @@
 package coop.cirrane.crypto;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -37,9 +39,20 @@ public enum NativeSignatureScheme implements SignatureScheme {
 
   @Override
   public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
-    return Bls12381.isInSubgroup(key)
-        && Bls12381.verify(
-            List.of(new BlsCheck(List.of(key), key.bytes, proof)), Bls12381.POSSESSION_DOMAIN);
+    return verifyAllPossessions(List.of(Map.entry(key, proof)));
+  }
+
+  @Override
+  public boolean verifyAllPossessions(List<Map.Entry<BlsPublicKey, BlsSignature>> proofs) {
+    List<BlsCheck> checks = new ArrayList<>();
+    for (var proof : proofs) {
+      BlsPublicKey key = proof.getKey();
+      if (!Bls12381.isInSubgroup(key)) {
+        return false;
+      }
+      checks.add(new BlsCheck(List.of(key), key.bytes, proof.getValue()));
+    }
+    return checks.isEmpty() || Bls12381.verify(checks, Bls12381.POSSESSION_DOMAIN);
   }
 
   /** Also returns empty for an empty list. */

@@ -1,6 +1,7 @@
 package coop.cirrane.crypto;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -43,6 +44,11 @@ public interface SignatureScheme {
 
   /** Returns whether {@code key} is a non-identity subgroup element that {@code proof} covers. */
   boolean verifyPossession(BlsPublicKey key, BlsSignature proof);
+
+  /** Returns whether {@link #verifyPossession} holds for every entry. It may cost less. */
+  default boolean verifyAllPossessions(List<Map.Entry<BlsPublicKey, BlsSignature>> proofs) {
+    return proofs.stream().allMatch(proof -> verifyPossession(proof.getKey(), proof.getValue()));
+  }
 
   /**
    * Returns the compressed sum of {@code signatures}, or empty if one is not a curve point. The sum

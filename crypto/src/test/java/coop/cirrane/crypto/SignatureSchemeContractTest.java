@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
@@ -145,6 +147,25 @@ record SignatureSchemeContractTest(Implementation implementation) {
     assertFalse(getScheme().verifyPossession(key, createBlsSigner(2).provePossession()));
     assertFalse(getScheme().verifyPossession(key, signer.sign(key.toBytes())));
     assertFalse(getScheme().verifyBls(List.of(key), key.toBytes(), signer.provePossession()));
+  }
+
+  @Test
+  void aListOfPossessionProofsIsValidOnlyIfEachOneIs() {
+    List<Map.Entry<BlsPublicKey, BlsSignature>> proofs = new ArrayList<>();
+    for (int seed = 1; seed <= 20; seed++) {
+      assertTrue(getScheme().verifyAllPossessions(proofs));
+      BlsSigner signer = createBlsSigner(seed);
+      proofs.add(Map.entry(signer.getPublicKey(), signer.provePossession()));
+    }
+    for (int index = 1; index < proofs.size(); index++) {
+      // Exchanged proofs have the same sum.
+      var exchanged = new ArrayList<>(proofs);
+      var first = proofs.get(index - 1);
+      var second = proofs.get(index);
+      exchanged.set(index - 1, Map.entry(first.getKey(), second.getValue()));
+      exchanged.set(index, Map.entry(second.getKey(), first.getValue()));
+      assertFalse(getScheme().verifyAllPossessions(exchanged));
+    }
   }
 
   @Test

@@ -152,7 +152,13 @@ public final class Snapshot implements Encodable {
    */
   public void verifyKeys(SignatureScheme scheme) {
     members.forEach(member -> member.verifyKey(scheme));
-    nodes.forEach(node -> node.verifyKeys(scheme));
+    var proofs =
+        nodes.stream().map(node -> Map.entry(node.blsKey(), node.proofOfPossession())).toList();
+    if (!scheme.verifyAllPossessions(proofs)
+        || !nodes.stream().allMatch(node -> scheme.isValidKey(node.ed25519Key()))) {
+      // These checks cost twice as much, and name the node.
+      nodes.forEach(node -> node.verifyKeys(scheme));
+    }
   }
 
   public int rulesVersion() {
