@@ -186,6 +186,17 @@ class BallotSetRulesTest {
   }
 
   @Test
+  void keepsTheTallyOfADecidedBatchInMemoryUntilItCloses() {
+    Digest batch = openRules(2);
+    chain.vote(batch, "yy", 0, 1, 2);
+    chain.advanceTime(LedgerLimits.LATE_SHEET_INTERVAL_MS - 100);
+    chain.commitEmptyBlock();
+
+    assertFalse(chain.getState().findBatch(batch).orElseThrow().hasOpenProposals());
+    assertTrue(chain.getState().findBatch(batch).orElseThrow().isTallyLoaded());
+  }
+
+  @Test
   void readsTheSignedBallotsOfOneNodeAfterTheirBatchHasClosed() {
     Digest batch = openRules(2);
     BallotSet set = chain.signSet(3, Map.of(batch, "-n", Digest.ZERO, "y"));

@@ -5,9 +5,6 @@ import java.util.List;
 
 /** Moves what a block has kept in memory into the structures of the finalized state. */
 public final class Finalization {
-  /** The sheets of running nodes are recorded within this time after the last outcome. */
-  private static final long DECIDED_TALLY_LIFETIME_MS = 2_000;
-
   private Finalization() {}
 
   /**
@@ -32,7 +29,6 @@ public final class Finalization {
         indexed = state.batches.findNextBatch(indexed.height())) {
       indexed.contents().allowEviction();
     }
-    unloadIdleTallies(state.batches, parent.timestampMs(), state.timestampMs());
     context.tallyCache.evictTables();
   }
 
@@ -49,21 +45,6 @@ public final class Finalization {
       state.context.batchCache.removeBatch(previous.contents());
     } else if (previous.hasOpenProposals() && !current.hasOpenProposals()) {
       current.contents().allowEviction();
-    }
-  }
-
-  /** Unloads the tallies that have become idle between two block times. */
-  private static void unloadIdleTallies(BatchIndex batches, long previousTimeMs, long timeMs) {
-    for (BatchIndex.Timer decision =
-            batches
-                .decisionTimes()
-                .ceiling(new BatchIndex.Timer(previousTimeMs - DECIDED_TALLY_LIFETIME_MS, 0));
-        decision != null && decision.timeMs() < timeMs - DECIDED_TALLY_LIFETIME_MS;
-        decision = batches.decisionTimes().higher(decision)) {
-      Tally tally = batches.getBatch(decision.height()).tally();
-      if (tally != null) {
-        tally.unload();
-      }
     }
   }
 }

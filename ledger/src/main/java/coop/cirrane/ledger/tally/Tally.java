@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // A tally is identified by its instance.
 public final class Tally {
   static final int POSITIONS_PER_WORD = 32;
+  private static final int WORDS_PER_CACHE_LINE = 8;
 
   final Snapshot snapshot;
   final long openingHeight;
@@ -181,9 +182,15 @@ public final class Tally {
    */
   public long prefetchRow(int nodeIndex) {
     TallyTable last = table;
-    return last == null || last.current != this
-        ? 0
-        : last.cells[nodeIndex * wordCount] ^ last.cells[(nodeIndex + 1) * wordCount - 1];
+    if (last == null || last.current != this) {
+      return 0;
+    }
+    int lastCell = (nodeIndex + 1) * wordCount - 1;
+    long bits = last.cells[lastCell];
+    for (int cell = nodeIndex * wordCount; cell < lastCell; cell += WORDS_PER_CACHE_LINE) {
+      bits ^= last.cells[cell];
+    }
+    return bits;
   }
 
   /** Requires a choice that is not blank. */
