@@ -120,17 +120,27 @@ threshold, no network) gave the wait from the deciding answer until the last nee
 The leader now spaces batches by the leaves that one costs, which does not depend on the spacing, so the rule has no feedback of its own. It adds up to
 50 ms on average before a webhook is asked. The bytes hardly move: two dense leaves per node and batch would still take 0.85 MB/s.
 
+Below that, leaves are no longer what a follower pays for. One real follower among 599 emulated nodes under delayed votes, in ms of CPU time per
+second (one run of 20 s each on a loaded machine, at `e8d44250`):
+
+| Block interval; batch interval | Leaves/s | Replica thread | Worker | Process without compilers |
+| --- | --- | --- | --- | --- |
+| 45; 150 ms | 56,000 | 376 | 76 | 621 |
+| 45; 300 ms | 26,000 | 359 | 71 | 603 |
+| 75; 150 ms | 53,000 | 265 | 68 | 475 |
+
 | Option | Result |
 | --- | --- |
-| A leaf that covers a run of batches (rules version 3) | Not built. It removes leaves, of which 54,000 a second are left, but not the bytes. |
+| A leaf that covers a run of batches (rules version 3) | Not built. It removes leaves, and half of those that are left saved 18 ms a second. |
 | Holding ballots that are far from a threshold, or on decided proposals | Computed: 45% fewer leaves and 11% fewer bytes. A proposal whose members all answer at once would wait a further round. |
 | Relays sum the shares of their groups | Not built. In a profile of an emulated leader, all that it would save was 3.3 of the replica thread's 34 ms per block. A relay would need a pairing per message, or one faulty member would void its group's sum. |
 | A block comes early once the pooled ballots decide a whole batch, so that blocks lock onto the ballots' round trip | In the cost model with 126 nodes (one run each): p50 and p99 of 211 and 257 ms at 30 to 60 ms between blocks, against 218 and 267 ms at a fixed 45, with more blocks and aggregates. The pool's part is in `c7598c2b`, and was removed. |
 
-Two faults came with this work.
+Three faults showed during this work.
 
 | Fault | Fix |
 | --- | --- |
+| The limit on backlog ballots spared the last 6 s, which delayed answers need. A returning heavy node put 6,000 decisions into one block, which took every node 66 ms. | Dense leaves count from 1.5 s on. |
 | A merged set whose parts a block then recorded was dropped as padded, and its new ballots waited up to 2 s for a resend | The signer applies the leader's rule to its own sets after each commit. |
 | Useless sets with shares no longer left the pool before a build. Two faulty nodes could fill a signer's limit with them, so that an escalated set was dropped and honest leaders were replaced. | An escalated set has its sender's own slot, and a full limit first drops what adds nothing. |
 
@@ -163,8 +173,8 @@ machine, three alternating rounds). The rest is the pairing.
 | The next leader drops recorded sets during the handoff | Up to 3,000 fewer sets in its first plan | Only a final state is safe for that, and it lags by nearly the whole handoff. |
 | A leaf that covers a run of batches, or more tokens for light nodes | The largest gains that remain | Both change signed bytes or the validity of blocks. |
 
-The `ballot` package grew from 2,116 lines to 2,532, and `evidence` from 1,870 to 2,082. The relays moved into `ballot`, and the
-limits on padding, tally reads and late records are new.
+The `ballot` package has about 2,700 lines, and `evidence` 2,100. One structure for recent and held sets would save an estimated 50
+lines, since each budget and comparison in `evidence` answers a way of hiding an offense ([held-claims.md](held-claims.md)).
 
 ## Wrong guesses
 

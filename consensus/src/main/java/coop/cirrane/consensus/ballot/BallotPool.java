@@ -45,10 +45,6 @@ public final class BallotPool {
   private static final class Peer {
     final List<PooledSet> sets = new ArrayList<>(2);
 
-    /** The copy from a backup relay can arrive after a block has taken the first. */
-    @Nullable PooledSet lastRecordedSet;
-
-    long lastRecordedWindow;
     @Nullable PooledSet escalatedSet;
     long retryMs = ReplicaContext.NEVER_MS;
 
@@ -120,13 +116,11 @@ public final class BallotPool {
   }
 
   private boolean admitSet(Peer signer, PooledSet pooled) {
-    if (signer.lastRecordedSet != null
-        && signer.lastRecordedWindow == context.getTargets().currentWindow()
-        && pooled.hasSameSet(signer.lastRecordedSet)) {
-      return false;
-    }
     for (PooledSet held : signer.sets) {
-      if (held.state != State.DONE && pooled.hasSameSet(held)) {
+      // The sender of an escalated copy can withdraw it.
+      if (held.state != State.DONE
+          && pooled.hasSameSet(held)
+          && !held.equals(peers.get(held.senderIndex).escalatedSet)) {
         if (pooled.isRelayed() || !held.isRelayed()) {
           return false;
         }
@@ -263,10 +257,7 @@ public final class BallotPool {
   /** The signer's other sets may repeat these ballots, so they need a new judgement. */
   private void onRecorded(PooledSet pooled) {
     pooled.state = State.DONE;
-    Peer signer = peers.get(pooled.signerIndex);
-    signer.lastRecordedSet = pooled;
-    signer.lastRecordedWindow = context.getTargets().currentWindow();
-    for (PooledSet other : signer.sets) {
+    for (PooledSet other : peers.get(pooled.signerIndex).sets) {
       other.isUseful = false;
     }
   }
@@ -354,7 +345,6 @@ public final class BallotPool {
     long cutoffMs = context.getNowMs() - RETENTION_MS;
     for (Peer signer : peers) {
       signer.sets.removeIf(pooled -> pooled.receivedMs < cutoffMs);
-      signer.lastRecordedSet = null;
     }
     plan = null;
     judge.releaseState();

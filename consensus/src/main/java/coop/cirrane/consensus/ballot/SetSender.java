@@ -15,6 +15,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Sends this node's signed sets to the leaders until final blocks hold all their ballots: once per
@@ -153,31 +154,25 @@ final class SetSender {
       return List.of();
     }
     LedgerState tip = getTipState();
-    if (hasNewRecords) {
-      hasNewRecords = false;
-      List<SentSet> paddedSets =
-          sets.stream()
-              .filter(sent -> sent.shared.shares().isEmpty() && isUnrecorded(sent, tip))
-              .filter(sent -> isRefused(sent, tip))
-              .toList();
-      if (!paddedSets.isEmpty()) {
-        return withdrawSets(paddedSets);
-      }
-    }
+    List<SentSet> unrecordedSets = filterSets(sets, sent -> isUnrecorded(sent, tip));
     List<SentSet> missedSets =
-        sets.stream()
-            .filter(sent -> sent.sentWindow < targets.currentWindow() && isUnrecorded(sent, tip))
-            .toList();
+        filterSets(unrecordedSets, sent -> sent.sentWindow < targets.currentWindow());
     if (missedSets.size() > MAX_RESENT_SET_COUNT) {
-      return withdrawSets(sets.stream().filter(sent -> isUnrecorded(sent, tip)).toList());
+      return withdrawSets(unrecordedSets);
     }
     sendSets(missedSets, targets, true);
     long nowMs = context.getNowMs();
-    if (nowMs - lastResendMs < resendDelayMs) {
-      return List.of();
-    }
-    List<SentSet> dueSets = sets.stream().filter(sent -> isResendDue(sent, tip)).toList();
-    List<SentSet> paddedSets = dueSets.stream().filter(sent -> isRefused(sent, tip)).toList();
+    List<SentSet> dueSets =
+        filterSets(
+            unrecordedSets,
+            sent -> nowMs - lastResendMs >= resendDelayMs && isResendDue(sent, tip));
+    List<SentSet> paddedSets =
+        filterSets(
+            unrecordedSets,
+            sent ->
+                (dueSets.contains(sent) || (hasNewRecords && sent.shared.shares().isEmpty()))
+                    && isRefused(sent, tip));
+    hasNewRecords = false;
     if (!paddedSets.isEmpty()) {
       return withdrawSets(paddedSets);
     }
@@ -193,15 +188,17 @@ final class SetSender {
     return List.of();
   }
 
+  private static List<SentSet> filterSets(List<SentSet> sets, Predicate<SentSet> isIncluded) {
+    return sets.stream().filter(isIncluded).toList();
+  }
+
   private boolean isResendDue(SentSet sent, LedgerState tip) {
     long nowMs = context.getNowMs();
-    if (nowMs - sent.sentMs >= Tuning.MAX_RESEND_DELAY_MS) {
-      return isUnrecorded(sent, tip);
-    }
     // While late blocks keep coming, only those that were built after the set show a loss.
     long tipAgeMs = Math.max(0, context.replica.host().getWallTimeMs() - tip.timestampMs());
     long knownMs = nowMs - lastCommitMs < resendDelayMs ? nowMs - tipAgeMs : nowMs;
-    return isOverdue(sent, knownMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
+    return nowMs - sent.sentMs >= Tuning.MAX_RESEND_DELAY_MS
+        || isOverdue(sent, knownMs - Math.max(sent.sentMs, lastWholeMs) - resendDelayMs);
   }
 
   private List<BallotSet> withdrawSets(List<SentSet> withdrawn) {
