@@ -114,7 +114,7 @@ record RunResults(
   }
 
   private void checkResult(Step step, String name, ObjectNode result) {
-    boolean mayOverload = !name.equals(step.name()) || step.isPeak() || name.equals(Step.OVERLOAD);
+    boolean mayOverload = !name.equals(step.name()) || step.mayOverload();
     long wrongCount = result.path("wrong_outcome_count").asLong();
     long failedCount = result.path("failed_count").asLong();
     if (wrongCount > 0) {

@@ -47,6 +47,11 @@ record Step(
     return name.startsWith(PEAK_PREFIX);
   }
 
+  /** Returns whether the step's load may exceed the capacity, so that receipts may be missing. */
+  boolean mayOverload() {
+    return isPeak() || name.equals(OVERLOAD);
+  }
+
   long getEndMs() {
     return startMs + durationMs;
   }

@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,16 @@ class ScenariosTest {
         runCommand("scenarios", "plan", "--dir", layout, "--delay-command", "true").getJson();
     assertEquals(20, plan.path("steps").size());
     assertTrue(plan.path("total_s").asInt() <= 15 * 60, plan.toString());
+  }
+
+  @Test
+  void onlyTheOverloadAndThePeaksMayLackReceipts() {
+    assertEquals(
+        List.of("overload", "peak-6000"),
+        Stream.of("delayed", "overload", "after-overload", "peak-6000")
+            .filter(
+                name -> new Step(name, VotePattern.DELAYED, 1, Step.Fault.NONE, 0, 1).mayOverload())
+            .toList());
   }
 
   @Test
