@@ -182,6 +182,10 @@ each sync would save system calls, but keep the decoded blocks for 500 ms, which
 The scrubber assumed that each block of the manifest has its file. It would have repaired queued blocks into a file that the appender
 was about to create, so it now takes the manifest before its sync. No test had shown that.
 
+On the cluster that `write` took 12 us per page, and seven times as long as the block log's write of the same bytes to reused files. A
+virtual machine pays for the first use of each page of its memory, and the page cache took new ones at 2 to 3 MB/s. A node now evicts a segment
+from the cache once it has started the third after it.
+
 ## Fewer rows
 
 A decision costs about two rows: its ID, 0.65 values and 0.3 to 0.4 postings. On the cluster the skip list takes 7 ms per second, other

@@ -54,8 +54,17 @@ exceptions for leaders is gone.
 | Marking starts at 75%, and a cycle leaves 10% free | The two must add up to less than 100%. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. |
 | The default regions of 1 MB | With 4 MB, arrays of 2 MB held 90 MB of regions under `delayed`. An array of a power of two is the worst case, so the packed ballots' chunks are slightly smaller, and ID sets grow by half. |
 
-Not chosen: a heap that is touched at the start. Serial young pauses that grew the heap into new pages took 14 ms against 10 under prompt votes,
-and 40 against 17 under `delayed`, which a heap that stays at one size pays only once.
+A second run compared settings of G1, every fourth node with the same. Cells are the collector's ms per second, then pauses as above.
+
+| | First load | `independent` | `delayed` | Resident MB under `delayed` |
+| --- | --- | --- | --- | --- |
+| As in the table | 17; 26, 75, 143 | 16; 11, 27, 64 | 50; 19, 99, 168 | 700 |
+| Tenuring at age 2 | 13; 20, 73, 117 | 20; 13, 40, 59 | 48; 18, 102, 190 | 700 |
+| 32 MB young | 23; 13, 56, 113 | 25; 10, 24, 70 | 83; 15, 57, 118 | 661 |
+| **A heap that is touched at the start** | 10; 12, 41, 61 | 17; 11, 30, 47 | 50; 19, 102, 239 | 701 |
+
+A first write to a page costs about 9 us on these virtual machines, and G1 reaches every region within a minute anyway. A signer, and
+the nodes of a loopback network with more nodes than cores, do not touch their heap.
 
 ## Garbage
 
@@ -65,3 +74,32 @@ shorter ones. Of 76 MB/s under `delayed`, the block log's two encodings were 4.8
 
 Jackson kept its buffers per thread, and each API request has a new virtual thread. While a backlog was submitted over HTTP, those buffers
 were over a third of 300 MB that four seconds promoted. They are pooled now.
+
+## Resident memory
+
+The growth from 500 to 730 MB within five minutes was no leak. Caches filled up to their limits, a pause filled the pages of proposals, and
+the heap followed the live set. One real node among emulated peers stayed between 620 and 665 MB from the third to the 18th minute, of which 15
+were `delayed`. Its parts, from `smaps` and native memory tracking:
+
+| MB | `unanimous` | `delayed` |
+| --- | --- | --- |
+| Heap | 260 | 314 |
+| Startup cache | 88 | 88 |
+| Direct buffers: proposals and Netty | 20 | 66 |
+| Other `malloc`: RocksDB, TLS, compilers | 56 | 71 |
+| Libraries | 37 | 37 |
+| Compiled code | 22 | 28 |
+| The collector's tables, stacks, metaspace | 31 | 32 |
+| All | 514 | 636 |
+
+The heap holds about 1.3 times the live set beside the young generation, so limits on the heap count most.
+
+| Change | Saves |
+| --- | --- |
+| The index of recent batches forgets those that leave the state, and doubles its arrays in place of quadrupling | About 10 of 12 MB under `delayed` |
+| ID sets grow by half | About 10 MB of regions |
+| Packed ballots are limited to 48 MB in place of 72 | Only in overload |
+| Pages of proposals are limited to 48 MB in place of 64 | 16 MB after a pause or a backlog |
+| 16 blocks for peers in place of 64, if the store can serve the rest | A third to a half of what prompt votes promote |
+
+The savings are computed from the heap dumps, and were not measured singly. The goal of 400 MB is out of reach: 254 MB are outside the heap.
