@@ -118,7 +118,7 @@ threshold, no network) gave the wait from the deciding answer until the last nee
 | 150; by the fourth root of the weight | 126; 325 ms | 1,820 | 54,000 | 1.41 |
 
 The leader now spaces batches by the leaves that one costs, which does not depend on the spacing, so the rule has no feedback of its own. It adds up to
-50 ms on average before a webhook is asked. The bytes hardly move: two dense leaves per node and batch would still take 0.85 MB/s.
+50 ms on average before a webhook is asked, and faulty signers that split their ballots into many leaves can add as much. The bytes hardly move: two dense leaves per node and batch would still take 0.85 MB/s.
 
 Below that, leaves are no longer what a follower pays for. One real follower among 599 emulated nodes under delayed votes, in ms of CPU time per
 second (one run of 20 s each on a loaded machine, at `e8d44250`):

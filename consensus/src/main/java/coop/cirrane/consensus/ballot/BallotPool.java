@@ -345,6 +345,9 @@ public final class BallotPool {
     long cutoffMs = context.getNowMs() - RETENTION_MS;
     for (Peer signer : peers) {
       signer.sets.removeIf(pooled -> pooled.receivedMs < cutoffMs);
+      if (signer.escalatedSet != null && signer.escalatedSet.receivedMs < cutoffMs) {
+        signer.escalatedSet = null;
+      }
     }
     plan = null;
     judge.releaseState();

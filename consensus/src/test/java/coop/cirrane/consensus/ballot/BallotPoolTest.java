@@ -15,6 +15,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import java.util.ArrayList;
@@ -150,21 +151,36 @@ class BallotPoolTest {
     assertEquals(List.of(valid), commitBlock().ballotSets());
   }
 
-  @Test
-  void batchesAreSpacedByTheLeavesThatEachCosts() {
-    for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
-      Digest openingHash = openBatch(20);
-      for (int position = 0; position < 20; position++) {
-        for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
-          BallotSet set = chain.signSet(nodeIndex, Map.of(openingHash, "-".repeat(position) + "y"));
-          leader.pool.addSets(nodeIndex, List.of(new SharedSet(set)));
-        }
-        chain.advanceTime(100);
-        commitBlock();
+  /** Opens a batch on which each node then signs {@code setCount} sets of one ballot. */
+  private void recordBatchInPieces(int setCount) {
+    ExecutedBlock opening =
+        chain.commitBlock(
+            builder -> {
+              for (int position = 0; position < setCount; position++) {
+                builder.addProposal(chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+              }
+            });
+    leader.pool.onCommitted(opening);
+    for (int position = 0; position < setCount; position++) {
+      Map<Digest, String> choices = Map.of(opening.block().hash(), "-".repeat(position) + "y");
+      for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+        leader.pool.addSets(nodeIndex, List.of(new SharedSet(chain.signSet(nodeIndex, choices))));
       }
-      // The pool saw no opening, so all leaves count for one batch.
-      assertEquals(30L * (batchIndex + 1), leader.pool.getBatchIntervalMs());
+      chain.advanceTime(100);
+      assertEquals(NODE_COUNT, commitBlock().ballotSets().size());
     }
+  }
+
+  @Test
+  void batchesAreSpacedByTheLeavesThatRecentOnesTook() {
+    recordBatchInPieces(20);
+    assertEquals(20 * NODE_COUNT / 40, leader.pool.getBatchIntervalMs());
+    recordBatchInPieces(200);
+    assertEquals(150, leader.pool.getBatchIntervalMs());
+    for (int batchIndex = 0; batchIndex < 64; batchIndex++) {
+      recordBatchInPieces(1);
+    }
+    assertTrue(leader.pool.getBatchIntervalMs() < 5);
   }
 
   /** Blocs of every size sign sets of up to three leaves, which arrive twice and in any order. */
