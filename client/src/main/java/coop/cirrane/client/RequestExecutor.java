@@ -42,6 +42,7 @@ final class RequestExecutor {
   private final List<URI> nodes;
   private final HttpTransport transport;
   private final Set<Call<?>> calls = new HashSet<>();
+  private final long[] answerCountsByNode;
   private int preferredNodeIndex;
   private boolean isClosed;
 
@@ -49,6 +50,7 @@ final class RequestExecutor {
     this.context = context;
     this.eventLoop = eventLoop;
     this.nodes = nodes;
+    answerCountsByNode = new long[nodes.size()];
     transport = new HttpTransport(context, eventLoop);
   }
 
@@ -154,17 +156,17 @@ final class RequestExecutor {
       deliveries.recordSent();
       CompletableFuture<HttpTransport.Response> attempt =
           transport.send(nodes.get(nodeIndex), request);
-      scheduleAttempt(
-          serverWaitNs
-              + Backoff.computeDelayNs(
-                  INITIAL_HEDGE_DELAY_NS, MAX_DELAY_NS, attemptsByNodeIndex.size()));
       attemptsByNodeIndex.put(nodeIndex, attempt);
+      scheduleHedge(nodeIndex);
       attempt
           .orTimeout(serverWaitNs + ATTEMPT_TIMEOUT_NS, TimeUnit.NANOSECONDS)
           .thenApplyAsync(this::verifyResponse, context.getVerifierThreads())
           .whenCompleteAsync(
               (value, failure) -> {
                 attemptsByNodeIndex.remove(nodeIndex);
+                if (!attempt.isCompletedExceptionally()) {
+                  answerCountsByNode[nodeIndex]++;
+                }
                 if (failure == null) {
                   preferredNodeIndex = nodeIndex;
                   result.complete(value);
@@ -222,17 +224,38 @@ final class RequestExecutor {
       }
       boolean hasUntriedNode = attemptCount < nodes.size() && error.code() != ErrorCode.OVERLOADED;
       scheduleAttempt(
+          this::startAttempt,
           hasUntriedNode
               ? 0
               : Backoff.computeDelayNs(
                   INITIAL_RETRY_DELAY_NS, MAX_DELAY_NS, attemptCount / nodes.size()));
     }
 
-    private void scheduleAttempt(long delayNs) {
+    /** A node that answers other requests meanwhile is busy, and a second copy would add load. */
+    private void scheduleHedge(int nodeIndex) {
+      long answerCount = answerCountsByNode[nodeIndex];
+      scheduleAttempt(
+          () -> {
+            if (request.isSubmission()
+                && !result.isDone()
+                && answerCountsByNode[nodeIndex] > answerCount) {
+              scheduleHedge(nodeIndex);
+            } else {
+              startAttempt();
+            }
+          },
+          serverWaitNs
+              + Backoff.computeDelayNs(
+                  INITIAL_HEDGE_DELAY_NS,
+                  MAX_DELAY_NS,
+                  Math.max(0, attemptsByNodeIndex.size() - 1)));
+    }
+
+    private void scheduleAttempt(Runnable start, long delayNs) {
       if (nextAttempt != null) {
         nextAttempt.cancel(false);
       }
-      nextAttempt = eventLoop.schedule(this::startAttempt, delayNs, TimeUnit.NANOSECONDS);
+      nextAttempt = eventLoop.schedule(start, delayNs, TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Ints;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +76,44 @@ class ClientLimitsTest {
       assertFalse(results.stream().anyMatch(CompletableFuture::isDone));
     }
     results.forEach(result -> assertEquals(ErrorCode.UNAVAILABLE, getErrorCode(result)));
+  }
+
+  /** The test's own requests keep the node answering, for three times the delay of a hedge. */
+  @Test
+  void hedgesASubmissionOnlyOnceItsNodeAnswersNothing() {
+    server.createContext("/first/held", _ -> {});
+    server.createContext("/first/quick", ClientLimitsTest::answerEmpty);
+    server.createContext("/second", ClientLimitsTest::answerEmpty);
+    var requests =
+        new RequestExecutor(
+            context,
+            context.selectEventLoop(),
+            List.of(url.resolve("/first"), url.resolve("/second")));
+    Function<String, CompletableFuture<?>> submit =
+        target ->
+            requests.execute(
+                HttpTransport.Request.createPost(target, List.of(), true),
+                Duration.ZERO,
+                TIMEOUT,
+                body -> body);
+    fetchResponse(1, false).join(); // Loads the classes.
+    CompletableFuture<?> held = submit.apply("/held");
+    long maxGapNs = 0;
+    for (long timeNs = System.nanoTime(), endNs = timeNs + 1_200_000_000L; timeNs < endNs; ) {
+      submit.apply("/quick").join();
+      maxGapNs = Math.max(maxGapNs, System.nanoTime() - timeNs);
+      timeNs = System.nanoTime();
+    }
+    assumeTrue(maxGapNs < 280_000_000L, "the node paused, so a hedge was right");
+    assertFalse(held.isDone());
+    held.join();
+    requests.close();
+  }
+
+  private static void answerEmpty(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, -1);
+    }
   }
 
   private CompletableFuture<HttpTransport.Response> fetchResponse(
