@@ -32,6 +32,7 @@ public final class NodeCommand implements Callable<Integer> {
     // C1 replaces interpreted code, which is urgent. C2 only improves on C1
     // (journal/cold-start.md).
     ThreadPriorities.lowerPriority("C2 Compiler", 10);
+    EagerCompilation.prepare();
     NodeConfig config = NodeConfig.read(configFile);
     CirraneNode node =
         CirraneNode.start(

@@ -1,6 +1,8 @@
 package coop.cirrane.cli.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,20 @@ class EagerCompilationTest {
     static {
       INITIALIZED_NAMES.add("last");
     }
+  }
+
+  @Test
+  void addsAndRemovesTheDirectivesOfTheLauncher(@TempDir Path directory) throws IOException {
+    Path file = Path.of("../packaging/compiler-directives.json");
+    String before = EagerCompilation.runDiagnosticCommand("compilerDirectivesPrint");
+
+    EagerCompilation.addDirectives(Files.copy(file, directory.resolve("a file")).toString());
+    String during = EagerCompilation.runDiagnosticCommand("compilerDirectivesPrint");
+    EagerCompilation.removeDirectives();
+
+    assertFalse(before.contains("BackgroundCompilation:false"));
+    assertTrue(during.contains("BackgroundCompilation:false"));
+    assertEquals(before, EagerCompilation.runDiagnosticCommand("compilerDirectivesPrint"));
   }
 
   @Test

@@ -60,6 +60,8 @@ public final class RecordedNode {
     loadClasses("coop\\.cirrane\\.(core|ledger|consensus|node|cli\\.node)\\..*");
     var output = new PrintWriter(Writer.nullWriter());
     var _ = Main.execute(output, output, "node", "--help");
+    // A starting node sends the JVM a command through this server.
+    var _ = ManagementFactory.getPlatformMBeanServer();
     Path configFile = Path.of(arguments[0]);
     try (var _ = CirraneNode.start(NodeConfig.read(configFile))) {
       System.in.readAllBytes();
