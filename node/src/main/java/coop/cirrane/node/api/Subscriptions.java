@@ -24,6 +24,9 @@ final class Subscriptions implements ReplicaListener {
   private static final int MAX_UNCOVERED_ENTRY_COUNT = 65_536;
   private static final long PREPARATION_NS = 8_000_000_000L;
 
+  /** A node that catches up would otherwise hash every set that it replays. */
+  private static final long MAX_PREPARED_AGE_MS = 3_000;
+
   /** Receives events on any thread, the replica thread included, so it must not block. */
   interface Subscriber {
     /** Ends the subscriptions of these decisions. */
@@ -90,7 +93,8 @@ final class Subscriptions implements ReplicaListener {
     long height = block.block().header().height();
     if (!subscribersById.isEmpty()
         && !block.addedBallots().isEmpty()
-        && System.nanoTime() - preparationEndNs < 0) {
+        && System.nanoTime() - preparationEndNs < 0
+        && System.currentTimeMillis() - block.state().timestampMs() < MAX_PREPARED_AGE_MS) {
       backgroundThread.execute(() -> archive.prepareReceipts(height));
     }
     if (uncoveredEntries.size() > MAX_UNCOVERED_ENTRY_COUNT) {
