@@ -153,3 +153,39 @@ On machines, one run each, with a pause of about 20 s: 4.6 s until the backlog w
 independent ones. There the core is busy throughout and the profile is flat: 31% segments, 12% garbage collection, 11% compilers, 7% index writes
 in the background, and the new blocks. Under `delayed` a locally measured node, 30 s after its start, still ran much of the execution in
 code of the first compiler, at 90 us per entry. A warm-up that includes a replay is the next thing to try.
+
+## The third pass: one real node among 599 emulated ones
+
+The node is paused for 30 s at 3,000/s, and the time runs until it votes on a new block within 300 ms. It has one pinned virtual CPU of a loaded machine. Each
+figure is one run.
+
+| Votes | Build | Time | Replica thread | Compilers | Collector | Storage threads | Policy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `independent` | Before | 6.3 s | 3.6 | 1.2 | 0.5 | 0.6 | 0.3 |
+| `independent` | Exact ranges, no new blocks; 25 s more warm-up | 5.5 s | 3.2 | 0.8 | 0.3 | 0.5 | 0.3 |
+| `delayed`, with its backlog | The same, at 22 blocks a second | 14.0 s | 7.5 | 1.1 | 1.5 | 1.2 | 1.4 |
+
+Executing and committing the segments is 2.1 s of the second row and 5.8 s of the third. That is the roofline as long as a node must execute a block to know
+the state. If following the chain costs a share c of the core, the replay takes 30 c / (1 - c) seconds, so 8 s need 70 us per proposal in all threads.
+`independent` has 51 and `delayed` 106.
+
+| Change | Why |
+| --- | --- |
+| A request names its number of blocks | Ranges were guessed and overlapped by 12%, which with 7 blocks per segment rounded to much more. The node received about 100 MB for 70. |
+| Segments of 1.5 MiB | Each costs a pairing, 2% of the replay in all. The profile shows no gain. |
+| Beyond 64 views, drop new blocks and parts, and check one finalization in 12 | It had decoded, verified and evicted them. |
+| No timers during a replay | The previous change made the node nullify every window as silent. |
+| No receipts are prepared for old blocks | Hashing their sets was 0.85 s of the third row, which precedes this change. |
+
+| Not built | Why |
+| --- | --- |
+| Skipping the validity checks of final blocks | Signatures are skipped already. The other checks are 9% of the execution, and an invalid final block would pass unnoticed. |
+| Asking the policy only about open proposals | A member's dissent on a decided proposal belongs in the record. It would save 4 to 10%. |
+| Entering the replay after any long stall of the process | A node would drop votes when the whole cluster had stalled. In the emulator the first far finalization took 1 s to be read. |
+
+### On 600 machines the receipts were the limit
+
+After a pause of 21 s under independent votes, the three nodes had caught up in 2.6, 5.0 and 5.3 s, before the changes above. The chain had decided two thirds of the backlog 4 s after the
+resume, and its blocks took as long as usual. Yet the last receipt came after 8.6 s, and new proposals waited 3 s: clients got only 3,000 receipts a second while the
+old ones filled their connections ([receipt-path.md](receipt-path.md)). Our first guess, that executing the burst of decisions delays new blocks, was wrong: the largest block had 3,758
+entries and took 48 ms.

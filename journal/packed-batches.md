@@ -137,3 +137,33 @@ collections that the survivor space then holds. The terms account for about 0.6 
 
 In profiles of 126 and 600 nodes through pauses and overload, no sample read a proposal of an open batch from the store. Reloading
 tallies was 1 to 2% of execution, probably for ballots that came over 2 s after their batch's last outcome.
+
+Later, in an overload of 600 nodes, reloading was 20 to 25% of execution: late ballots caused reloads, which made the nodes later. A decided batch's table now stays until
+the batch closes, which costs 4 MB at the peak and removed the code that unloaded it.
+
+## A last pass over execution
+
+The profile is flat, so each of these is 1 to 3% of the execution, and they were measured together: the outcomes of a batch are found in one loop over its weights, the
+scopes of its categories are looked up once per batch and not per block, a column hash knows how many positions of its word are due, and a tree computes its root with the
+hasher that built it. Thread CPU time per proposal in `ReplayBenchmark`, two side-by-side runs on a loaded machine, with equal state hashes:
+
+| | Execute, before | After |
+| --- | --- | --- |
+| `independent` | 13.5, 13.8 us | 12.4, 12.8 us |
+| `delayed` | 37.9, 40.0 us | 37.0, 38.8 us |
+
+| Also considered | Result |
+| --- | --- |
+| The JDK's default inlining | Execution and commit 12% faster (12.7 and 5.8 us against 14.6 and 6.8). The compiler's time decides that ([jvm-options.md](jvm-options.md)). |
+| G1 against the serial collector | Its barriers cost 6 to 9% of execution and commit. |
+| Decoding a sparse leaf once, not twice | Not built. The first pass is dear for its cache misses, and the second is 2%. |
+| A leader's build against a follower's execution | The builder is the follower's code, plus 4% of the build for encoding and hashing the body. Two thirds of a build were signature checks and the pools. |
+
+At 10,000 unanimous proposals a second, one real follower among 599 emulated ones used 0.75 core at 14 blocks a second (one run, on a loaded machine): signatures 0.09, execution 0.09,
+storage 0.1, collector 0.04. No limit on a block's validity binds at that rate: a block of 75 ms holds 750 proposals and 300 KiB, of 4,096 and 2 MiB.
+
+## An epoch boundary
+
+With 600 nodes in the snapshot and 77,000 open proposals, the boundary and the new epoch's components took about 40 ms of a node's CPU, by ten samples of a profile. The longest gap between receipts
+at the boundary was 470 ms on five local nodes, and 391 ms on 600 machines, of which 330 were the handoff to the new epoch's first leader. The longer gaps in those runs belonged to the overload
+around it, so nothing was changed.
