@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
+import java.time.Duration;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -62,7 +63,9 @@ public final class AdaptiveLeader implements Behavior {
     /** Those, and all other inputs of the heavy nodes. */
     HEAVY_NODES_INPUTS,
     /** Its own ballots, one position per set. */
-    FRAGMENTS
+    FRAGMENTS,
+    /** A proposal of its own, in blocks whose ancestor it withholds. */
+    ORPHANS
   }
 
   /**
@@ -93,11 +96,12 @@ public final class AdaptiveLeader implements Behavior {
     }
 
     /**
-     * The worst strategy found; see journal/worst-byzantine-strategy.md. It sends heartbeats and no
-     * block until the window's limit, so a run of such leaders also raises the timeout.
+     * The worst strategy found; see journal/worst-byzantine-strategy.md. It sends heartbeats and a
+     * block that cannot be notarized until the window's limit, so a run of such leaders also raises
+     * the timeout.
      */
     public static Strategy planLongestDelay() {
-      return new Strategy(Pace.STEADY, Content.NOTHING, 0, LastBlock.NOBODY, 0);
+      return new Strategy(Pace.FAST, Content.ORPHANS, 2, LastBlock.NOBODY, 0);
     }
   }
 
@@ -225,6 +229,8 @@ public final class AdaptiveLeader implements Behavior {
         inputs.clear();
       }
       case FRAGMENTS -> BallotFragmenter.addFragments(adversary, builder);
+      case ORPHANS ->
+          builder.addProposal(adversary.process().createProposal("1", Duration.ofMinutes(1)));
     }
   }
 
@@ -259,6 +265,9 @@ public final class AdaptiveLeader implements Behavior {
     lastBlock = block;
     BlockProposal proposal = adversary.signBlock(block, List.of());
     forger.addBlock(proposal);
+    if (strategy.content() == Content.ORPHANS && Views.isWindowStart(block.view())) {
+      return;
+    }
     long window = Views.getWindow(block.view());
     List<String> peerIds = adversary.getPeerIds();
     if (block.view() == Views.getLastView(window)) {

@@ -77,6 +77,9 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--seed")
   private long seed = 1;
 
+  @Option(names = "--runs", description = "Pools the latencies of this many successive seeds.")
+  private int runCount = 1;
+
   @Option(names = "--block-interval-ms")
   private int blockIntervalMs = ReplicaConfig.DEFAULT.blockIntervalMs();
 
@@ -165,6 +168,20 @@ final class LatencyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    for (int runIndex = 0; runIndex < runCount; runIndex++, seed++) {
+      runCluster();
+      pendingRequests.clear();
+      decidedIdsWithoutHead.clear();
+      stalledNodes.clear();
+      refusedCount = 0;
+      lastCommitUs = 0;
+    }
+    latenciesMsByType.forEach(
+        (type, latenciesMs) -> printDistribution("latency_ms " + type, latenciesMs));
+    return 0;
+  }
+
+  private void runCluster() throws IOException {
     SimulatedCluster cluster = createOptions().start();
     // The invariants would need memory for every ballot of every node.
     cluster.getInvariants().disable();
@@ -217,10 +234,7 @@ final class LatencyCommand implements Callable<Integer> {
         Views.getWindow(cluster.getActiveNodes().getFirst().getStatus().view()) + 1,
         cluster.getActiveNodes().getFirst().getStatus().nullifiedWindowCount());
     pendingRequests.values().forEach(request -> addLatency(request, Double.POSITIVE_INFINITY));
-    latenciesMsByType.forEach(
-        (type, latenciesMs) -> printDistribution("latency_ms " + type, latenciesMs));
     storageReport.printTotals();
-    return 0;
   }
 
   private ClusterOptions createOptions() throws IOException {
