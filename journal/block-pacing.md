@@ -86,3 +86,37 @@ Certificates took 9% of the CPU time on 126 machines, about 55 ms a second. Thes
 | Light nodes send a vote to one collector per zone | A third of a collector's messages | With 22% paused, one collector would not reach a quorum |
 
 Collectors needed no change for stalls. With a random 1% of the nodes stopped each second, the p99 was 486 ms against 442 on 126 machines, and 778 against 755 on 600.
+
+## Back to 45 ms, with a pace that yields
+
+Streaming and the new ballot pool cut the leader's build to 10 to 20 ms, so the cap is 45 ms again. A fixed 37 ms had left 126 cold nodes at 0.83 core, because the rule for the
+pipeline acts only from 180 ms on. A leader now adds half of what its notarizations take beyond 90 ms, and starts from its predecessors' pace. Under late ballots it uses half of the batch interval.
+
+### What a block costs
+
+One real node among 599 emulated ones, at 7 proposals/s and 22 blocks/s, on a loaded machine. The replica thread took 9 ms per block, as on the cluster. Shares of all threads but the compilers:
+
+| Work | Share |
+| --- | --- |
+| Two certificates | 34% |
+| The block's ballot aggregate | 10% |
+| Two BLS signatures; the syncs of the journal and the block | 6%; 5% |
+| Sockets and TLS | 19% |
+| Collecting votes, when drawn | 7% |
+| Executing and committing the block | 6% |
+| Ticks, schedule draws and loops over all nodes | Under 3% |
+
+The guess was that two certificates cost 3 ms, and bookkeeping the rest. A pairing takes 2.1 ms on a core whose sibling is busy, so BLS is half of the cost, and messages are most of the remainder.
+
+| Change | By arithmetic, at 600 nodes |
+| --- | --- |
+| Nodes outside the heaviest 80% vote to one collector per zone | 4,640 votes per block in place of 7,200. The first collector still gets all weight, which a pause of 22% needs |
+| A collector tells its zone's other collector first, and no remote node of a finalization | Up to 1,530 fewer of 3,100 certificates |
+| The interval between clock probes grows with the node count | 3.5 messages per node and second in place of 35 |
+| In a stall, the heaviest half escalates first and the rest abstains | About 27 broadcasts in place of up to 600 |
+
+| Tried or estimated | Result |
+| --- | --- |
+| A block may come early once the pooled ballots decide a batch | Cost model, 126 nodes, unanimous: p50 / p99 of 200 / 243 ms at 23.8 blocks/s, against 208 / 252 at 21.8. Under independent votes 211 / 270 against 211 / 276. Dropped |
+| Nodes without a waiting client check only every third finalization | About 30 ms/s, but not on the leader or on nodes with clients, which are the busy ones. Not built |
+| Each collector gets half of the light votes | With the three heaviest paused, it would need 67 of 68% |

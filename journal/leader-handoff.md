@@ -69,3 +69,25 @@ its predecessor could end its window early. Drawing leaders only from the 20 hea
   now waits if its own clock is near the limit, or if a third of the weight has nullified the last block's view.
 - Nodes send their inputs to the next leader from the last block on, one round before they enter its window. The completion of a rejoin had followed that
   same change, and came one window late.
+
+## The early start is removed
+
+Everything above that extends an unnotarized block describes `f80079ff`. It gave up a promise of release 0.2.0, that no leader can void its successor's window. These
+designs were examined for keeping both:
+
+| Design | Why it fails |
+| --- | --- |
+| Let the first block carry its unnotarized ancestors, once nullifications cover them | Safe, but a leader that signs two last blocks has the other one finalized. No voting rule helps then |
+| Sign the early block in a form that binds nothing, and propose again after a loss | A faulty collector can make both proposals valid, and split the votes |
+| Give the successor the last two views of the window, then let it extend its own blocks | The predecessor can still have a third of the weight nullify them, and windows that end by time have no such views |
+| Two windows per turn, with the second in reserve | An absent leader costs two rounds, and a faulty one two timeouts |
+| **Wait for the notarization, and send the inputs ahead meanwhile** | Chosen. With [streaming](block-streaming.md), only the build and one small message remain after the wait |
+
+The end is no longer named ahead either. The leader's vote and the nullification take about as long as the last block's notarization.
+
+| Cost model, 45 ms blocks, one seed | Early start | Waiting |
+| --- | --- | --- |
+| 126 nodes, 1,000/s for 20 s: p99; longest; longest gap between commits | 248; 279; 58 ms | 253; 297; 79 ms |
+| 600 nodes, 7/s for 60 s: p50; p99 | 165; 232 ms | 166; 225 ms |
+
+The successor used to get every node's nullify vote, 600 messages at its busiest moment. The collectors send it the certificate anyway, so that is gone.

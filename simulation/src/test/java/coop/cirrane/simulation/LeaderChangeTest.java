@@ -20,7 +20,6 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
-import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When leaders change, what a change costs, and what cannot bring one about. */
 class LeaderChangeTest extends ClusterTest {
@@ -102,8 +102,8 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   /** Runs load until a window has just begun whose leader does not lead the next two. */
-  private SimulatedNode startLoad(long seed, CostModel costs) {
-    start(createOptions(seed, 9).setCosts(costs).setConfig(Configs.createWithInterval(45)));
+  private SimulatedNode startLoad(long seed) {
+    start(createOptions(seed, 9).setConfig(Configs.createWithInterval(45)));
     submitFor(Duration.ofSeconds(2));
     Schedule schedule = new Schedule(getEpoch());
     long window = getWindow() + 1;
@@ -120,7 +120,7 @@ class LeaderChangeTest extends ClusterTest {
   @ParameterizedTest(name = "seed={0}, delayMs={1}")
   @CsvSource({"1, 300", "2, 500", "3, 700", "4, 900"})
   void aLeaderThatStallsUnderLoadIsReplacedBeforeTheTimeout(long seed, int delayMs) {
-    SimulatedNode leader = startLoad(seed, CostModel.FREE);
+    SimulatedNode leader = startLoad(seed);
     submitFor(Duration.ofMillis(delayMs));
     long height = getCommittedHeight();
     leader.pause();
@@ -133,16 +133,26 @@ class LeaderChangeTest extends ClusterTest {
 
   @Test
   void aLeaderWhoseBlocksAreLostIsNotTakenForStalled() {
-    startLoad(1, CostModel.FREE);
+    startLoad(1);
     submitFor(Duration.ofMillis(300));
     cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.BlockProposal));
     submitFor(Duration.ofMillis(700));
     assertEquals(0, countNullifiedWindows());
   }
 
+  @ParameterizedTest(name = "workMs={0}")
+  @ValueSource(ints = {100, 600, 1_100})
+  void aWindowThatItsLeaderEndsEarlyCountsAsNullified(int workMs) {
+    SimulatedNode leader = startLoad(1);
+    submitFor(Duration.ofMillis(workMs));
+    leader.execute(Replica::yieldLeadership);
+    submitFor(Duration.ofMillis(500));
+    assertEquals(1, countNullifiedWindows());
+  }
+
   @Test
   void theEndOfALoadReplacesNoLeader() {
-    startLoad(1, CostModel.FREE);
+    startLoad(1);
     submitFor(Duration.ofMillis(300));
     advanceSeconds(3);
     assertEquals(0, countNullifiedWindows());
@@ -150,7 +160,7 @@ class LeaderChangeTest extends ClusterTest {
 
   @Test
   void aLeaderThatIsMuchSlowerThanItsPredecessorsHandsOver() {
-    SimulatedNode leader = startLoad(1, CostModel.FREE);
+    SimulatedNode leader = startLoad(1);
     long window = getWindow();
     leader.setSignerDelayMs(90);
     submitFor(Duration.ofMillis(900));

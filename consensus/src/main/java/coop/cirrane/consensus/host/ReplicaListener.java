@@ -42,6 +42,9 @@ public interface ReplicaListener {
 
   default void onWindowNullified(long window) {}
 
+  /** A leader has used its whole time, and the rest of its views are nullified. */
+  default void onHandover() {}
+
   /** Describes a recovery step, a nullified window or an invalid peer message, for the log. */
   default void onEvent(String description) {}
 

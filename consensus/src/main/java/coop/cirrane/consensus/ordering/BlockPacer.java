@@ -65,8 +65,13 @@ final class BlockPacer {
     return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), readUntilMs);
   }
 
-  /** Each unnotarized block beyond the pipeline depth adds one interval. */
+  /** Late ballots, for which batches are spaced, fill the cores and gain little from a fast pace. */
   private long getSpacingMs(long unnotarizedCount) {
+    return Math.max(getOrderingSpacingMs(unnotarizedCount), ballotPool.getBatchIntervalMs() / 2);
+  }
+
+  /** Each unnotarized block beyond the pipeline depth adds one interval. */
+  private long getOrderingSpacingMs(long unnotarizedCount) {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     long intervalMs = getBlockIntervalMs();
     if (isLastBlockSmall && excessCount <= 0) {
@@ -74,10 +79,8 @@ final class BlockPacer {
     }
     // Notarizations that take over two intervals show busy cores, which fewer blocks relieve.
     long extraMs = Math.round(meanNotarizationMs / 2) - Tuning.MAX_BLOCK_INTERVAL_MS;
-    // So do late ballots, for which batches are spaced, and whose decisions take long anyway.
-    extraMs = Math.max(extraMs, ballotPool.getBatchIntervalMs() / 2 - Tuning.MAX_BLOCK_INTERVAL_MS);
     return Math.max(
-        intervalMs + Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS),
+        intervalMs + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS)),
         (1 + excessCount) * intervalMs);
   }
 

@@ -46,7 +46,7 @@ public final class Proposer {
   private long lastAbandonedWindow = -1;
   private boolean isSigning;
 
-  private boolean isWakeUpScheduled;
+  private long wakeUpMs = Long.MAX_VALUE;
   private long lastBatchMs = ReplicaContext.NEVER_MS;
 
   public Proposer(
@@ -87,7 +87,7 @@ public final class Proposer {
    * Returns whether the next block is decided by a timer or the signer, whatever arrives meanwhile.
    */
   public boolean isWaiting() {
-    return isWakeUpScheduled || isSigning;
+    return wakeUpMs != Long.MAX_VALUE || isSigning;
   }
 
   /** Proposes the next block if one is due, or ends the window if its time is over. */
@@ -111,9 +111,12 @@ public final class Proposer {
     }
   }
 
+  /** Signatures are checked at a wake-up, in lists, and not with every message in between. */
   private void stageInputs(LedgerState parent, long view) {
     streamer.startView(view);
-    mempool.proposals.stageProposals(parent);
+    if (!isWaiting()) {
+      mempool.proposals.stageProposals(parent);
+    }
   }
 
   private void leadWindow(long window) {
@@ -176,7 +179,7 @@ public final class Proposer {
     long blockIntervalMs = pacer.getBlockIntervalMs();
     long allowedMs = pacer.getAllowedMs(unnotarizedCount);
     if (nowMs < allowedMs) {
-      // A notarization can shorten the wait, and only one wake-up is scheduled at a time.
+      // Inputs are sent ahead several times per interval.
       scheduleWakeUp(Math.clamp(blockIntervalMs / 4, 1, allowedMs - nowMs));
       return;
     }
@@ -255,13 +258,16 @@ public final class Proposer {
   }
 
   private void scheduleWakeUp(long delayMs) {
-    if (!isWakeUpScheduled) {
-      isWakeUpScheduled = true;
+    long dueMs = context.getNowMs() + delayMs;
+    if (dueMs < wakeUpMs) {
+      wakeUpMs = dueMs;
       context.runLater(
           delayMs,
           () -> {
-            isWakeUpScheduled = false;
-            context.requestAdvance();
+            if (wakeUpMs == dueMs) {
+              wakeUpMs = Long.MAX_VALUE;
+              context.requestAdvance();
+            }
           });
     }
   }

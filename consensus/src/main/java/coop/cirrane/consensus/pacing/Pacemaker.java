@@ -215,10 +215,14 @@ public final class Pacemaker {
     window.hasLeaderNullified =
         window.votes.getLeaderView() <= nullification.view()
             || nullification.signers().contains(context.schedule.getLeader(window.number));
-    return isFirst
-        && (!window.hasLeaderNullified
-            || window.hasTimedOut
-            || clock.getWorkMs() < Tuning.WINDOW_WORK_MS - Tuning.HANDOFF_MS);
+    boolean isHandover =
+        window.hasLeaderNullified
+            && !window.hasTimedOut
+            && clock.getWorkMs() >= Tuning.WINDOW_WORK_MS - Tuning.HANDOFF_MS;
+    if (isFirst && isHandover) {
+      context.replica.listener().onHandover();
+    }
+    return isFirst && !isHandover;
   }
 
   /** Makes the end of {@code endedWindow} count as work. Requires a reason that the chain shows. */

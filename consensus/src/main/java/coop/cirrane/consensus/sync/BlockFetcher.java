@@ -126,13 +126,6 @@ public final class BlockFetcher {
     if (missing.attempt % 4 == 3) {
       return leaderIndex;
     }
-    // The next leader may be the only honest holder of a block that it has extended.
-    long nextWindow = Views.getWindow(missing.view) + 1;
-    if (missing.attempt % 4 == 1
-        && tree.hasBlockAt(Views.getFirstView(nextWindow))
-        && !context.isLeader(nextWindow)) {
-      return context.schedule.getLeader(nextWindow);
-    }
     // Most near nodes may be faulty, so only the first attempt ignores weight.
     int samplingAttempt = Math.min(missing.attempt, 1);
     // A node can sign a finalization without the block, so the heavy signers may all be faulty.

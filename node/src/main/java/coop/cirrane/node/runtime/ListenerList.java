@@ -77,6 +77,11 @@ public final class ListenerList implements ReplicaListener {
   }
 
   @Override
+  public void onHandover() {
+    listeners.forEach(ReplicaListener::onHandover);
+  }
+
+  @Override
   public void onWindowNullified(long window) {
     listeners.forEach(listener -> listener.onWindowNullified(window));
   }

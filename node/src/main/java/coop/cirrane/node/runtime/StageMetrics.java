@@ -155,6 +155,14 @@ public final class StageMetrics implements ReplicaListener {
   }
 
   @Override
+  public void onHandover() {
+    Counter.builder("cirrane.handovers")
+        .description("Leader windows that used their whole time, and not all of their views")
+        .register(registry)
+        .increment();
+  }
+
+  @Override
   public void onWindowNullified(long window) {
     Counter.builder("cirrane.nullified.windows.by.reason")
         .description("Leader windows that ended early, by the reason for this node's vote")

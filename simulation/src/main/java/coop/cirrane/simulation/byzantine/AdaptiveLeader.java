@@ -1,6 +1,5 @@
 package coop.cirrane.simulation.byzantine;
 
-import java.time.Duration;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -21,6 +20,7 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
