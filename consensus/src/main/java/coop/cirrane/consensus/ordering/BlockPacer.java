@@ -65,7 +65,9 @@ final class BlockPacer {
     return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), readUntilMs);
   }
 
-  /** Late ballots, for which batches are spaced, fill the cores and gain little from a fast pace. */
+  /**
+   * Late ballots, for which batches are spaced, fill the cores and gain little from a fast pace.
+   */
   private long getSpacingMs(long unnotarizedCount) {
     return Math.max(getOrderingSpacingMs(unnotarizedCount), ballotPool.getBatchIntervalMs() / 2);
   }
@@ -80,7 +82,8 @@ final class BlockPacer {
     // Notarizations that take over two intervals show busy cores, which fewer blocks relieve.
     long extraMs = Math.round(meanNotarizationMs / 2) - Tuning.MAX_BLOCK_INTERVAL_MS;
     return Math.max(
-        intervalMs + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS)),
+        intervalMs
+            + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS)),
         (1 + excessCount) * intervalMs);
   }
 
