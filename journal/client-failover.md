@@ -104,7 +104,7 @@ Other changes, which were not measured one by one:
   its pong, since a resumed node first sends old receipts. If all nodes are behind, the least behind is used.
 - A busy client keeps a stream to its second node open, which is now its [standby](standby-node.md).
 - HTTP submissions were hedged after 400 ms without a budget: four cold nodes accepted 2,880 concurrent ones 7,092 times. They now wait
-  while their node answers other requests.
+  for up to 2 s while their node answers other requests. A longer wait would let a faulty node censor a chosen one.
 - Hedges are 2% of the proposals, not 5%. Under slow votes they are always used up, and never help.
 - Scanning all pending proposals every 25 ms took a tenth of a load generator's CPU under slow votes and pauses. The interval now grows with
   their number, up to 200 ms, unless a node's health changes.

@@ -95,6 +95,7 @@ final class RequestExecutor {
 
     private int nextNodeIndex;
     private int attemptCount;
+    private final long startNs = System.nanoTime();
 
     Call(HttpTransport.Request request, long serverWaitNs, Function<byte[], T> verifyBody) {
       this.request = request;
@@ -231,13 +232,17 @@ final class RequestExecutor {
                   INITIAL_RETRY_DELAY_NS, MAX_DELAY_NS, attemptCount / nodes.size()));
     }
 
-    /** A node that answers other requests meanwhile is busy, and a second copy would add load. */
+    /**
+     * A node that answers other requests meanwhile is busy, and a second copy would add load. The
+     * wait is bounded, since it may hold this one on purpose.
+     */
     private void scheduleHedge(int nodeIndex) {
       long answerCount = answerCountsByNode[nodeIndex];
       scheduleAttempt(
           () -> {
             if (request.isSubmission()
                 && !result.isDone()
+                && System.nanoTime() - startNs < MAX_DELAY_NS
                 && answerCountsByNode[nodeIndex] > answerCount) {
               scheduleHedge(nodeIndex);
             } else {

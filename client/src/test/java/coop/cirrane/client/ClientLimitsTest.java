@@ -80,7 +80,7 @@ class ClientLimitsTest {
 
   /** The test's own requests keep the node answering, for three times the delay of a hedge. */
   @Test
-  void hedgesASubmissionOnlyOnceItsNodeAnswersNothing() {
+  void hedgesASubmissionLaterWhileItsNodeAnswersOthers() {
     server.createContext("/first/held", _ -> {});
     server.createContext("/first/quick", ClientLimitsTest::answerEmpty);
     server.createContext("/second", ClientLimitsTest::answerEmpty);
@@ -106,6 +106,9 @@ class ClientLimitsTest {
     }
     assumeTrue(maxGapNs < 280_000_000L, "the node paused, so a hedge was right");
     assertFalse(held.isDone());
+    while (!held.isDone()) {
+      submit.apply("/quick").join();
+    }
     held.join();
     requests.close();
   }
