@@ -2,50 +2,79 @@
 
 ## Problem
 
-The first 30 s at 3,000/s had a p99 of 1.9 to 6.7 s on 126 one-core nodes, against 0.95 to 1.2 s for release 0.1.0. Some runs never
-recovered: they fell to two large blocks a second, with a latency of 30 s.
+The first 30 s at 3,000/s on 600 one-core nodes had a p99 of 2.2 to 7.9 s, against 0.7 s for release 0.1.0. Some runs on 126 nodes never
+recovered: they fell to two large blocks a second, with a latency of 30 s. A node's two compilers need about 15 s of CPU time, and
+half of all windows have a leader that has never led.
 
-A node's two compilers need about 10 s of CPU time, and run at nice 10. A cold node is saturated, so they get almost none, and the node
-stays cold. In a collapsed run, the C1 thread spent two thirds of its time in `select_task`, scanning its own queue. The comb verifier
-made that worse. Its trial compiled only the field arithmetic, and then switched to tables while SHA-512 and `BigInteger` were still
-interpreted: 163 of the verifier's 207 ms per second, which is slower than the library.
+Unless a row says otherwise, figures are single runs of one real node among 599 emulated peers, on one core of a shared machine. Thread CPU
+times varied by about 15% between equal runs.
+
+## Why 0.1.0 needs no warm-up
+
+It never was warm. In its first 5 s under load, on 600 machines, its replica thread took 228 ms/s against 190 later, C1 68 and C2 232.
+The startup cache's profiles send a method to C1 code without profiling after 128 calls, so a cold node is only a fifth slower, and C2 at
+nice 10 took just the idle time. At 11 blocks/s the node had that much to spare. Its start ended after 15 s of CPU time.
+
+Later commits added to the first load what 0.1.0 did not have: C2 at nice 3, the comb verifier's trial, and a warm-up that was still running
+or stopping. They also lost windows whenever a block was late, which made the next block larger. We did not separate these on machines. With the
+current code and 0.1.0's way to start (the row "On first use"), the emulated node keeps up too, with no headroom.
+
+## Design
+
+The launcher's training records one node in a JVM of its own, so the profiles hold nothing of clients, commands or a second node. It
+leads about a third of the windows, under three vote patterns, and is paused once. A started node then compiles what that one did, without running it:
+
+1. `-XX:+AOTCompileEagerly` compiles a recorded method once all classes that its recorded compilation saw are initialized.
+2. A thread at nice 19 initializes the training's 6,000 classes, in the same order, in under 0.5 s of CPU time.
+3. During the start, a compiler directive makes C1 compilations blocking. The JVM requests C1 and then C2 for a method, and drops the
+   second request if the first is still queued. Blocking also keeps the C1 queue short, which the JVM scans whole for every task.
+4. C1 runs at nice 3, and C2 at nice 10.
 
 ## Options
 
-126 nodes in three regions, one cluster, one run per row. The first 18 s at 3,000 unanimous proposals/s, after 30 to 45 s without load.
+The first 10 to 12 s of unanimous load, after the compilers had become idle. Each group of rows ran at the same time. CPU time is in ms/s.
 
-| Option | p50, ms | p99, ms |
-| --- | --- | --- |
-| `a46afe3` | 1,016 | 6,680 |
-| The parent of this change | 640 | 3,714 |
-| Compilers at nice 3 | 1,050 | 5,725 |
-| No replay of the startup cache's profiles | 1,312 | 6,953 |
-| `-XX:+AOTCompileEagerly` (30 s of load) | 35,252 | 59,851 |
-| A scratch network in the idle node, at nice 4 (30 s of load) | 8,849 | 30,764 |
-| **The same at nice 19** | **384** | **727** |
+| Option | Start, CPU s | Process | Replica | C1 | C2 | First own window: build mean / max, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| A scratch network of four nodes in the idle process | 36 | 522 | 234 | 10 | 131 | 17 / 38 |
+| Eager, straight to C2 (`SkipTier2IfPossible`) | 23 | 500 | 219 | 20 | 123 | 15 / 31 |
+| | | | | | | |
+| On first use | 12 | 936 | 360 | 128 | 268 | 41 / 86 |
+| Eager, without step 3 | 17 | 826 | 286 | 21 | 360 | 22 / 37 |
+| | | | | | | |
+| Eager, without step 3 (21 blocks/s, not 13) | 18 | 979 | 397 | 30 | 333 | 22 / 48 |
+| **Eager (21 blocks/s)** | 20 | 753 | 363 | 38 | 134 | 15 / 34 |
 
-The scratch network is four nodes with their own keys and ledger, and the load generator, at 300 proposals/s for 7 s under each of three
-vote patterns. It is the network that trains the startup cache, so no second stand-in for the node's paths exists.
+The scratch network also left 100 MB more resident, made the node depend on testbed code, and was skipped by a node that started into a load.
+
+Eager compilation has a price for that node. It is ready 1 to 3 s later than one that compiles on first use (about 9 s against 7), and it is no slower in its first blocks after that.
+
+About 50 to 75 methods still deoptimize in the first 4 s, mostly on lambda types and on the `hashCode` and `equals` of records, whose call sites the cache does
+not link. Class loading, initialization and linking together took under 50 ms of the first 2 s.
 
 ## What failed
 
-- **The scratch network at Java's lowest priority, nice 4.** Its 60 threads outranked the compilers, which got 7 s in 40 s. The queue
-  of methods grew, and the real load found it full. The launcher now maps that priority to nice 19. A run without any warm-up collapsed
-  in the same minutes (p99 33,639 ms, after only 15 s without load), so the machines may have had a part in it.
-- **Raising the compilers' priority.** They then take the time from the replica, and blocks queue instead.
-- **Eager compilation** failed as it had before, now without a second option beside it. We did not find out why.
+- **`SkipTier2IfPossible`** was best on an idle node and ruinous otherwise. A hot method stays interpreted while it waits for C2: the genesis keys took 3.6 s
+  instead of 1.9, and a node that started into a load still decided under half of it after 20 s.
+- **`AOTCompileEagerly` alone**, with the cache of a whole training network, gave a p99 of 60 s on 126 nodes. The likely causes are the queues of thousands
+  of methods, which raise the JVM's thresholds for hot code. The launcher now turns that feedback off.
+- **`Tier3LoadFeedback=0`** is accepted by JDK 25.0.3, which then compiles only trivial methods. The launcher uses a large value.
+- **Pacing the class initialization**, and running the JVM's replay thread under `SCHED_IDLE`, gained nothing. Most requests come from the classes of the start.
+- **The scratch network at nice 4** outranked the compilers (p99 30,764 ms on 126 nodes, against 727 at nice 19 and 3,714 without it).
+- **Both compilers at nice 3** take the time from the replica (5,725 ms in the same series). Ignoring the cache's profiles gave 6,953 ms.
+- **Trap limits of 0** were suspected to matter for first-time leaders. Side by side on 600 machines they cost 25 ms/s and did not shorten a build. Nor
+  did `Tier0ProfileDelayFactor=1`. First-time leaders built in 23 to 37 ms there, and others in 22 to 35, so the 80 to 135 ms of an earlier run were not reproduced.
+- **The comb verifier in the training.** The JVM cannot write a cache after it has loaded the Vector API's module.
+- The JVM's WhiteBox API could order each compilation exactly. It needs a class on the boot class path and prints a warning for each method that this lacks, so it was not tried.
 
-## At 600 nodes
+On one core the training's full load failed for 90% of its proposals, so its rate and block interval now follow the core count.
 
-The start itself takes a slow machine's core for 30 s: the genesis keys, about 1,050 TLS handshakes where 599 would do, the rejoin and the
-comb tables. After 45 or 55 s most nodes had not finished their warm-up, and after 70 s all but 20 had.
-[block-pacing.md](block-pacing.md) has the runs. All are slower than 0.1.0 on new nodes, and we do not know why that release needs no warm-up.
+## The rest of the start
 
-The compilers now run at nice 3 after all. With 45 s before the load, nice 10 led to refusals and nice 3 to a p99 of 2.8 s, but on different
-clusters, so this is weak evidence against the single run above. Letting only the lighter node of a pair dial should save 40% of the
-handshakes (`4c4e7cd0`, not measured and removed again).
+| Cost at 600 nodes | Change |
+| --- | --- |
+| 600 proofs of possession, 1.4 s, at the first start | One pairing product |
+| Netty encrypted the TLS key for a key store in memory, twice: about 0.5 s | The JKS type |
+| A median of 1,003 handshakes per node, since both ends of most pairs dialed | Beyond the 128 heaviest peers, the lighter end has 10 s to dial first |
 
-## Cost
-
-About 20 s of CPU time, 25 MB of scratch files and 60 MB of resident memory after each start of an idle node. A node that starts into
-a loaded network skips it, and is as cold as before. A loopback devnet skips it too, because its nodes share cores.
+`4c4e7cd0` deferred all dials to lighter peers, which would have made a restarted heavy node wait for their backoff.

@@ -29,8 +29,7 @@ public final class NodeCommand implements Callable<Integer> {
     checkArgument(
         dataDirectory == null || !dataDirectory.toString().isBlank(),
         "--data-dir must not be empty");
-    // C1 replaces interpreted code, which is urgent. C2 only improves on C1
-    // (journal/cold-start.md).
+    // C1 replaces interpreted code, which is urgent. C2 is not (journal/cold-start.md).
     ThreadPriorities.lowerPriority("C2 Compiler", 10);
     EagerCompilation.prepare();
     NodeConfig config = NodeConfig.read(configFile);

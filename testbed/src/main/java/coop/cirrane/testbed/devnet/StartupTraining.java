@@ -32,6 +32,13 @@ public final class StartupTraining {
   /** The recorded node is the first. It leads often, and the others have a quorum without it. */
   private static final ImmutableList<Integer> WEIGHTS = ImmutableList.of(31, 25, 22, 14, 8);
 
+  /** The full load needs six cores. An overloaded network would leave most paths untrained. */
+  private static final int SLOWDOWN = Math.ceilDiv(6, Runtime.getRuntime().availableProcessors());
+
+  private static final int RATE = 1_000 / SLOWDOWN;
+  private static final int BLOCK_INTERVAL_MS = 15 * SLOWDOWN;
+  private static final int LOAD_SECONDS = 4 + SLOWDOWN;
+
   private static final Duration PAUSE_START = Duration.ofSeconds(3);
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(2);
 
@@ -70,10 +77,16 @@ public final class StartupTraining {
   private static void runSteps(Devnet devnet, Process recordedNode)
       throws IOException, InterruptedException {
     runMemberCommands(devnet);
-    runLoad(devnet, "unanimous", "--duration=5s", "--timeout=10s");
+    runLoad(devnet, "unanimous", LOAD_SECONDS, "--timeout=10s");
     Thread load =
         Thread.ofPlatform()
-            .start(() -> runLoad(devnet, "independent", "--duration=7s", "--timeout=10s"));
+            .start(
+                () ->
+                    runLoad(
+                        devnet,
+                        "independent",
+                        LOAD_SECONDS + PAUSE_DURATION.toSeconds(),
+                        "--timeout=10s"));
     // The node then catches up, and decides the proposals that waited for its weight.
     List<NodeProcess> processes = NodeProcess.find(recordedNode.pid()).stream().toList();
     Thread.sleep(PAUSE_START);
@@ -81,7 +94,7 @@ public final class StartupTraining {
     Thread.sleep(PAUSE_DURATION);
     NodeProcess.sendSignal(NodeProcess.Signal.CONT, processes);
     load.join();
-    runLoad(devnet, "delayed", "--duration=5s", "--timeout=2s", "--backlog=100");
+    runLoad(devnet, "delayed", LOAD_SECONDS, "--timeout=2s", "--backlog=100");
   }
 
   private static Devnet createNetwork(Path directory, Resources resources) throws IOException {
@@ -94,7 +107,7 @@ public final class StartupTraining {
             "--set=replica.min_ballot_group_size=2",
             "--set=replica.part_bytes=8192",
             "--set=replica.pipeline_depth=4",
-            "--set=replica.block_interval_ms=15");
+            "--set=replica.block_interval_ms=" + BLOCK_INTERVAL_MS);
     var ports = resources.add(PortReservation.reserveEphemeral(WEIGHTS.size()));
     new NetworkCreator(devnet, null, ports::getPort, null, overrides)
         .createNetwork(WeightTable.createFromWeights(WEIGHTS));
@@ -126,14 +139,15 @@ public final class StartupTraining {
     runCommand("--help");
   }
 
-  private static void runLoad(Devnet devnet, String votePattern, Object... options) {
+  private static void runLoad(Devnet devnet, String votePattern, long seconds, Object... options) {
     Object[] arguments = {
       "bench",
       "--dir",
       devnet.getDirectory(),
       "--votes",
       votePattern,
-      "--rate=1000",
+      "--rate=" + RATE,
+      "--duration=" + seconds + "s",
       "--head-reads=5"
     };
     runCommand(ObjectArrays.concat(arguments, options, Object.class));
