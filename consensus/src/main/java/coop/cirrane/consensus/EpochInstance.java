@@ -364,8 +364,9 @@ final class EpochInstance {
   }
 
   private void onStatus(int senderIndex, Message.Status status) {
-    pacemaker.onStatus(senderIndex);
+    pacemaker.onHeartbeat(senderIndex);
     addCertificates(senderIndex, status.certificates());
+    pacemaker.getPace().onHeartbeat(senderIndex);
     long window = certificates.getCurrentWindow();
     status
         .proposal()

@@ -17,6 +17,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -138,6 +139,26 @@ class LeaderChangeTest extends ClusterTest {
     cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.BlockProposal));
     submitFor(Duration.ofMillis(700));
     assertEquals(0, countNullifiedWindows());
+  }
+
+  @Test
+  void aHeartbeatThatBringsTheLastNotarizationIsNotOwedAgain() {
+    SimulatedNode leader = startLoad(1);
+    submitFor(Duration.ofMillis(300));
+    Set<Integer> nullifyingIndexes = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (carries(message, VoteKind.NULLIFY)) {
+                nullifyingIndexes.add(sender.getIndex());
+              }
+              return receiver.equals(leader)
+                  || message instanceof Message.Vote
+                  || message instanceof Message.Status;
+            });
+    submitFor(Duration.ofMillis(600));
+    assertEquals(Set.of(), nullifyingIndexes);
   }
 
   @ParameterizedTest(name = "workMs={0}")

@@ -50,7 +50,7 @@ public final class Heartbeats {
     if (isHeartbeatDue(window)) {
       sendHeartbeat();
     }
-    long dueMs = pacemaker.getHeartbeatDueMs();
+    long dueMs = pacemaker.getPace().getHeartbeatDueMs();
     if (context.isLeader(window) && dueMs < context.getNowMs() + Tuning.TICK_INTERVAL_MS) {
       context.runLater(Math.max(0, dueMs - context.getNowMs()), this::sendOwedHeartbeat);
     }
@@ -58,7 +58,7 @@ public final class Heartbeats {
 
   private void sendOwedHeartbeat() {
     if (context.isLeader(certificates.getCurrentWindow())
-        && context.getNowMs() >= pacemaker.getHeartbeatDueMs()) {
+        && context.getNowMs() >= pacemaker.getPace().getHeartbeatDueMs()) {
       sendHeartbeat();
     }
   }
@@ -68,7 +68,7 @@ public final class Heartbeats {
       return;
     }
     sentMs = context.getNowMs();
-    pacemaker.onStatus(context.selfIndex);
+    pacemaker.getPace().onHeartbeat(context.selfIndex);
     sendFrom(
         0,
         new Message.Status(

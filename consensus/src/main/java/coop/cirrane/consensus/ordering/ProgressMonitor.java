@@ -55,7 +55,7 @@ public final class ProgressMonitor {
     if (context.isReplaying()) {
       pacemaker.restartTimers(); // This node drops the leader's blocks.
     } else {
-      scheduleStallCheck();
+      pacemaker.getPace().scheduleStallCheck(this::nullifyIfDue);
     }
     voter.resendVotes();
     fetcher.requestMissingBlocks();
@@ -79,24 +79,6 @@ public final class ProgressMonitor {
           context.schedule.getLeader(certificates.getCurrentWindow()),
           new Message.Certificates(
               context.getEpochNumber(), certificates.getHighestCertificates()));
-    }
-  }
-
-  /**
-   * A check that runs late shows that this node itself was held up, so the next tick repeats it.
-   */
-  private void scheduleStallCheck() {
-    long nowMs = context.getNowMs();
-    if (pacemaker.getStallDueMs() < nowMs + Tuning.TICK_INTERVAL_MS) {
-      long dueMs = Math.max(pacemaker.getStallDueMs(), nowMs + Tuning.POLL_INTERVAL_MS);
-      context.runLater(
-          dueMs - nowMs,
-          () -> {
-            if (context.getNowMs() - dueMs < Tuning.TICK_INTERVAL_MS / 2) {
-              pacemaker.detectStall();
-              nullifyIfDue();
-            }
-          });
     }
   }
 

@@ -47,6 +47,10 @@ public final class Proposer {
   private boolean isSigning;
 
   private long wakeUpMs = Long.MAX_VALUE;
+
+  /** Inputs are checked only in the step of a wake-up, so that no peer's message pays for that. */
+  private boolean isWokenUp;
+
   private long lastBatchMs = ReplicaContext.NEVER_MS;
 
   public Proposer(
@@ -92,10 +96,13 @@ public final class Proposer {
 
   /** Proposes the next block if one is due, or ends the window if its time is over. */
   public void propose() {
-    if (!voter.isEnabled() || isSigning) {
-      return;
+    if (voter.isEnabled() && !isSigning) {
+      proposeInWindow(certificates.getCurrentWindow());
     }
-    long window = certificates.getCurrentWindow();
+    isWokenUp = false;
+  }
+
+  private void proposeInWindow(long window) {
     if (context.isLeader(window) && !voter.hasNullifiedCurrentView()) {
       leadWindow(window);
     }
@@ -111,10 +118,9 @@ public final class Proposer {
     }
   }
 
-  /** Signatures are checked at a wake-up, in lists, and not with every message in between. */
   private void stageInputs(LedgerState parent, long view) {
     streamer.startView(view);
-    if (!isWaiting()) {
+    if (isWokenUp) {
       mempool.proposals.stageProposals(parent);
     }
   }
@@ -126,7 +132,7 @@ public final class Proposer {
             ? lastProposal
             : null;
     if (previous == null) {
-      pacer.startWindow(pacemaker.getUsualGapMs());
+      pacer.startWindow(pacemaker.getPace().getUsualGapMs());
     }
     pacer.measureNotarizations();
     long view = previous == null ? currentView : previous.view() + 1;
@@ -206,12 +212,16 @@ public final class Proposer {
       }
       return;
     }
+    if (!isWokenUp) {
+      scheduleWakeUp(0);
+      return;
+    }
     // What has arrived travels while the block is built.
     ballotPool.prepareSets();
     streamer.flushInputs();
     BlockBuilder builder =
         context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
-    boolean isTooSlow = pacer.updateLag(view, pacemaker.getUsualGapMs());
+    boolean isTooSlow = pacer.updateLag(view, pacemaker.getPace().getUsualGapMs());
     boolean isTimeOver =
         isTooSlow
             || pacemaker.isLeaderTimeOver(
@@ -266,6 +276,7 @@ public final class Proposer {
           () -> {
             if (wakeUpMs == dueMs) {
               wakeUpMs = Long.MAX_VALUE;
+              isWokenUp = true;
               context.requestAdvance();
             }
           });

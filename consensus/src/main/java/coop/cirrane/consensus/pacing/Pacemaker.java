@@ -34,8 +34,6 @@ public final class Pacemaker {
     boolean hasNotarization;
     boolean hasTimedOut;
     boolean hasLeaderNullified;
-    boolean isLeaderStalled;
-    long usualGapMs;
     long longestWaitMs;
 
     Window(long number, long startMs, NullifyVotes votes) {
@@ -70,7 +68,7 @@ public final class Pacemaker {
     this.timeout = timeout;
     presence = new LeaderPresence(context, timeout);
     clock = new WindowClock(context);
-    pace = new ProgressPace(context);
+    pace = new ProgressPace(context, certificates, tree, timeout);
     window = new Window(-1, context.getNowMs(), new NullifyVotes(context, 0));
     nextVotes = new NullifyVotes(context, 0);
   }
@@ -94,33 +92,8 @@ public final class Pacemaker {
     return context.getNowMs() - inputNotarizedMs;
   }
 
-  /** Returns the mean time between view changes before the current window. */
-  public long getUsualGapMs() {
-    return window.usualGapMs;
-  }
-
-  /** Returns when the leader owes a heartbeat for this view, or {@code Long.MAX_VALUE}. */
-  public long getHeartbeatDueMs() {
-    return pace.getHeartbeatDueMs();
-  }
-
-  /**
-   * Returns when this node takes the leader for stalled, or {@code Long.MAX_VALUE}. That is when a
-   * heartbeat that it owes has had time to arrive, and no block of it awaits notarization.
-   */
-  public long getStallDueMs() {
-    return pace.getHeartbeatDueMs() == Long.MAX_VALUE
-            || context.isLeader(window.number)
-            || tree.hasBlockAt(view)
-            || timeout.isClusterSlow()
-        ? Long.MAX_VALUE
-        : pace.getHeartbeatDueMs() + Math.max(getTimeoutMs() / 4, timeout.getRoundTripMs());
-  }
-
-  /** Requires that this node has handled the messages that arrived before now. */
-  public void detectStall() {
-    window.isLeaderStalled |=
-        view == certificates.getCurrentView() && context.getNowMs() >= getStallDueMs();
+  public ProgressPace getPace() {
+    return pace;
   }
 
   /** Returns whether a notarization or the window's start is recent enough to show progress. */
@@ -178,14 +151,6 @@ public final class Pacemaker {
 
   public void onHeartbeat(int nodeIndex) {
     presence.onHeartbeat(nodeIndex);
-  }
-
-  /** Takes a heartbeat that is a message of its own, which this node may have sent. */
-  public void onStatus(int nodeIndex) {
-    onHeartbeat(nodeIndex);
-    if (nodeIndex == context.schedule.getLeader(window.number)) {
-      pace.onLeaderHeartbeat();
-    }
   }
 
   public void onDecline(int nodeIndex, long lastWindow) {
@@ -254,7 +219,7 @@ public final class Pacemaker {
     }
     notarizedView = certificates.getNotarizedView();
     boolean isNewWindow = Views.getWindow(newView) != window.number;
-    pace.onViewChanged(isNewWindow);
+    pace.followView();
     if (isNewWindow) {
       rateWindow();
       startWindow(Views.getWindow(newView));
@@ -299,7 +264,6 @@ public final class Pacemaker {
             context.getNowMs(),
             number == window.number + 1 ? nextVotes : new NullifyVotes(context, number));
     nextVotes = new NullifyVotes(context, number + 1);
-    window.usualGapMs = pace.getMeanGapMs();
     clock.reset();
     presence.onWindowStarted(number);
     window.isMandatory =
@@ -347,7 +311,7 @@ public final class Pacemaker {
     if (!window.isMandatory && presence.isDeclined(window.number)) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
-    boolean isSilent = window.isLeaderStalled || isInputIgnored || isSilent();
+    boolean isSilent = pace.isLeaderStalled() || isInputIgnored || isSilent();
     if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
       window.hasTimedOut = true;
       return Optional.of(
