@@ -99,8 +99,7 @@ public final class Devnet {
   /** Writes the vote patterns of a node that joins the network. No webhook answers it. */
   public PolicyConfig writePolicy(String nodeId, String memberId) throws IOException {
     List<DevnetNode> nodes = readNodes();
-    return writePolicy(
-        nodeId, memberId, new WebhookPlan(nodes, readManifest()).getUrl(nodes.getFirst().nodeId()));
+    return writePolicy(nodeId, memberId, WebhookPlan.read(this).getUrl(nodes.getFirst().nodeId()));
   }
 
   PolicyConfig writePolicy(DevnetNode node, WebhookPlan webhooks) throws IOException {

@@ -143,7 +143,7 @@ record NetworkCreator(
     if (!webhookHosts.isEmpty()) {
       devnet.getWebhookCertificate().generate(Lists.transform(webhookHosts, Host::name));
     }
-    var webhooks = new WebhookPlan(nodes, manifest);
+    var webhooks = new WebhookPlan(devnet, nodes, manifest);
     for (int index = 0; index < nodes.size(); index++) {
       PolicyConfig policy =
           policyFile == null

@@ -17,7 +17,7 @@ final class PolicyUpgrade {
     Path file = devnet.getConfigFile(node.nodeId());
     ObjectNode config = Json.readFile(file, ObjectNode.class);
     if (config.at("/policy/devnet").asBoolean()) {
-      devnet.writePolicy(node, new WebhookPlan(devnet.readNodes(), devnet.readManifest()));
+      devnet.writePolicy(node, WebhookPlan.read(devnet));
       config.putObject("policy").put("file", DevnetPolicy.FILE_NAME);
       DurableFiles.replace(file, (config.toPrettyString() + "\n").getBytes(UTF_8));
     }

@@ -111,6 +111,9 @@ public final class StartupTraining {
     var ports = resources.add(PortReservation.reserveEphemeral(WEIGHTS.size()));
     new NetworkCreator(devnet, null, ports::getPort, null, overrides)
         .createNetwork(WeightTable.createFromWeights(WEIGHTS));
+    // The webhook shares Netty's TLS code with the peers, and would else deoptimize it at first
+    // use.
+    WebhookPlan.enableLoopbackTls(devnet);
     return devnet;
   }
 

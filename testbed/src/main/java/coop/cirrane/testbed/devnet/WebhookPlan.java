@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import coop.cirrane.testbed.votes.WebhookServer;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,14 +29,16 @@ public final class WebhookPlan {
   /** A webhook server, and the machine that runs it. */
   private record Server(String host, URI url) {}
 
-  WebhookPlan(List<DevnetNode> nodes, Devnet.Manifest manifest) {
+  WebhookPlan(Devnet devnet, List<DevnetNode> nodes, Devnet.Manifest manifest) {
+    String loopbackScheme =
+        Files.exists(devnet.getWebhookCertificate().certificateFile()) ? "https" : "http";
     int firstPort = nodes.stream().mapToInt(node -> node.apiUrl().getPort()).min().orElseThrow();
     List<Host> webhookHosts = manifest.listHosts(Host.Role.WEBHOOK);
     Multiset<String> nodeCounts = HashMultiset.create();
     for (DevnetNode node : nodes) {
       Server server;
       if (manifest.isLoopback()) {
-        server = new Server(Host.LOOPBACK, createUrl("http", LOOPBACK_ADDRESS, firstPort));
+        server = new Server(Host.LOOPBACK, createUrl(loopbackScheme, LOOPBACK_ADDRESS, firstPort));
       } else if (webhookHosts.isEmpty()) {
         server = new Server(node.host(), createUrl("http", Host.LOOPBACK, firstPort - 1));
       } else {
@@ -52,6 +55,19 @@ public final class WebhookPlan {
     }
   }
 
+  static WebhookPlan read(Devnet devnet) throws IOException {
+    return new WebhookPlan(devnet, devnet.readNodes(), devnet.readManifest());
+  }
+
+  /** Makes the nodes of a loopback network that has not started reach their webhook over TLS. */
+  static void enableLoopbackTls(Devnet devnet) throws IOException {
+    devnet.getWebhookCertificate().generate(List.of(LOOPBACK_ADDRESS));
+    WebhookPlan plan = read(devnet);
+    for (DevnetNode node : devnet.readNodes()) {
+      var _ = devnet.writePolicy(node, plan);
+    }
+  }
+
   private static URI createUrl(String scheme, String host, int port) {
     return URI.create(scheme + "://" + host + ":" + port + "/");
   }
@@ -62,7 +78,7 @@ public final class WebhookPlan {
 
   /** Starts the server of {@code host}, if any node sends its requests there. */
   public static Optional<WebhookServer> startServer(Devnet devnet, String host) throws IOException {
-    var plan = new WebhookPlan(devnet.readNodes(), devnet.readManifest());
+    var plan = read(devnet);
     List<String> nodeIds =
         List.copyOf(
             Maps.filterValues(plan.serversByNodeId, server -> server.host().equals(host)).keySet());

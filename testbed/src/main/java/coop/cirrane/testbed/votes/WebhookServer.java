@@ -2,6 +2,7 @@ package coop.cirrane.testbed.votes;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.InetAddresses;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
@@ -48,7 +49,7 @@ public final class WebhookServer implements AutoCloseable {
   private final Map<String, NodeWebhook> webhooks = new HashMap<>();
   private final AnswerRecorder recorder;
 
-  /** Listens on {@code url}: with TLS on all interfaces if it is https, and else on its address. */
+  /** Listens on {@code url}: on all interfaces, unless its host is a loopback address. */
   public WebhookServer(Genesis genesis, List<String> nodeIds, URI url, WebhookCertificate tls)
       throws IOException {
     int threadCount =
@@ -70,11 +71,14 @@ public final class WebhookServer implements AutoCloseable {
           .ifPresent(webhook -> webhooks.put(nodeIds.get(nodeIndex), webhook));
     }
     try {
-      if (url.getScheme().equals("https")) {
-        listen(new InetSocketAddress(url.getPort()), tls.createServerContext());
-      } else {
-        listen(new InetSocketAddress(url.getHost(), url.getPort()), null);
-      }
+      boolean isLoopback =
+          InetAddresses.isInetAddress(url.getHost())
+              && InetAddresses.forString(url.getHost()).isLoopbackAddress();
+      listen(
+          isLoopback
+              ? new InetSocketAddress(url.getHost(), url.getPort())
+              : new InetSocketAddress(url.getPort()),
+          url.getScheme().equals("https") ? tls.createServerContext() : null);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
