@@ -52,6 +52,26 @@ Eager compilation has a price for that node. It is ready 1 to 3 s later than one
 About 50 to 75 methods still deoptimize in the first 4 s, mostly on lambda types and on the `hashCode` and `equals` of records, whose call sites the cache does
 not link. Class loading, initialization and linking together took under 50 ms of the first 2 s.
 
+## On 600 machines
+
+`8c42b1e2` had the design without step 3. The load began 45 s after the start and lasted 19 s, in one run each: p50 / p99 362 / 496 ms with 70 ms between blocks,
+and 415 / 662 with 45 ms. In the second run a quarter of the nodes had each variant. These are their means in ms/s:
+
+| Variant | Start: C1, C2 | First 6 s: replica, C1, C2 | Next 14 s: process, replica, C2 | `delayed`, 3 minutes later: replica, C2 |
+| --- | --- | --- | --- | --- |
+| Eager, without step 3 | 204, 116 | 256, 49, 367 | 658, 246, 206 | 279, 59 |
+| On first use, as in 0.1.0 | 65, 119 | 278, 121, 315 | 711, 243, 259 | 280, 60 |
+| Eager, with inlining to depth 9 and 150 bytes | 216, 185 | 266, 51, 447 | 882, 254, 430 | 268, 118 |
+
+So eager C1 code alone gains little, which confirms that a node needs no warm-up while C2 yields and a core has time to spare. More inlining
+saves 4% of the replica thread after minutes, and costs more than that in C2 for the whole run. The limits stay.
+
+A node's compilation log showed 155 deoptimizations when `delayed` began, many in Netty's TLS code, which the peer connections share. The training
+now reaches its webhook over TLS. That was not measured by itself.
+
+C2 stays at nice 10, and does not go lower for a leader. A deoptimized method with a mature profile is interpreted until C2 has compiled it again, so a saturated node
+must give C2 some time, and an unprivileged process cannot raise a priority that it has lowered.
+
 ## What failed
 
 - **`SkipTier2IfPossible`** was best on an idle node and ruinous otherwise. A hot method stays interpreted while it waits for C2: the genesis keys took 3.6 s
@@ -75,6 +95,6 @@ On one core the training's full load failed for 90% of its proposals, so its rat
 | --- | --- |
 | 600 proofs of possession, 1.4 s, at the first start | One pairing product |
 | Netty encrypted the TLS key for a key store in memory, twice: about 0.5 s | The JKS type |
-| A median of 1,003 handshakes per node, since both ends of most pairs dialed | Beyond the 128 heaviest peers, the lighter end has 10 s to dial first |
+| A median of 1,003 handshakes per node, since both ends of most pairs dialed | Beyond the 128 heaviest peers, the lighter end has 10 s to dial first. The median fell to 705 |
 
 `4c4e7cd0` deferred all dials to lighter peers, which would have made a restarted heavy node wait for their backoff.

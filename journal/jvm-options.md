@@ -24,9 +24,8 @@ Before batches were packed:
 | G1 with a pause goal of 15 ms | 592 | 89 | 30 | 22 / 69 | 519 |
 
 A trap limit of 0 was meant to keep a node's first turn as leader from discarding compiled code. It also turns off the intrinsic for
-bounds checks, so `Preconditions.checkIndex` was the top method of the profile. It is removed. That comparison measured mean CPU time on 126 nodes, and not a first turn as leader. At 600 nodes
-first-time leaders later built blocks several times more slowly ([block-pacing.md](block-pacing.md)), and no run there had the limit of 0.
-Deoptimization is therefore an untested explanation.
+bounds checks, so `Preconditions.checkIndex` was the top method of the profile. It is removed. On 600 machines it did not speed up a first turn as
+leader either ([cold-start.md](cold-start.md)).
 
 After they were packed, with the JDK's trap limits:
 
