@@ -129,8 +129,10 @@ public final class TallyCache {
     if (table.getByteCount() <= MAX_REUSED_BYTES) {
       freeTables.addFirst(table);
       if (freeTables.size() > MAX_FREE_TABLE_COUNT) {
-        freeTables.removeLast();
+        freeTables.removeLast().discardArrays();
       }
+    } else {
+      table.discardArrays();
     }
   }
 

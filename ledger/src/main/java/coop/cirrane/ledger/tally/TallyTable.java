@@ -8,10 +8,10 @@ final class TallyTable {
   /**
    * The choices of {@link #current}: a row per node, as {@link ChoiceVector#fromWords} takes it.
    */
-  final long[] cells;
+  long[] cells;
 
   /** The sums of {@link #owner}. See {@link Weights}. */
-  final int[] weights;
+  int[] weights;
 
   /** The final tally. Null while the table is free. */
   @Nullable Tally owner;
@@ -24,6 +24,12 @@ final class TallyTable {
   TallyTable(int nodeCount, int wordCount) {
     cells = new long[nodeCount * wordCount];
     weights = new int[Weights.getLength(wordCount)];
+  }
+
+  /** Frees the arrays of a free table, to which the tallies of old states may still refer. */
+  void discardArrays() {
+    cells = new long[0];
+    weights = new int[0];
   }
 
   boolean hasShape(int nodeCount, int wordCount) {

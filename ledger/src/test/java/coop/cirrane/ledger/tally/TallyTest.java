@@ -132,6 +132,17 @@ class TallyTest {
         List.of(false, true, false, true), Arrays.stream(tallies).map(Tally::isLoaded).toList());
   }
 
+  @Test
+  void anUnloadedTallyKeepsNoLargeTableInMemory() {
+    int size = 4_096;
+    Tally tally = createChild(size);
+    tally.addRecord(chain.signSheet(Digest.ZERO, "y".repeat(size), 0));
+    tally.makeFinal(1);
+    TallyTable table = tally.getCurrentTable();
+    tally.unload();
+    assertEquals(0, table.getByteCount());
+  }
+
   /** The sizes cross word boundaries, and some blocks are discarded. */
   @ParameterizedTest(name = "size={0}")
   @ValueSource(ints = {1, 31, 32, 33, 64, 150, 200})
