@@ -50,8 +50,8 @@ exceptions for leaders is gone.
 | No class unloading while marking | The remark pause takes 1 ms. A node loads no classes that it could drop. |
 | No refinement thread, one worker | There is one core. Scanning the dirty cards takes 2.5 ms of a pause. |
 | Marking at a nice value of 5 | A cycle takes 170 to 200 ms of wall time, and the JVM gives its thread the highest priority. No option lowers that thread alone. |
-| `GCTimeRatio=1` | By default G1 grows a heap far below its limit once pauses take 1 to 4% of the time. That is why it seemed to need a small limit. |
-| Marking starts at 75%, and a cycle leaves 10% free | The two must add up to less than 100%. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. |
+| No growth for pause time | By default G1 grows a heap far below its limit once pauses take a few percent of the time, which is why it seemed to need a small limit. With `GCTimeRatio=1` alone, one overloaded node of 600 still jumped from 413 to 725 MB, so the step is zero as well. |
+| Marking starts at 80%, and a cycle adds no free space | The two percentages must add up to less than 100. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. With 10% free it ended 25 to 50 MB above its highest use. |
 | The default regions of 1 MB | With 4 MB, arrays of 2 MB held 90 MB of regions under `delayed`. An array of a power of two is the worst case, so the packed ballots' chunks are slightly smaller, and ID sets grow by half. |
 
 A second run compared settings of G1, every fourth node with the same. Cells are the collector's ms per second, then pauses as above.
@@ -65,6 +65,20 @@ A second run compared settings of G1, every fourth node with the same. Cells are
 
 A first write to a page costs about 9 us on these virtual machines, and G1 reaches every region within a minute anyway. A signer, and
 the nodes of a loopback network with more nodes than cores, do not touch their heap.
+
+Under `delayed` a heap of 256 MB was always above its threshold, so marking never stopped. Each cycle also makes every compiled method pass a
+barrier again, which took 15 ms per second. In a third run, with a saturated `delayed` step:
+
+| Initial heap, threshold | `unanimous` | `independent` | `delayed` | Resident MB |
+| --- | --- | --- | --- | --- |
+| 256 MB, 75% | 7; 10, 21, 52 | 11; 12, 23, 62 | 54; 21, 101, 148 | 503, 521, 681 |
+| 336 MB, 80% | 7; 11, 28, 58 | 11; 12, 25, 38 | 42; 20, 87, 169 | 584, 602, 710 |
+
+We chose 320 MB and 80%, at which the young generation just fits above the threshold. It costs 64 MB under prompt votes, and little in the
+worst case, where the heap grows past both sizes. Touching it delays a start by about a second.
+
+The budget for time is met under prompt votes, and that for a pause at the median only. Under `delayed` both are missed. A saturated node
+has over 16 MB of blocks in flight, promotes up to 20 MB/s, and its heap holds 350 MB after a collection with 200 MB live.
 
 ## Garbage
 
@@ -100,6 +114,7 @@ The heap holds about 1.3 times the live set beside the young generation, so limi
 | ID sets grow by half | About 10 MB of regions |
 | Packed ballots are limited to 48 MB in place of 72 | Only in overload |
 | Pages of proposals are limited to 48 MB in place of 64 | 16 MB after a pause or a backlog |
+| A tally table that is not reused loses its arrays | 11 MB that the first state of an epoch kept |
 | 16 blocks for peers in place of 64, if the store can serve the rest | A third to a half of what prompt votes promote |
 
 The savings are computed from the heap dumps, and were not measured singly. The goal of 400 MB is out of reach: 254 MB are outside the heap.
