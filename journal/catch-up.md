@@ -173,7 +173,7 @@ the state. If following the chain costs a share c of the core, the replay takes 
 | --- | --- |
 | A request names its number of blocks | Ranges were guessed and overlapped by 12%, which with 7 blocks per segment rounded to much more. The node received about 100 MB for 70. |
 | Segments of 1.5 MiB | Each costs a pairing, 2% of the replay in all. The profile shows no gain. |
-| Beyond 64 views, drop new blocks and parts, and check one finalization in 12 | It had decoded, verified and evicted them. |
+| Beyond 64 views, drop new blocks and parts, and check one finalization in 12 | It had decoded, verified and evicted them. It also checks the last of a window, or its ballots would go to the old leader. |
 | No timers during a replay | The previous change made the node nullify every window as silent. |
 | No receipts are prepared for old blocks | Hashing their sets was 0.85 s of the third row, which precedes this change. |
 

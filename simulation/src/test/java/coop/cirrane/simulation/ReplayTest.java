@@ -7,6 +7,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +101,42 @@ class ReplayTest extends ClusterTest {
         "the node catches up", Duration.ofSeconds(2), () -> node.getHeadHeight() >= missedHeight);
 
     assertEquals(Set.copyOf(receivedHeights).size(), receivedHeights.size());
+  }
+
+  @Test
+  void aSlowReplayDoesNotTakeTheLeadersForSilent() {
+    missBlocks(new ClusterOptions(1, WEIGHTS));
+    long missedHeight = getCommittedHeight();
+    AtomicBoolean acceptsSegment = new AtomicBoolean(true);
+    List<Long> nullifiedViews = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (message instanceof Message.Vote vote
+                  && sender.equals(node)
+                  && vote.statement().kind() == VoteKind.NULLIFY
+                  && node.getHeadHeight() < missedHeight) {
+                nullifiedViews.add(vote.statement().view());
+              }
+              return !(message instanceof Message.ChainResponse response)
+                  || response.segment().stream()
+                      .noneMatch(
+                          segment ->
+                              segment.blocks().getFirst().header().height()
+                                      > node.getHeadHeight() + 1
+                                  || !acceptsSegment.getAndSet(false));
+            });
+    node.start();
+    int count = 0;
+    for (; node.getHeadHeight() < missedHeight && count < 500; count++) {
+      client.submit(ProposalType.DISPATCH_RULE, LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(150));
+      acceptsSegment.compareAndSet(false, count % 2 == 1);
+    }
+
+    assertTrue(count > 10 && count < 500, "steps of 150 ms: " + count);
+    assertEquals(List.of(), nullifiedViews);
   }
 
   @ParameterizedTest(name = "servesOneBlock={0}")

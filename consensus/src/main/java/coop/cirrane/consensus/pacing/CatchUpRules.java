@@ -16,8 +16,12 @@ public final class CatchUpRules {
 
   /** Returns whether this node has too many final blocks to catch up on to lead or relay. */
   public static boolean isLagging(CertificateStore certificates) {
-    return countUncommittedViews(certificates) > MAX_LAG_VIEW_COUNT
+    return !isNearTip(certificates)
         && certificates.getUncommittedFinalizations().size() > MAX_LAG_FINALIZATION_COUNT;
+  }
+
+  public static boolean isNearTip(CertificateStore certificates) {
+    return countUncommittedViews(certificates) <= MAX_LAG_VIEW_COUNT;
   }
 
   /** Returns whether the final blocks that this node lacks are best fetched in bulk. */
@@ -27,14 +31,18 @@ public final class CatchUpRules {
 
   /**
    * Returns whether a certificate is worth its pairing. Final blocks that come in bulk bring their
-   * own proofs, so a replay needs only a few finalizations, to know how far it is behind.
+   * own proofs, so a replay needs only the finalizations that show its lag, and who leads.
    */
   public static boolean isUseful(
       Statement statement, CertificateStore certificates, boolean isReplaying) {
-    long leadViewCount = statement.view() - certificates.getFinalizedView();
-    boolean isSparse = isReplaying && statement.kind() == VoteKind.FINALIZE;
+    long finalizedView = certificates.getFinalizedView();
+    long firstUsefulView = finalizedView;
+    if (isReplaying && statement.kind() == VoteKind.FINALIZE) {
+      long nextWindowView = Views.getFirstView(Views.getWindow(finalizedView + 1) + 1);
+      firstUsefulView = Math.min(finalizedView + MAX_LAG_VIEW_COUNT, nextWindowView - 1);
+    }
     return !(isReplaying && statement.kind() == VoteKind.NOTARIZE)
-        && !(isFarBehind(certificates) && leadViewCount < (isSparse ? MAX_LAG_VIEW_COUNT : 0));
+        && (statement.view() >= firstUsefulView || !isFarBehind(certificates));
   }
 
   private static long countUncommittedViews(CertificateStore certificates) {

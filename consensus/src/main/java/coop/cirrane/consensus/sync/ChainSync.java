@@ -84,7 +84,7 @@ public final class ChainSync {
     isBehind =
         CatchUpRules.isFarBehind(certificates)
             ? wasBehind || getLedgerAgeMs() > Tuning.MAX_CLOCK_SKEW_MS
-            : wasBehind && CatchUpRules.isLagging(certificates);
+            : wasBehind && !CatchUpRules.isNearTip(certificates);
     if (isBehind && !wasBehind) {
       progressMs = replica.getNowMs();
       replayStartMs = progressMs;
