@@ -2,15 +2,16 @@ package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether a set is worth recording whole, and limits the tally reads that this causes. */
@@ -24,6 +25,9 @@ final class SetJudge {
   /** No encoding of a ballot is longer. */
   private static final int MAX_BYTES_PER_BALLOT = 4;
 
+  /** Up to this size, the ledger's surcharge limits repeated ballots as much as this class does. */
+  private static final int MAX_SAMPLED_CHOICE_BYTES = 2 << 10;
+
   /** A sender may make this node read one tally in this time for sets that prove useless. */
   private static final long TALLY_LOAD_INTERVAL_MS = 5_000;
 
@@ -34,7 +38,7 @@ final class SetJudge {
   /** By sender, when its useless tally loads would have ended at one per interval. */
   private final long[] tallyLoadEndMs;
 
-  private final Map<Digest, Optional<Batch>> batches = new HashMap<>();
+  private final Map<Digest, Batch> batches = new HashMap<>();
 
   /** The state whose views {@link #batches} holds. */
   private @Nullable LedgerState batchesState;
@@ -65,10 +69,17 @@ final class SetJudge {
     pooled.isUseful = false;
     pooled.isJudged = true;
     pooled.backlogBallotCount = 0;
-    for (BallotLeaf leaf : set.leaves()) {
-      Batch batch = batches.computeIfAbsent(leaf.openingHash(), state::findBatch).orElse(null);
+    // Reading a tally per leaf would cost a leader as much as executing the set.
+    boolean areBallotsNew =
+        set.getLeafCount() > SharedSet.MAX_SHARE_COUNT
+            && set.getChoiceByteCount() <= MAX_SAMPLED_CHOICE_BYTES
+            && isWhollyNew(pooled, 0, state)
+            && isWhollyNew(pooled, set.getLeafCount() - 1, state);
+    for (int index = 0; index < set.getLeafCount(); index++) {
+      Batch batch = findBatch(set.getOpeningHash(index), state);
+      SparseChoices choices = set.getChoices(index);
       int newBallotCount = 0;
-      if (batch != null && leaf.fitsBatchSize(batch.size())) {
+      if (batch != null && choices.getEndPosition() <= batch.size()) {
         if (!batch.isTallyLoaded()) {
           if (!mayLoadTallies || !hasLoadBudget || !pooled.verifySignature(context)) {
             pooled.isUseful = false;
@@ -77,10 +88,13 @@ final class SetJudge {
           loadEndMs += TALLY_LOAD_INTERVAL_MS;
         }
         load += batch.getLoad();
-        newBallotCount = batch.countNewBallots(pooled.signerIndex, leaf);
-        pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, leaf.choices(), state);
+        newBallotCount =
+            areBallotsNew
+                ? choices.countBallots()
+                : batch.countNewBallots(pooled.signerIndex, set.leaves().get(index));
+        pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, choices, state);
       }
-      int byteCount = leaf.choices().getByteCount();
+      int byteCount = choices.getByteCount();
       int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);
       balanceBytes += 2 * usefulBytes - byteCount - (newBallotCount == 0 ? Digest.LENGTH : 0);
       pooled.isUseful |= newBallotCount > 0;
@@ -93,6 +107,25 @@ final class SetJudge {
       tallyLoadEndMs[pooled.senderIndex] = loadEndMs;
     }
     return pooled.isUseful;
+  }
+
+  private boolean isWhollyNew(PooledSet pooled, int leafIndex, LedgerState state) {
+    BallotLeaf leaf = pooled.getSet().leaves().get(leafIndex);
+    Batch batch = findBatch(leaf.openingHash(), state);
+    return batch != null
+        && batch.isTallyLoaded()
+        && batch.countNewBallots(pooled.signerIndex, leaf) == leaf.choices().countBallots();
+  }
+
+  private @Nullable Batch findBatch(Digest openingHash, LedgerState state) {
+    Batch batch = batches.get(openingHash);
+    if (batch == null) {
+      batch = state.findBatch(openingHash).orElse(null);
+      if (batch != null) {
+        batches.put(openingHash, batch);
+      }
+    }
+    return batch;
   }
 
   /** Lets go of the state, which holds the changes of its block. */

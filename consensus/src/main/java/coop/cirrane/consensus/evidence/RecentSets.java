@@ -151,9 +151,11 @@ final class RecentSets {
       return;
     }
     Map<Digest, Optional<Batch>> batches = new HashMap<>();
+    // A commit will very likely remove a younger set.
+    long checkedMs = Math.max(cutoffMs, context.getNowMs() - Tuning.MAINTENANCE_INTERVAL_MS);
     isEmpty = true;
     for (List<Arrival> arrivals : arrivalsBySigner) {
-      arrivals.removeIf(arrival -> isCounted(arrival, batches));
+      arrivals.removeIf(arrival -> arrival.timeMs <= checkedMs && isCounted(arrival, batches));
       while (!arrivals.isEmpty() && arrivals.getFirst().timeMs <= cutoffMs) {
         passOnSet(arrivals.removeFirst());
       }

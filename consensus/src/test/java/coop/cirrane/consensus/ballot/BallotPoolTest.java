@@ -23,7 +23,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,24 @@ class BallotPoolTest {
     for (int index = 0; index < unknownLeafCount; index++) {
       choicesByBatch.put(new Digest(index, 1, 2, 3), "y".repeat(100));
     }
+    leader.pool.addSets(0, List.of(new SharedSet(chain.signSet(0, choicesByBatch))));
+
+    assertEquals(expectedSetCount, commitBlock().ballotSets().size());
+  }
+
+  /** The first and last leaf are new. Only a small set's surcharge covers all that it repeats. */
+  @ParameterizedTest(name = "batchSize={0}")
+  @CsvSource({"100, 1", "400, 0"})
+  void aLargeSetOfMostlyRecordedLeavesIsNotRecorded(int batchSize, int expectedSetCount) {
+    NavigableMap<Digest, String> choicesByBatch = new TreeMap<>();
+    for (int index = 0; index < 24; index++) {
+      choicesByBatch.put(openBatch(batchSize), "y".repeat(batchSize));
+    }
+    chain.recordSets(
+        chain.signSet(
+            0,
+            choicesByBatch.subMap(
+                choicesByBatch.firstKey(), false, choicesByBatch.lastKey(), false)));
     leader.pool.addSets(0, List.of(new SharedSet(chain.signSet(0, choicesByBatch))));
 
     assertEquals(expectedSetCount, commitBlock().ballotSets().size());
