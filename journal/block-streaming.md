@@ -91,8 +91,17 @@ a cheaper ballot pool, which share the gain in the build and the verification. M
 | Whole blocks | `independent` | 24 | 36 | 24 | 134 |
 | Stripes of 32 KB | `independent` | 17 | 29 | 8 | 123 |
 | Stripes of 32 KB | `delayed` | 36 | 84 | 28 | 367 |
+| Two relays, 48 KB | `unanimous` | 16 | 21 | 9 | 108 |
+| Two relays, 48 KB | `independent` | 15 | 27 | 7 | 144 |
+| Two relays, 48 KB | `delayed` | 33 | 42 | 19 | 272 |
 
-Leaders with parts of 16 KB were no faster in that run. Each part costs a message and a signature on every node, so parts now have 48 KB.
+With two relays a node asked for parts 1.8 times a second under `delayed`, in place of 6.2. The webhooks of that run were saturated, so its ballots came
+later than they should.
+
+The peaks under prompt votes rose, although the leader sends the same. By calculation they are those of second relays: an independent draw per
+view gives some node 6 or 7 of a second's 13 blocks. Turns in steps of the golden ratio keep the shares by weight, and allow about 3.
+
+Leaders with parts of 16 KB were no faster than those with 32. Each part costs a message and a signature on every node, so parts now have 48 KB.
 
 ## The transport's share
 

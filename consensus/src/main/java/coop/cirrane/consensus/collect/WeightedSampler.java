@@ -27,8 +27,22 @@ public final class WeightedSampler {
   }
 
   public int sample(long randomBits) {
-    long offset =
-        Long.remainderUnsigned(randomBits, cumulativeWeights[cumulativeWeights.length - 1]);
+    return findIndex(
+        Long.remainderUnsigned(randomBits, cumulativeWeights[cumulativeWeights.length - 1]));
+  }
+
+  /**
+   * Returns the index whose turn it is. Steps of the golden ratio give each index close to its part
+   * of any run of consecutive turns, whereas random draws come in bursts.
+   */
+  public int selectInTurn(long randomBits, long turn) {
+    return findIndex(
+        Math.unsignedMultiplyHigh(
+            randomBits + turn * 0x9e3779b97f4a7c15L,
+            cumulativeWeights[cumulativeWeights.length - 1]));
+  }
+
+  private int findIndex(long offset) {
     int position = Arrays.binarySearch(cumulativeWeights, offset + 1);
     return indexes[position >= 0 ? position : -position - 1];
   }

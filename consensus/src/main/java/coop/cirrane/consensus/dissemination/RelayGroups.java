@@ -8,6 +8,7 @@ import coop.cirrane.core.vote.Views;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ final class RelayGroups {
   /** The members take turns as its relay, which spreads the bytes evenly. */
   static final int PRIMARY_PATH = 0;
 
-  /** Its relay is drawn by weight, since most members may be faulty. */
+  /** The members get turns by weight, since most members may be faulty. */
   static final int BACKUP_PATH = 1;
 
   /** Most quorums wait for a node with this multiple of the mean weight, so it rarely forwards. */
@@ -33,10 +34,12 @@ final class RelayGroups {
   private final List<Group> otherZoneGroups = new ArrayList<>();
   private final List<Group> groups;
   private final int ownGroupIndex;
+  private final long seed;
 
   /** Requires that this node is in the snapshot. */
   RelayGroups(EpochContext context) {
     schedule = context.schedule;
+    seed = schedule.createGenerator(Schedule.Purpose.RELAYS, Views.BASE_VIEW).nextLong();
     Schedule.Zone ownZone = schedule.getZone(context.selfIndex);
     groups = createGroups(context, ownZone.nodesByWeight());
     ownGroupIndex = Ints.indexOf(ownZone.nodesByWeight(), context.selfIndex) % groups.size();
@@ -131,9 +134,9 @@ final class RelayGroups {
     if (path == PRIMARY_PATH) {
       return primaryIndex;
     }
-    RandomGenerator random = schedule.createGenerator(Schedule.Purpose.RELAYS, view);
+    RandomGenerator random = new SplittableRandom(seed + nodes[0]);
     for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT; draw++) {
-      int nodeIndex = group.sampler().sample(random.nextLong());
+      int nodeIndex = group.sampler().selectInTurn(random.nextLong(), view);
       if (nodeIndex != primaryIndex && nodeIndex != leaderIndex) {
         return nodeIndex;
       }
