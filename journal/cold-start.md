@@ -49,6 +49,8 @@ The scratch network also left 100 MB more resident, made the node depend on test
 
 Eager compilation has a price for that node. It is ready 1 to 3 s later than one that compiles on first use (about 9 s against 7), and it is no slower in its first blocks after that.
 
+Nodes that share cores pay more: `demo` on two cores took 18 s instead of 9, in two pairs of runs. A loopback devnet therefore compiles on first use.
+
 About 50 to 75 methods still deoptimize in the first 4 s, mostly on lambda types and on the `hashCode` and `equals` of records, whose call sites the cache does
 not link. Class loading, initialization and linking together took under 50 ms of the first 2 s.
 

@@ -81,6 +81,9 @@ final class Supervisor {
     coreIndex.ifPresent(
         index ->
             builder.command().addAll(List.of("taskset", "--cpu-list", Integer.toString(index))));
+    if (devnet.readManifest().isLoopback()) { // Its nodes would take the cores from each other.
+      builder.environment().putIfAbsent("CIRRANE_EAGER_COMPILATION", "false");
+    }
     addLauncher(builder, javaOptions);
     builder.command().addAll(List.of("node", "--config", configFile.toString()));
     long pid;
