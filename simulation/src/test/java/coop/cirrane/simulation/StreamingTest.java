@@ -9,7 +9,11 @@ import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.consensus.protocol.StreamedInputs;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
@@ -18,12 +22,15 @@ import coop.cirrane.simulation.byzantine.PartForger;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Network;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +131,73 @@ class StreamingTest extends ClusterTest {
     // Three zones have two gateways and six relays each, which get a part up to once more.
     long inputBytes = 5L * BURST_COUNT * VALUE_BYTES;
     assertTrue(byteCount[0] < inputBytes * (NODE_COUNT + 3 * (2 + 2 * 3)), byteCount[0] + " bytes");
+  }
+
+  @Test
+  void proposalsAndBallotSetsLeaveBeforeTheirBlockIsBuilt() {
+    start(
+        createOptions(1, 20)
+            .setVotePattern(VotePattern.INDEPENDENT)
+            .setConfig(Configs.create(true, 4, 16, 256)));
+    Map<Object, Long> sentMsByInput = new HashMap<>();
+    countMessages(
+        (_, _, message) -> {
+          if (message instanceof Message.Part sent && isInputPart(sent)) {
+            StreamedInputs.listInputs(ByteReader.decode(sent.part().payload(), BlockBody::read))
+                .forEach(input -> sentMsByInput.putIfAbsent(input, cluster.getWallTimeMs()));
+          }
+          return true;
+        });
+    for (int elapsedMs = 0; elapsedMs < 500; elapsedMs += 5) {
+      IntStream.range(0, 15).forEach(_ -> submitProposal());
+      cluster.advanceTime(Duration.ofMillis(5));
+    }
+    client.waitUntilSettled(TIMEOUT);
+
+    Multiset<Class<?>> earlyCounts = HashMultiset.create();
+    Multiset<Class<?>> totalCounts = HashMultiset.create();
+    for (Block block : cluster.getInvariants().getBlocks()) {
+      for (Object input : StreamedInputs.listInputs(block.getBody())) {
+        long sentMs = sentMsByInput.getOrDefault(input, Long.MAX_VALUE);
+        earlyCounts.add(input.getClass(), sentMs < block.header().timestampMs() ? 1 : 0);
+        totalCounts.add(input.getClass());
+      }
+    }
+    for (Class<?> type : List.of(SignedProposal.class, BallotSet.class)) {
+      assertTrue(
+          4 * earlyCounts.count(type) > totalCounts.count(type),
+          earlyCounts + " of " + totalCounts);
+    }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void theOtherRelayServesTheHalfOfOneThatForwardsNoParts(long seed) {
+    startWithRelays(seed);
+    long usualMs = measureWorstLatencyMs(4);
+    Map<Long, SimulatedNode> failedRelays = new HashMap<>();
+    Set<List<Object>> gatewayViews = new HashSet<>();
+    SimulatedNode leader = cluster.getLeader();
+    countMessages(
+        (sender, receiver, message) -> {
+          if (!(message instanceof Message.Part sent)) {
+            return true;
+          }
+          long view = sent.part().id().view();
+          if (sent.gatewayPath() >= 0) {
+            gatewayViews.add(List.of(receiver, view));
+          }
+          // One relay fails per view: the first that is no gateway too.
+          return sender.equals(leader)
+              || !isInputPart(sent)
+              || gatewayViews.contains(List.of(sender, view))
+              || !failedRelays.computeIfAbsent(view, _ -> sender).equals(sender);
+        });
+    long worstMs = measureWorstLatencyMs(4);
+
+    assertTrue(messageCounts.contains(Message.PartRequest.class));
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
+    assertTrue(worstMs <= usualMs + 40, worstMs + " ms, against " + usualMs);
   }
 
   @Test
