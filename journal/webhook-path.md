@@ -103,3 +103,7 @@ with 20 requests and 21 polls a second.
 | Each request on its connection's thread, one thread per 25 nodes, late answers in lists by tick | 9.6 to 10.6 | 5.6 to 5.8 |
 
 That is about 125 us per request and 1.5 us per proposal. We expected the JSON parser to dominate; it was a sixth.
+
+At 600 nodes, six hosts of five cores were at 0% idle for the first 20 to 30 s of the pattern: 1.9 cores for the server, 1.3 for the
+compiler, and the rest for 170 MB/s of traffic. Slow answers made each node open more connections, and 376 nodes had requests time out
+after 10 s, so that run measured the server. A webhook host of a scenario run now loads a scratch server first. Give it eight cores per 70 nodes.

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import coop.cirrane.testbed.votes.WebhookServer;
+import coop.cirrane.testbed.votes.WebhookWarmUp;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Where the nodes send the requests of the delayed pattern. It follows from the node list and the
@@ -76,12 +78,24 @@ public final class WebhookPlan {
     return requireNonNull(serversByNodeId.get(nodeId)).url();
   }
 
+  private List<String> listNodeIds(String host) {
+    return List.copyOf(
+        Maps.filterValues(serversByNodeId, server -> server.host().equals(host)).keySet());
+  }
+
+  /** Compiles the server's code by a load of about 25 s. Requires a dedicated webhook host. */
+  public static void warmUp(Devnet devnet, String host)
+      throws IOException, InterruptedException, ExecutionException {
+    var plan = read(devnet);
+    var _ =
+        WebhookWarmUp.run(
+            devnet.readGenesis(), plan.listNodeIds(host), devnet.getWebhookCertificate());
+  }
+
   /** Starts the server of {@code host}, if any node sends its requests there. */
   public static Optional<WebhookServer> startServer(Devnet devnet, String host) throws IOException {
     var plan = read(devnet);
-    List<String> nodeIds =
-        List.copyOf(
-            Maps.filterValues(plan.serversByNodeId, server -> server.host().equals(host)).keySet());
+    List<String> nodeIds = plan.listNodeIds(host);
     return nodeIds.isEmpty()
         ? Optional.empty()
         : Optional.of(

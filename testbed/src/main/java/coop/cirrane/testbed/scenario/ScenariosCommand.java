@@ -97,6 +97,9 @@ final class ScenariosCommand {
           timetable.backlogStartMs() == 0
               ? Optional.empty()
               : WebhookPlan.startServer(devnet, host.name()).map(resources::add);
+      if (webhook.isPresent() && host.role() == Host.Role.WEBHOOK) {
+        threads.add(log.startTask("", () -> WebhookPlan.warmUp(devnet, host.name())));
+      }
       if (!nodes.getNodes().isEmpty()) {
         var role =
             new NodeRole(

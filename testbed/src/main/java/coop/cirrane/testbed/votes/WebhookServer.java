@@ -48,9 +48,25 @@ public final class WebhookServer implements AutoCloseable {
   private final EventLoopGroup group;
   private final Map<String, NodeWebhook> webhooks = new HashMap<>();
   private final AnswerRecorder recorder;
+  private final InetSocketAddress address;
 
   /** Listens on {@code url}: on all interfaces, unless its host is a loopback address. */
   public WebhookServer(Genesis genesis, List<String> nodeIds, URI url, WebhookCertificate tls)
+      throws IOException {
+    this(
+        genesis,
+        nodeIds,
+        isLoopback(url.getHost())
+            ? new InetSocketAddress(url.getHost(), url.getPort())
+            : new InetSocketAddress(url.getPort()),
+        url.getScheme().equals("https") ? tls.createServerContext() : null);
+  }
+
+  WebhookServer(
+      Genesis genesis,
+      List<String> nodeIds,
+      InetSocketAddress listenAddress,
+      @Nullable SslContext tls)
       throws IOException {
     int threadCount =
         Math.clamp(
@@ -71,21 +87,23 @@ public final class WebhookServer implements AutoCloseable {
           .ifPresent(webhook -> webhooks.put(nodeIds.get(nodeIndex), webhook));
     }
     try {
-      boolean isLoopback =
-          InetAddresses.isInetAddress(url.getHost())
-              && InetAddresses.forString(url.getHost()).isLoopbackAddress();
-      listen(
-          isLoopback
-              ? new InetSocketAddress(url.getHost(), url.getPort())
-              : new InetSocketAddress(url.getPort()),
-          url.getScheme().equals("https") ? tls.createServerContext() : null);
+      address = listen(listenAddress, tls);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private void listen(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+  private static boolean isLoopback(String host) {
+    return InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress();
+  }
+
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  private InetSocketAddress listen(InetSocketAddress address, @Nullable SslContext tls)
+      throws IOException {
     var handler = new RequestHandler();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -113,6 +131,7 @@ public final class WebhookServer implements AutoCloseable {
           "the webhook cannot listen on " + address + ": " + binding.cause().getMessage(),
           binding.cause());
     }
+    return (InetSocketAddress) binding.channel().localAddress();
   }
 
   /** Stops the server and returns what it answered. */
