@@ -98,8 +98,10 @@ Other changes, which were not measured one by one:
 
 - A proposal that was refused until halfway to its deadline fails. In a cold overload with a p99 of 60 s, the whole
   lifetime, 421 proposals missed their expected outcome.
-- The first three retries go before later ones, so proposals that a quota keeps refusing cannot take the budget. Among them the earliest
-  deadline goes first: in a mild overload at 600 nodes, proposals with a deadline of 10 s failed behind those with 60 s.
+- The first three retries go before later ones, so proposals that a quota keeps refusing cannot take the budget. Among them short
+  lifetimes go first, and then the newest: in a mild overload at 600 nodes, proposals with a deadline of 10 s failed behind those with 60 s.
+- The minimum of eight retries a second now yields to a steady load. A hundred clients with a backlog added a quarter of the peak rate
+  through it, for half a minute after an overload. That figure is arithmetic.
 - A node counts as behind after 450 ms, not 0.5 to 1 s, and as healthy again only under 150 ms. A node that was silent counts as behind until
   its pong, since a resumed node first sends old receipts. If all nodes are behind, the least behind is used.
 - A busy client keeps a stream to its second node open, which is now its [standby](standby-node.md).

@@ -120,6 +120,7 @@ almost no margin, and beyond the target the ballots' fixed cost makes the rate f
 Waiting to be opened costs a proposal with slow answers nothing after its deciding answer, while every large block delays all ballots. A
 reserve of 256 proposals keeps a stream of ballots from starving them. A block may take a third of the window, not a quarter, so that the
 smaller window still drains a short stall. A backlog has 1 s in flight, not 1.5, and a burst 256 proposals, not 1,024, since each leader gets them again.
+A queue holds 1 s too, since it must drain from the little capacity that is left after an overload.
 
 Eight nodes on four cores, `delayed` at 1,500/s and then at three times that for 10 s, one run each, with 400 ms. The second build also has a faster
 signature check, so the table is not this change alone.

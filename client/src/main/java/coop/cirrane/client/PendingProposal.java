@@ -17,7 +17,7 @@ final class PendingProposal {
   record Caller(CompletableFuture<Optional<VerifiedReceipt>> result, long deadlineNs) {}
 
   final Digest id;
-  private final long creationTimeNs;
+  final long creationTimeNs;
   final List<Caller> callers = new ArrayList<>(1);
 
   /** The connections that hold a subscription, in the order of sending. */
@@ -30,6 +30,9 @@ final class PendingProposal {
 
   /** Null if the client only waits for the outcome. */
   @Nullable SignedProposal proposal;
+
+  /** From the submission to the deadline. */
+  long lifetimeMs;
 
   @Nullable ApiError lastError;
 

@@ -40,12 +40,16 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final long MAX_HEDGE_DELAY_NS = 60_000_000_000L;
   private static final int MAX_HEDGED_HOLDER_COUNT = 2;
 
-  /** Earliest deadline first, but proposals that a quota keeps refusing take only what is left. */
-  private static final Comparator<PendingProposal> RETRY_ORDER =
+  /**
+   * Short lifetimes first, and then the newest, so that the backlog of an overload delays no later
+   * proposal. Those that a quota keeps refusing take only what is left.
+   */
+  static final Comparator<PendingProposal> RETRY_ORDER =
       Comparator.<PendingProposal, Boolean>comparing(
               pending -> pending.retryCount > RETRIES_PER_NODE)
-          .thenComparingLong(
-              pending -> pending.proposal == null ? 0 : pending.proposal.proposal().deadlineMs());
+          .thenComparingLong(pending -> Long.highestOneBit(pending.lifetimeMs))
+          .thenComparing(
+              (first, second) -> Long.signum(second.creationTimeNs - first.creationTimeNs));
 
   private final StreamPool pool;
   private final StandbyMonitor standbyMonitor;
@@ -117,6 +121,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     pending.callers.add(caller);
     if (proposal != null && pending.proposal == null) {
       pending.proposal = proposal;
+      pending.lifetimeMs = proposal.proposal().deadlineMs() - System.currentTimeMillis();
       pending.holders.clear(); // They hold a subscription, but not the proposal.
     }
     budget.recordProposal();

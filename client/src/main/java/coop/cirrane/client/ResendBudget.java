@@ -120,10 +120,10 @@ final class ResendBudget {
    * load, like the rest of a large file, is retried at twice the rate of the receipts.
    */
   private double getRetryLimit() {
-    return MIN_RETRY_COUNT
-        + Math.max(
-            Math.min(recentOfferedCount, recentReceiptCount) / 10,
-            2 * recentReceiptCount - 20 * recentOfferedCount);
+    double steadyCount = Math.min(recentOfferedCount, recentReceiptCount);
+    // The minimum yields to a steady load, since a cluster has hundreds of such clients.
+    return Math.max(1, MIN_RETRY_COUNT - steadyCount)
+        + Math.max(steadyCount / 10, 2 * recentReceiptCount - 20 * recentOfferedCount);
   }
 
   /** Returns how long a receipt may take at present before it counts as overdue. */

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.client.ResendBudget.Cause;
+import coop.cirrane.core.codec.Digest;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,33 @@ class ResendBudgetTest {
   @Test
   void addsLessThanAFifthWhileNothingCommits() {
     assertTrue(offerLoad(30, Cause.values()) < 30_000 / 5);
+  }
+
+  @Test
+  void aLightSteadyLoadGetsNoLargeMinimumOfRetries() {
+    int retryCount = 0;
+    for (int index = 0; index < 600; index++) {
+      nowNs += 50_000_000;
+      budget.advanceTime(nowNs);
+      budget.recordProposal();
+      budget.recordReceipt(0, false);
+      retryCount += spendAll(Cause.RETRY);
+    }
+    assertTrue(retryCount >= 60 && retryCount < 120, retryCount + " retries");
+  }
+
+  @Test
+  void retriesShortLifetimesFirstAndThenTheNewest() {
+    List<PendingProposal> expected = new ArrayList<>();
+    long[][] rows = {{10_000, 1, 3}, {60_000, 3, 1}, {59_000, 2, 1}, {10_000, 4, 4}};
+    for (long[] row : rows) {
+      var pending = new PendingProposal(Digest.ZERO, 0, row[1]);
+      pending.lifetimeMs = row[0];
+      pending.retryCount = (int) row[2];
+      expected.add(pending);
+    }
+    assertEquals(
+        expected, expected.reversed().stream().sorted(ReceiptTracker.RETRY_ORDER).toList());
   }
 
   @Test

@@ -23,7 +23,6 @@ final class MemberQueue {
   private static final long IDLE_TIMEOUT_MS = 5_000;
   private static final int BURST_IN_FLIGHT_COUNT = 256;
   private static final int MIN_QUEUE_LIMIT = 32;
-  private static final long MAX_QUEUE_DELAY_MS = 1_500;
 
   /** An interval without an opened proposal is a stall, which extends the queue up to this time. */
   private static final long MAX_STALL_MS = 10_000;
@@ -85,10 +84,10 @@ final class MemberQueue {
     return size() == 0 && nowMs - progressMs > IDLE_TIMEOUT_MS;
   }
 
-  /** Whatever the drain rate, the queue holds a burst of any size for an interval. */
+  /** The queue holds one interval at the drain rate, and a burst of any size for as long. */
   boolean isFull(long nowMs) {
     return size()
-            >= MIN_QUEUE_LIMIT + scaleDrainRate(MAX_QUEUE_DELAY_MS) + computeStallAllowance(nowMs)
+            >= MIN_QUEUE_LIMIT + scaleDrainRate(RATE_INTERVAL_MS) + computeStallAllowance(nowMs)
         && isDelayed(nowMs);
   }
 
