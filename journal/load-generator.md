@@ -70,3 +70,7 @@ ZGC was not tried: it has no compressed references, so it cannot map the startup
 maximum heap is lower, so a collection every 5 s keeps the heap small.
 
 The scrape of all nodes' metrics at the end of a step fell on the last 400 ms of its proposals, 2% of them. It now follows those.
+
+When 19,000 old receipts arrived after a pause, generators of six cores were saturated while their resident memory grew by 300 MB/s. A ballot
+cost about 4 us in place of 1.6, with most samples in allocation and copying. We attribute that to the first use of heap pages, so generator
+and webhook hosts now touch up to 3 GB at their start.

@@ -94,6 +94,9 @@ queue. Each node had written its whole backlog to its socket at once, 350 MB per
 A backlog is cut into about 24 bundles whatever its size, so streams that share a link end together, and a new receipt waits for a 24th of the
 whole. The node alternates between the two kinds, and the client defers old bundles by a fixed 10 s, since a third of 6 s was over too soon.
 
+At 600 nodes, one run each, the p99 of new proposals over the whole pause fell from 3.9 to 1.35 s. The second run had nine generators in place of
+six, which were then short of CPU, and a pause of 19.5 s in place of 21.
+
 ## Checks in parallel
 
 The first receipt of a block under independent votes needs about 500 new signature checks, 25 ms on one thread. Threads shared them only

@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
     description = "Runs all benchmark scenarios on a schedule that every host follows.")
 final class ScenariosCommand {
   private static final long IDLE_MS = 3_000;
+  private static final long MAX_TOUCHED_BYTES = 3L << 30;
 
   @Command(name = "plan", description = "Prints when each step and its fault start and end.")
   void printPlan(@Mixin Output output, @Mixin ScheduleOptions options) throws IOException {
@@ -97,6 +98,9 @@ final class ScenariosCommand {
           timetable.backlogStartMs() == 0
               ? Optional.empty()
               : WebhookPlan.startServer(devnet, host.name()).map(resources::add);
+      if (host.role() != Host.Role.NODE) {
+        threads.add(log.startTask("", ScenariosCommand::touchHeap));
+      }
       if (webhook.isPresent() && host.role() == Host.Role.WEBHOOK) {
         threads.add(log.startTask("", () -> WebhookPlan.warmUp(devnet, host.name())));
       }
@@ -131,6 +135,12 @@ final class ScenariosCommand {
     output.printResult(
         Output.createObject().put("host", host.name()).put("has_errors", log.hasErrors()));
     return log.hasErrors() ? ExitCode.UNAVAILABLE : ExitCode.SUCCESS;
+  }
+
+  /** The first use of a page is slow on a virtual machine, and would fall into a burst of load. */
+  private static void touchHeap() {
+    long byteCount = Math.min(MAX_TOUCHED_BYTES, Runtime.getRuntime().maxMemory() / 2);
+    var _ = new byte[(int) (byteCount >> 16)][1 << 16];
   }
 
   /** Waits for the drain, and then for as long as a generator can still get a receipt. */
