@@ -103,7 +103,11 @@ loaded machine. Its load is the same for both, except that the differing sheets 
 | Independent | 32 to 35 | 8 to 9 | 91 to 100 | 77 to 79 |
 | Delayed, 168,000 leaves/s | 114 to 134 | 53 to 54 | 184 to 210 | 193 to 204 |
 
-So the work moved, and did not shrink. It shrinks with the leaves. A late answer costs a leaf per open batch, so leaves are proportional to the rate of
+So the work moved, and did not shrink. The judgement still read a tally per leaf, as execution does again. For a set of at most 2 KiB it now reads two,
+since the ledger's surcharge of one token per 256 B limits repeated ballots as much. In the profile of an emulated leader it then took 56 ms, beside 248 for adding the
+sets to blocks; on 600 nodes it had taken 468 beside 380.
+
+The rest shrinks with the leaves. A late answer costs a leaf per open batch, so leaves are proportional to the rate of
 batches, and shorter block intervals would have multiplied them. A model of the delayed pattern (600 reference weights, 6,000 proposals per
 threshold, no network) gave the wait from the deciding answer until the last needed set is signed:
 

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes this node's choices, from the chain, its journal and its policy, and passes the new ones to
@@ -55,10 +56,12 @@ public final class BallotCaster {
   /** The batches with a choice that the journal does not cover. */
   private final Set<OwnBatch> unsignableBatches = new LinkedHashSet<>();
 
-  /** The state at the start of the epoch or the process. Only its outcomes are read. */
-  private final LedgerState startState;
+  /**
+   * The state at the start of the epoch or the process, until its batches have been asked about.
+   */
+  private @Nullable LedgerState startState;
 
-  private final Iterator<Batch> backlog;
+  private Iterator<Batch> backlog;
   private long nextBacklogMs = ReplicaContext.NEVER_MS;
 
   public BallotCaster(
@@ -167,6 +170,10 @@ public final class BallotCaster {
         fixChoices(own, batch, state);
       }
     }
+    if (dueBatches.isEmpty() && !backlog.hasNext()) {
+      startState = null;
+      backlog = Collections.emptyIterator();
+    }
     signer.signIfDue();
     lateSender.signIfDue();
   }
@@ -251,7 +258,7 @@ public final class BallotCaster {
   /** A proposal that an earlier epoch decided needs no ballot that the chain already holds. */
   private void skipSettledBallots(OwnBatch own) {
     ChoiceVector.Builder settled = new ChoiceVector.Builder(own.recorded.size());
-    Batch batch = startState.findBatch(own.openingHash).orElse(null);
+    Batch batch = startState == null ? null : startState.findBatch(own.openingHash).orElse(null);
     for (int position = own.recorded.findNextBallot(0);
         batch != null && position >= 0;
         position = own.recorded.findNextBallot(position + 1)) {
