@@ -89,7 +89,7 @@ where the ballots' part went.
 | --- | --- |
 | Whole sets were judged twice, then verified, inside the build | The leader judges and verifies them every 8 ms while it waits. A build only adds them. |
 | The groups of identical sheets were rebuilt for each question | They grow with the arrivals until the parent changes. |
-| Under independent votes each leaf carried a useless share, and 8 blocs cost a follower more as aggregates than as sets (156 against 125 ms of the worker per second) | A node compares its recorded leaf with those of 16 others, and sends shares only while 40% match. It needs no probing, since whole sets show the match too. |
+| Under independent votes each leaf carried a useless share, and 8 blocs cost a follower more as aggregates than as sets (156 against 125 ms of the worker per second) | A node compares its recorded leaf with those of 16 others, and sends shares only while 40% match. It needs no probing, since whole sets show the match too. At the peak, blocs should then take the disk of independent votes: 517 B per decision in place of 206. |
 | Forwarded nullify votes cost more than the whole pool, also under unanimous votes: 1,770 against 1,600 ms in 12 profiles of 10 s. Some honest node times out alone in most windows, and each of the next three leaders then sent to all 600 twice a second. | Later leaders do it, every 2 s. |
 | A slow leader made all nodes resend directly after 400 ms, and then bypass their relays. It verified each copy again. | Only a block that was built after the timeout, or silence, shows a loss. A copy inherits the check. |
 | A message costs its receiver about 85 us on those machines, and a set under 10 | A relay holds sets of little weight for up to 24 ms. |
