@@ -47,7 +47,7 @@ final class SharedComponents {
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());
 
     viewTimeout = new ViewTimeout(replica.config().viewTimeoutMs());
-    clockProbe = new ClockProbe(replica, viewTimeout);
+    clockProbe = new ClockProbe(replica, viewTimeout, delays);
     forkDetector = new ForkDetector(replica, this::reportFork);
     chainSync = new ChainSync(replica, forkDetector);
   }

@@ -108,6 +108,7 @@ final class StepLoop {
   <T> T computeInStep(Supplier<T> handler) {
     checkState(!isInStep, "a callback of the replica called back into it");
     isInStep = true;
+    long startMs = replica.getNowMs();
     try {
       T result = handler.get();
       if (!isHalted) {
@@ -116,6 +117,7 @@ final class StepLoop {
       return result;
     } finally {
       isInStep = false;
+      shared.delays.onStepEnded(replica.getNowMs() - startMs);
     }
   }
 

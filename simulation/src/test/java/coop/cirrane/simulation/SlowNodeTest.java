@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -100,6 +102,30 @@ class SlowNodeTest extends ClusterTest {
                         <= Tuning.MAX_SKIPPED_WINDOW_COUNT * Views.WINDOW_LENGTH)
             .count());
     assertTrue(slowNode.getStatus().declineReason().isPresent());
+  }
+
+  @Test
+  void aNodeThatIsMuchBusierThanItsPeersLeavesThemMostOfItsWindows() {
+    start(new ClusterOptions(1, List.of(25, 15, 15, 15, 15, 15)).setCosts(CostModel.ONE_CORE));
+    Slowdowns.setCpuPercent(cluster.getNode(0), 35);
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(4));
+    long height = getCommittedHeight();
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(20));
+
+    List<Long> windows =
+        cluster.getInvariants().getBlocks().stream()
+            .skip(height)
+            .map(block -> Views.getWindow(block.view()))
+            .distinct()
+            .toList();
+    Schedule schedule = new Schedule(getEpoch());
+    List<Long> ownWindows =
+        LongStream.range(windows.getFirst(), windows.getLast())
+            .filter(window -> schedule.getLeader(window) == 0)
+            .boxed()
+            .toList();
+    long ledCount = ownWindows.stream().filter(windows::contains).count();
+    assertTrue(2 * ledCount < ownWindows.size(), "it led " + ledCount + " of " + ownWindows);
   }
 
   @Test

@@ -36,6 +36,9 @@ public final class StepDelays {
   /** The stalled time of about the last {@link Tuning#STALL_MEMORY_MS}. */
   private double recentStalledMs;
 
+  /** Likewise the time in steps, while this node did not lead. */
+  private double recentBusyMs;
+
   private final Map<Resource, Meter> meters = new EnumMap<>(Resource.class);
 
   public StepDelays(Host host, long viewTimeoutMs) {
@@ -72,10 +75,21 @@ public final class StepDelays {
     addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
     // One long stall is no reason to expect another.
     long newStalledTimeMs = host.getStalledTimeMs();
+    double decay = Math.exp(-(double) elapsedMs / Tuning.STALL_MEMORY_MS);
+    recentBusyMs *= isLeader ? 1 : decay;
     recentStalledMs =
-        recentStalledMs * Math.exp(-(double) elapsedMs / Tuning.STALL_MEMORY_MS)
+        recentStalledMs * decay
             + Math.min(newStalledTimeMs - stalledTimeMs, Tuning.MAX_TICK_DELAY_MS);
     stalledTimeMs = newStalledTimeMs;
+  }
+
+  public void onStepEnded(long durationMs) {
+    recentBusyMs += isLeader ? 0 : Math.min(durationMs, Tuning.MAX_TICK_DELAY_MS);
+  }
+
+  /** Returns the part of its recent time as a follower that the replica spent in steps. */
+  public int getBusyPercent() {
+    return (int) (100 * recentBusyMs / Tuning.STALL_MEMORY_MS);
   }
 
   /** Returns whether this process lately could not run for over a quarter of the time. */

@@ -53,14 +53,17 @@ public final class Tuning {
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
-  /** At this interval, the views of a window end just before its time. */
-  public static final long MAX_BLOCK_INTERVAL_MS = 45;
+  /** At 600 nodes, 45 ms left leaders no idle time and raised the p99 (journal/block-pacing.md). */
+  public static final long MAX_BLOCK_INTERVAL_MS = 70;
+
+  /** From a build to its notarization in the reference network, while cores have time to spare. */
+  public static final long PROMPT_NOTARIZATION_MS = 90;
 
   /** {@link #HANDOFF_MS} for a window that ends by its views. */
   public static final int HANDOFF_VIEW_COUNT = 5;
 
-  /** After a smaller block, of a few proposals or aggregates, half of the interval suffices. */
-  public static final int HALF_INTERVAL_BLOCK_BYTES = 2 << 10;
+  /** After a smaller block, of a few proposals or aggregates, a part of the interval suffices. */
+  public static final int SMALL_BLOCK_BYTES = 2 << 10;
 
   /** Each block costs a collector a message from every node. */
   public static final int NODES_PER_INTERVAL_MS = 10;
@@ -107,8 +110,8 @@ public final class Tuning {
   /** A node that was slow declines for this long, since it may be slow only while it leads. */
   public static final long SLOW_STATE_MS = 10_000;
 
-  /** A process that lost a quarter of about this time declines. */
-  public static final long STALL_MEMORY_MS = 3_000;
+  /** The time over which a node averages its stalls and the load of its replica thread. */
+  public static final long STALL_MEMORY_MS = 2_000;
 
   // Recovery. Safety against a rolled-back journal depends on answers within the stall timeout.
 

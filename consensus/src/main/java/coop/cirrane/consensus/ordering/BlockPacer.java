@@ -17,6 +17,8 @@ import java.util.TreeMap;
  * journal/block-pacing.md.
  */
 final class BlockPacer {
+  private static final long MAX_EXTRA_MS = Tuning.PROMPT_NOTARIZATION_MS / 2;
+
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BallotPool ballotPool;
@@ -77,13 +79,12 @@ final class BlockPacer {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     long intervalMs = getBlockIntervalMs();
     if (isLastBlockSmall && excessCount <= 0) {
-      return intervalMs / 2;
+      return Math.clamp(Tuning.MIN_BLOCK_INTERVAL_MS / 2, intervalMs / 3, intervalMs / 2);
     }
-    // Notarizations that take over two intervals show busy cores, which fewer blocks relieve.
-    long extraMs = Math.round(meanNotarizationMs / 2) - Tuning.MAX_BLOCK_INTERVAL_MS;
+    // Late notarizations show busy cores, which fewer blocks relieve.
+    long extraMs = Math.round(meanNotarizationMs - Tuning.PROMPT_NOTARIZATION_MS) / 2;
     return Math.max(
-        intervalMs
-            + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, Tuning.MAX_BLOCK_INTERVAL_MS)),
+        intervalMs + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, MAX_EXTRA_MS)),
         (1 + excessCount) * intervalMs);
   }
 
@@ -108,7 +109,8 @@ final class BlockPacer {
     long intervalMs = getBlockIntervalMs();
     long toleratedMs =
         Math.max(
-            Math.max(usualGapMs, Tuning.MAX_BLOCK_INTERVAL_MS) * 3 / 2, getSpacingMs(0) * 5 / 4);
+            Math.max(usualGapMs, Tuning.PROMPT_NOTARIZATION_MS / 2) * 3 / 2,
+            getSpacingMs(0) * 5 / 4);
     lagMs =
         hasWaited || Views.isWindowStart(view)
             ? 0
@@ -120,8 +122,8 @@ final class BlockPacer {
   /** Continues at the pace of the earlier leaders, until this node has measured its own. */
   void startWindow(long usualGapMs) {
     builtMsByView.clear();
-    long extraMs = Math.min(usualGapMs - getBlockIntervalMs(), Tuning.MAX_BLOCK_INTERVAL_MS);
-    meanNotarizationMs = 2.0 * (Tuning.MAX_BLOCK_INTERVAL_MS + extraMs);
+    long extraMs = Math.min(usualGapMs - getBlockIntervalMs(), MAX_EXTRA_MS);
+    meanNotarizationMs = Tuning.PROMPT_NOTARIZATION_MS + 2.0 * extraMs;
   }
 
   void measureNotarizations() {
@@ -142,7 +144,7 @@ final class BlockPacer {
     hasWaited = false;
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
-    isLastBlockSmall = block.getBodyByteCount() < Tuning.HALF_INTERVAL_BLOCK_BYTES;
+    isLastBlockSmall = block.getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
   }
 
   void onBlockSent() {

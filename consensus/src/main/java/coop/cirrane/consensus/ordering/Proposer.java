@@ -141,7 +141,7 @@ public final class Proposer {
     } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
       return;
     } else if (pacemaker.isLeaderTimeOver(
-        -Tuning.MAX_BLOCK_INTERVAL_MS, pacer.getNotarizationWaitMs())) {
+        -Tuning.PROMPT_NOTARIZATION_MS / 2, pacer.getNotarizationWaitMs())) {
       // No last block came, with which the vote would have traveled.
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {

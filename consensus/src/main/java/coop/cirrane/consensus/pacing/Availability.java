@@ -44,6 +44,10 @@ public final class Availability {
     if (context.delays.isOftenStalled()) {
       return Optional.of("its process is often stalled");
     }
+    // Once its window has begun, the leader's own pace is the better guide.
+    if (clockProbe.isBusierThanPeers() && !context.isLeader(certificates.getCurrentWindow())) {
+      return Optional.of("it is much busier than its peers");
+    }
     return context
         .delays
         .findSlowResource()

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.Limits;
@@ -14,8 +15,8 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
- * Compares this node's clock with those of the heaviest nodes, and measures the round trips to
- * them. Each result is one that a third of the total weight supports, so faulty nodes alone cannot
+ * Compares this node's clock with those of the heaviest nodes, and likewise its round trips and its
+ * load. Each result is one that a third of the total weight supports, so faulty nodes alone cannot
  * cause it.
  */
 public final class ClockProbe {
@@ -24,18 +25,24 @@ public final class ClockProbe {
    *
    * @param offsetMs how far this node's clock is at least ahead of the peer's; negative if behind
    */
-  private record Sample(int weight, long offsetMs, long roundTripMs) {}
+  private record Sample(int weight, long offsetMs, long roundTripMs, int busyPercent) {}
+
+  /** Leading about doubles the work of the replica thread. */
+  private static final int MAX_BUSY_PERCENT = 40;
 
   private final ReplicaContext replica;
   private final ViewTimeout timeout;
+  private final StepDelays delays;
   private final Map<Integer, Sample> samplesByNode = new HashMap<>();
   private long epochNumber = -1;
   private long nonce;
   private long sentMs = ReplicaContext.NEVER_MS;
   private long dueMs;
   private long offsetMs;
+  private long overloadedMs = ReplicaContext.NEVER_MS;
 
-  public ClockProbe(ReplicaContext replica, ViewTimeout timeout) {
+  public ClockProbe(ReplicaContext replica, ViewTimeout timeout, StepDelays delays) {
+    this.delays = delays;
     this.timeout = timeout;
     this.replica = replica;
     dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS);
@@ -56,6 +63,11 @@ public final class ClockProbe {
     return timeout.getRoundTripMs() > timeout.getTimeoutMs() && !timeout.isClusterSlow();
   }
 
+  /** Returns whether the last round found this node too busy to lead, and the others less so. */
+  public boolean isBusierThanPeers() {
+    return replica.getNowMs() - overloadedMs < Tuning.CLOCK_PROBE_ROUND_MS;
+  }
+
   /** Nodes that start together must not ask the heavy nodes at the same moment. */
   private long drawDueMs(long intervalMs) {
     return replica.getNowMs() + intervalMs / 2 + replica.host().getRandom().nextLong(intervalMs);
@@ -67,7 +79,7 @@ public final class ClockProbe {
       return;
     }
     long totalWeight = context.epoch.snapshot().totalWeight();
-    if (3L * samplesByNode.values().stream().mapToInt(Sample::weight).sum() >= totalWeight) {
+    if (3L * sumAnsweredWeight() >= totalWeight) {
       evaluateRound(totalWeight);
     }
     cancelRound();
@@ -83,6 +95,10 @@ public final class ClockProbe {
     }
   }
 
+  private long sumAnsweredWeight() {
+    return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
+  }
+
   /** Discards the answers of the open round. */
   public void cancelRound() {
     samplesByNode.clear();
@@ -92,7 +108,8 @@ public final class ClockProbe {
   public void onQuery(String peerId, Message.ClockQuery query) {
     replica.send(
         peerId,
-        new Message.ClockReply(query.epoch(), query.nonce(), replica.host().getWallTimeMs()));
+        new Message.ClockReply(
+            query.epoch(), query.nonce(), replica.host().getWallTimeMs(), delays.getBusyPercent()));
   }
 
   public void onReply(EpochContext context, int senderIndex, Message.ClockReply reply) {
@@ -110,7 +127,8 @@ public final class ClockProbe {
         new Sample(
             context.getWeight(senderIndex),
             Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
-            elapsedMs));
+            elapsedMs,
+            Math.clamp(reply.busyPercent(), 0, 100)));
   }
 
   private void evaluateRound(long totalWeight) {
@@ -119,6 +137,12 @@ public final class ClockProbe {
         findSupportedValue(Sample::offsetMs, totalWeight)
             - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
     timeout.setRoundTripMs(findSupportedValue(Sample::roundTripMs, totalWeight));
+    long usualPercent = findSupportedValue(Sample::busyPercent, totalWeight);
+    // Faulty nodes could lower that value if few honest ones have answered.
+    if (delays.getBusyPercent() > Math.max(MAX_BUSY_PERCENT, usualPercent * 4 / 3)
+        && 3L * sumAnsweredWeight() > 2 * totalWeight) {
+      overloadedMs = replica.getNowMs();
+    }
     if (isClockWrong() != wasClockWrong) {
       replica
           .listener()

@@ -92,7 +92,7 @@ public sealed interface Message extends Encodable {
       case 19 -> new Escalation(epoch, BlockBody.read(reader));
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
-      case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong());
+      case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong(), reader.readInt());
       case 23 ->
           new Part(epoch, BlockPart.read(reader), readCertificates(reader), reader.readTag(3) - 1);
       case 24 ->
@@ -254,11 +254,16 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The sender's wall time when it handled a {@link ClockQuery}. */
-  record ClockReply(long epoch, long nonce, long wallTimeMs) implements Message {
+  /** The sender's wall time when it handled a {@link ClockQuery}, and its load as a follower. */
+  record ClockReply(long epoch, long nonce, long wallTimeMs, int busyPercent) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(22).writeLong(epoch).writeLong(nonce).writeLong(wallTimeMs);
+      writer
+          .writeByte(22)
+          .writeLong(epoch)
+          .writeLong(nonce)
+          .writeLong(wallTimeMs)
+          .writeInt(busyPercent);
     }
   }
 

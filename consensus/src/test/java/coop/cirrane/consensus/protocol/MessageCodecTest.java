@@ -167,7 +167,7 @@ class MessageCodecTest {
         new Message.Escalation(epoch, values.nextBody()),
         new Message.Decline(epoch, number),
         new Message.ClockQuery(epoch, number),
-        new Message.ClockReply(epoch, number, values.nextCounter()),
+        new Message.ClockReply(epoch, number, values.nextCounter(), 50),
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
         new BlockRequest(epoch, values.nextDigest()),
         new CertificateRequest(epoch, number),
