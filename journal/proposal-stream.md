@@ -16,8 +16,8 @@ Only the last was built, so the figures for the others are arithmetic.
 | Submit, then poll for bundles | 1 MB/s | A round trip after each commit; a paused node looks like a quiet one |
 | A WebSocket on which the node pushes one bundle per commit | 1 MB/s | Not plain request and response |
 
-JSON stays for everything else, and for members who send a few proposals. The stream sends no acknowledgement: only a receipt
-ends the client's retries, and pings show that the node is alive.
+JSON stays for everything else, and for members who send a few proposals. Only a receipt ends the client's retries. The stream first
+sent no acknowledgement; it now does, so that a [standby](standby-node.md) can hide a stall.
 
 ## Threads
 
