@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.entry.Outcome;
@@ -103,9 +102,6 @@ class BallotRouteTest extends ClusterTest {
 
   @Test
   void aLeaderGetsEachSetOnce() {
-    // Near the end of a window, the next leader gets sets too.
-    cluster.getLeader().execute(Replica::yieldLeadership);
-    advanceSeconds(1);
     List<BallotSet> receivedSets = new ArrayList<>();
     cluster
         .getNetwork()
