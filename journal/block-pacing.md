@@ -120,3 +120,15 @@ The guess was that two certificates cost 3 ms, and bookkeeping the rest. A pairi
 | A block may come early once the pooled ballots decide a batch | Cost model, 126 nodes, unanimous: p50 / p99 of 200 / 243 ms at 23.8 blocks/s, against 208 / 252 at 21.8. Under independent votes 211 / 270 against 211 / 276. Dropped |
 | Nodes without a waiting client check only every third finalization | About 30 ms/s, but not on the leader or on nodes with clients, which are the busy ones. Not built |
 | Each collector gets half of the light votes | With the three heaviest paused, it would need 67 of 68% |
+
+### On machines, 70 ms won
+
+Both runs used `8c42b1e2` on one cluster of 600, in this order, with the yielding pace. The first also had variants of the JVM's flags on some nodes, and was the machines' first run. Cells are p50 / p99 in ms.
+
+| Interval | Blocks/s, unanimous | First load | Unanimous | Independent | Gap at a handoff | Idle time of most leaders |
+| --- | --- | --- | --- | --- | --- | --- |
+| 45 ms | 15.8 | 415 / 720 | 350 / 675 | 404 / 663 | 133 ms | 0 to 10% |
+| **70 ms** | 13.0 | 362 / 498 | 343 / 454 | 366 / 564 | 104 ms | 5 to 40% |
+
+The aim of 45 ms blocks for the CPU time of 75 ms ones is missed. A later step of the first run, with warm code, reached 314 / 461 at 18 blocks/s. The cap is now 70 ms, and a small block
+is followed after a third of it. At 7 proposals/s, with 22 ms after small blocks, 600 machines gave 238 / 370 over about 150 proposals, which misses 300. A handoff there takes about 100 ms.

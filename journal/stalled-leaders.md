@@ -33,6 +33,8 @@ due, and a busy leader postponed that heartbeat by up to 400 ms, counting the st
 | Steal in `/proc/stat` | Misses stop signals, cgroup limits and collector pauses |
 | **Late wake-ups of a sleeping thread** | Chosen for declining. It sees all of those from about 30 ms on, and not the node's own work. It costs 2 ms/s |
 | **The leader's spacing against that of its predecessors** | Chosen for handing over. It covers slow cores and short stalls, and under a general overload the reference rises too |
+| Its replica's busy time as a follower, against a fixed limit | A faulty leader could make every successor decline with heavy blocks, and in an overload all would |
+| **That busy time against the peers', from the clock probe** | Chosen for declining. Under late ballots on 600 machines, slow nodes led with no idle time and 100 to 170 ms between blocks, too close to their predecessors' pace to hand over |
 
 A leader that hands over does not decline its next turn. That turn costs about as much as a skip, and its code may be warm by then.
 
@@ -47,6 +49,11 @@ Cost model, 126 nodes, 45 ms blocks, 1,000/s for 20 s, one seed. Cells are the p
 | The three heaviest stop for 60 ms of every 100 | 507; 114 | 321; 146 |
 
 The second row is the owed heartbeat together with the earlier inputs, and the third is declining.
+
+With the 70 ms blocks of 600 nodes, a stall is noticed after about 240 ms, and in the first view of a window only by the timeout.
+
+On 600 machines (`8c42b1e2`, 45 ms blocks, one run), a random 1% of the nodes stopping each second gave a p99 of 461 ms, against 1,060 on an earlier cluster; many other changes lie between them. With the three
+heaviest throttled it was 1,494 ms against 2,249, all of it in the first 3 s, in which two of them still led. Stalls are since averaged over 2 s in place of 3.
 
 ## Not built
 

@@ -22,7 +22,7 @@ overloaded, and no rule can. They failed in both directions:
 | **Short windows for everyone, by time** | Chosen. It was rejected before, because a change of leader was expensive; see [leader-handoff.md](leader-handoff.md) |
 | The same, and keep the timeout per view | It is the rule that fired under a backlog. With the window's limit it bounds nothing more, so it went too |
 
-A leader is now replaced for silence or for time. The monitors, the trial of their inputs, the rule for a node's own inputs, the estimate of the
+A leader is now replaced for silence or for time; [stalled-leaders.md](stalled-leaders.md) later shortened the silence under load. The monitors, the trial of their inputs, the rule for a node's own inputs, the estimate of the
 leader's throughput, the signal for load and the limits on a view and on finalization are gone. The last commit that has them is `c5ecb29`.
 
 ## What counts as time

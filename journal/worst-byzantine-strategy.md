@@ -44,3 +44,20 @@ reasoning; only the first row was run for 1,000 windows.
 
 Faulty relays and collectors that slow honest windows at the same time; light instead of heavy faulty nodes; blocks that are
 kept half full so that nodes take the leader for busy, which needs a member's quota.
+
+## After the rule for ignored inputs
+
+A leader that proposes no input for a timeout after an escalation now counts as silent, which ends the first strategy above, and a window of empty blocks, after about 0.9 s. That restores a bound of
+release 0.2.0 for a leader whose proposer is stuck, and leaves the worst case as it was. `DELAYING_LEADER` now sends one block whose parent it withholds, and takes 1.9 s again.
+
+The peak had only been run for 40 windows, which gave 2.6 and 4.6 s. One long run does not fit in memory, so 55 runs of 30 s were pooled, on 13 nodes with 7 to 9% each (`22d88eef`, 45 ms blocks):
+
+| Faulty weight | Windows | p50 | p99 | Longest | Target |
+| --- | --- | --- | --- | --- | --- |
+| 9% | 1,114 | 216 ms | **4.0 s** | 6.5 s | 3 s |
+| 33% | 1,046 | 604 ms | **13.8 s** | 0.5% had no outcome 10 s after their run | 10 s |
+
+Both are missed, while 6/s meets them. In a trace, the 5,700 proposals of one faulty window took 1.05 s of the next honest window, at about 7,500/s with the opening window's ramp. A backlog therefore
+outlasts short runs of honest windows, and adds to the next faulty run. The model charges 43 us per signature, more than a node needs now, but machines have not drained faster.
+
+Not tried: a leader's time of 1.1 s, which costs a third more handoffs; a shorter allowance while notarizations are prompt; an opening window that keeps its size through a stall.
