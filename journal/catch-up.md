@@ -189,3 +189,6 @@ After a pause of 21 s under independent votes, the three nodes had caught up in 
 resume, and its blocks took as long as usual. Yet the last receipt came after 8.6 s, and new proposals waited 3 s: clients got only 3,000 receipts a second while the
 old ones filled their connections ([receipt-path.md](receipt-path.md)). Our first guess, that executing the burst of decisions delays new blocks, was wrong: the largest block had 3,758
 entries and took 48 ms.
+
+With the changes, after a pause of 19.5 s on another cluster, the three left their last replay 2.9, 3.8 and 5.4 s after the resume (one run). Each had left it once too early, because one
+finalization in 12 no longer counted as lagging; a replay now lasts until the node is within 12 views. The last receipt still came after 9.1 s.

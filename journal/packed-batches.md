@@ -157,7 +157,7 @@ hasher that built it. Thread CPU time per proposal in `ReplayBenchmark`, two sid
 | The JDK's default inlining | Execution and commit 12% faster (12.7 and 5.8 us against 14.6 and 6.8). The compiler's time decides that ([jvm-options.md](jvm-options.md)). |
 | G1 against the serial collector | Its barriers cost 6 to 9% of execution and commit. |
 | Decoding a sparse leaf once, not twice | Not built. The first pass is dear for its cache misses, and the second is 2%. |
-| A leader's build against a follower's execution | The builder is the follower's code, plus 4% of the build for encoding and hashing the body. Two thirds of a build were signature checks and the pools. |
+| A leader's build against a follower's execution | The builder is the follower's code, plus 4% of the build for encoding and hashing the body. Two thirds of a build were signature checks and the pools. Under `delayed` the builder is 9% of an emulated leader's profile. |
 
 At 10,000 unanimous proposals a second, one real follower among 599 emulated ones used 0.75 core at 14 blocks a second (one run, on a loaded machine): signatures 0.09, execution 0.09,
 storage 0.1, collector 0.04. No limit on a block's validity binds at that rate: a block of 75 ms holds 750 proposals and 300 KiB, of 4,096 and 2 MiB.
