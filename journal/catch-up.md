@@ -163,11 +163,12 @@ figure is one run.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `independent` | Before | 6.3 s | 3.6 | 1.2 | 0.5 | 0.6 | 0.3 |
 | `independent` | Exact ranges, no new blocks; 25 s more warm-up | 5.5 s | 3.2 | 0.8 | 0.3 | 0.5 | 0.3 |
-| `delayed`, with its backlog | The same, at 22 blocks a second | 14.0 s | 7.5 | 1.1 | 1.5 | 1.2 | 1.4 |
+| `independent` | All changes, and others to storage, the collector and the compilers | 4.3 s | 2.7 | 0.5 | 0.2 | 0.4 | 0.2 |
+| `delayed`, with its backlog | As the second row, at 22 blocks a second | 14.0 s | 7.5 | 1.1 | 1.5 | 1.2 | 1.4 |
 
-Executing and committing the segments is 2.1 s of the second row and 5.8 s of the third. That is the roofline as long as a node must execute a block to know
+Executing and committing the segments is 2.1 s of the second row and 5.8 s of the last. That is the roofline as long as a node must execute a block to know
 the state. If following the chain costs a share c of the core, the replay takes 30 c / (1 - c) seconds, so 8 s need 70 us per proposal in all threads.
-`independent` has 51 and `delayed` 106.
+`independent` has 42 and `delayed` 106.
 
 | Change | Why |
 | --- | --- |
@@ -175,7 +176,7 @@ the state. If following the chain costs a share c of the core, the replay takes 
 | Segments of 1.5 MiB | Each costs a pairing, 2% of the replay in all. The profile shows no gain. |
 | Beyond 64 views, drop new blocks and parts, and check one finalization in 12 | It had decoded, verified and evicted them. It also checks the last of a window, or its ballots would go to the old leader. |
 | No timers during a replay | The previous change made the node nullify every window as silent. |
-| No receipts are prepared for old blocks | Hashing their sets was 0.85 s of the third row, which precedes this change. |
+| No receipts are prepared for old blocks | Hashing their sets was 0.85 s of the last row, which precedes this change. |
 
 | Not built | Why |
 | --- | --- |
