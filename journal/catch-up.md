@@ -193,3 +193,6 @@ entries and took 48 ms.
 
 With the changes, after a pause of 19.5 s on another cluster, the three left their last replay 2.9, 3.8 and 5.4 s after the resume (one run). Each had left it once too early, because one
 finalization in 12 no longer counted as lagging; a replay now lasts until the node is within 12 views. The last receipt still came after 9.1 s.
+
+With that fixed and a faster receipt path, all three caught up in 3.0 to 3.1 s after a pause of 19.5 s, and the last receipt came after 4.9 s (one run, independent votes). A pause of the full 30 s, and one under
+`delayed`, were not measured on machines with this code.
