@@ -68,6 +68,10 @@ and 415 / 662 with 45 ms. In the second run a quarter of the nodes had each vari
 So eager C1 code alone gains little, which confirms that a node needs no warm-up while C2 yields and a core has time to spare. More inlining
 saves 4% of the replica thread after minutes, and costs more than that in C2 for the whole run. The limits stay.
 
+With step 3 (`40c20454`, one run on other machines and with other changes), the first 19 s had 372 / 596 ms. The mean node's start took 26 s of CPU time and ended
+after about 40 s, against about 40 s of CPU time and 55 s with the scratch network. Its replica thread took 209 ms/s in the first 6 s and 207 in the next 14, and C2 128 and 63.
+After the first two windows, first-time leaders built a block in a mean of 12 to 22 ms, and the others in 16 to 18. Those two took 26 and 31 ms, and their seconds set the p99.
+
 A node's compilation log showed 155 deoptimizations when `delayed` began, many in Netty's TLS code, which the peer connections share. The training
 now reaches its webhook over TLS. That was not measured by itself.
 
@@ -78,7 +82,7 @@ must give C2 some time, and an unprivileged process cannot raise a priority that
 
 - **`SkipTier2IfPossible`** was best on an idle node and ruinous otherwise. A hot method stays interpreted while it waits for C2: the genesis keys took 3.6 s
   instead of 1.9, and a node that started into a load still decided under half of it after 20 s.
-- **`AOTCompileEagerly` alone**, with the cache of a whole training network, gave a p99 of 60 s on 126 nodes. The likely causes are the queues of thousands
+- **`AOTCompileEagerly` alone**, with the cache of a whole training network, gave a p99 of 60 s on 126 nodes. We did not reproduce that. A likely cause is the queues of thousands
   of methods, which raise the JVM's thresholds for hot code. The launcher now turns that feedback off.
 - **`Tier3LoadFeedback=0`** is accepted by JDK 25.0.3, which then compiles only trivial methods. The launcher uses a large value.
 - **Pacing the class initialization**, and running the JVM's replay thread under `SCHED_IDLE`, gained nothing. Most requests come from the classes of the start.
