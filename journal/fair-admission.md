@@ -130,6 +130,19 @@ signature check, so the table is not this change alone.
 | Before | 1,605 | 1,738 ms | 9 s |
 | After | 2,207 | 956 ms | 0 s |
 
+### The window does not prevent an overload of slow ballots
+
+At 600 nodes, one run: `delayed` at 3,000/s had a p99 of 750 ms from the deciding answer and no failure. At 9,000/s for 13 s it decided 2,596/s,
+against 1,152 before, and had not recovered 13 s later.
+
+For the first 5 s blocks committed within 250 ms, so the window grew until batches had about 1,280 proposals. A third of their ballots
+came 1 to 5 s later. They saturated the leader, whose blocks then came 200 to 400 ms apart, and each change of leader took about 1 s. The window sees
+neither. A slow leader has nothing in flight, and its ballots enlarge the window that caps its proposals. At about three blocks a second the cluster stayed
+saturated, so opening less at that point came too late.
+
+Not built: while ballots are late, bound the rate of opening by a small multiple of the rate of decisions, so that it grows over seconds; and count
+the spacing of blocks as latency. Prompt votes need the fast growth, and a backlog for manual votes needs a floor.
+
 ### Proposals go directly
 
 Single proposals used to pass through the node's block relay while the cluster was loaded. That cost 20 ms of linger and a signature

@@ -95,7 +95,8 @@ A backlog is cut into about 24 bundles whatever its size, so streams that share 
 whole. The node alternates between the two kinds, and the client defers old bundles by a fixed 10 s, since a third of 6 s was over too soon.
 
 At 600 nodes, one run each, the p99 of new proposals over the whole pause fell from 3.9 to 1.35 s. The second run had nine generators in place of
-six, which were then short of CPU, and a pause of 19.5 s in place of 21.
+six, which were then short of CPU, and a pause of 19.5 s in place of 21. With the generators' heaps touched in advance, among other changes, the last old
+receipt came 4.9 s after the resume, in place of 9.1.
 
 ## Checks in parallel
 
