@@ -184,7 +184,8 @@ was about to create, so it now takes the manifest before its sync. No test had s
 
 On the cluster that `write` took 12 us per page, and seven times as long as the block log's write of the same bytes to reused files. A
 virtual machine pays for the first use of each page of its memory, and the page cache took new ones at 2 to 3 MB/s. A node now evicts a segment
-from the cache once it has started the third after it.
+from the cache once it has started the third after it. In one run on new machines the flush thread took 27 to 31 ms per second at first, and 21 to 23 in
+later steps with larger blocks; a second run on used machines took 18 to 21 from the start. No run compared it with and without the eviction.
 
 ## Fewer rows
 

@@ -77,8 +77,22 @@ barrier again, which took 15 ms per second. In a third run, with a saturated `de
 We chose 320 MB and 80%, at which the young generation just fits above the threshold. It costs 64 MB under prompt votes, and little in the
 worst case, where the heap grows past both sizes. Touching it delays a start by about a second.
 
-The budget for time is met under prompt votes, and that for a pause at the median only. Under `delayed` both are missed. A saturated node
-has over 16 MB of blocks in flight, promotes up to 20 MB/s, and its heap holds 350 MB after a collection with 200 MB live.
+## Result
+
+One run on 600 one-core nodes with these settings. Other changes of the same day made blocks smaller and ended the collapse under `delayed`.
+No node ran a full collection.
+
+| Step | Collector, ms per second | Pauses: median, p99, maximum | Peak resident MB: median node, worst |
+| --- | --- | --- | --- |
+| `unanimous` | 5 | 9, 19, 62 | 597, 608 |
+| `independent` through a pause of the three heaviest | 11 | 12, 30, 58 | 629, 685 |
+| `delayed` | 24 | 15, 61, 117 | 682, 741 |
+| Its epoch change | 31 | 16, 51, 166 | 689, 754 |
+| Three times its rate, and afterwards | 51 | 20, 105, 217 | 742, 909 |
+
+The budget for time is met under prompt votes, and that for a pause only at the median. Overload exceeds 768 MB. A saturated node has over 16 MB of
+blocks in flight and promotes up to 20 MB/s, so a heap with 200 MB live held 350 MB after a collection. Fewer mixed collections per cycle would
+free that sooner for longer pauses, and were not tried. Neither were regions of 2 MB.
 
 ## Garbage
 
