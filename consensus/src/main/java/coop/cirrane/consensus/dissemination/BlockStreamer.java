@@ -32,11 +32,13 @@ public final class BlockStreamer {
   private static final class SentPart {
     final PartId id;
     final List<Object> inputs;
+    final int memoryBytes;
 
     /** The index of its first input in the compact block that is being encoded, or -1. */
     int firstInputIndex = -1;
 
-    SentPart(PartId id, List<Object> inputs) {
+    SentPart(PartId id, List<Object> inputs, byte[] payload) {
+      memoryBytes = PartStore.estimateMemoryBytes(payload, inputs);
       this.id = id;
       this.inputs = inputs;
     }
@@ -73,11 +75,24 @@ public final class BlockStreamer {
         clearWindow();
       }
       view = nextView;
-      sentParts.removeIf(sent -> !sent.id.isUsableAt(view));
-      locations.values().removeIf(location -> !location.part().id.isUsableAt(view));
+      removeOldParts();
     }
     isViewOpen = disseminator.canSendParts();
     sendUnsentInputs(partBytes);
+  }
+
+  /**
+   * No block may refer to a part that followers have evicted. Earlier views get a third of their
+   * store, which leaves the rest to this view and the next.
+   */
+  private void removeOldParts() {
+    sentParts.removeIf(sent -> !sent.id.isUsableAt(view));
+    long memoryBytes = sentParts.stream().mapToLong(sent -> sent.memoryBytes).sum();
+    while (memoryBytes > PartStore.MAX_MEMORY_BYTES_PER_WINDOW / 3) {
+      memoryBytes -= sentParts.removeFirst().memoryBytes;
+    }
+    Set<SentPart> keptParts = Set.copyOf(sentParts);
+    locations.values().removeIf(location -> !keptParts.contains(location.part()));
   }
 
   private void clearWindow() {
@@ -149,7 +164,7 @@ public final class BlockStreamer {
       sendPart(inputs.subList(0, inputs.size() / 2));
       sendPart(inputs.subList(inputs.size() / 2, inputs.size()));
     } else if (!id.isCompactBlock()) {
-      SentPart sent = new SentPart(id, StreamedInputs.listInputs(body));
+      SentPart sent = new SentPart(id, StreamedInputs.listInputs(body), payload);
       sentParts.add(sent);
       for (int index = 0; index < sent.inputs.size(); index++) {
         locations.put(sent.inputs.get(index), new Location(sent, index));

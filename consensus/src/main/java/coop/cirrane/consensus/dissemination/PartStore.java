@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartStore {
   /** Past this, a window loses its oldest parts. It holds 0.8 s of the peak under delayed votes. */
-  private static final long MAX_MEMORY_BYTES_PER_WINDOW = 16 << 20;
+  static final long MAX_MEMORY_BYTES_PER_WINDOW = 16 << 20;
 
   /**
    * A part with its decoded inputs.
@@ -56,6 +56,14 @@ final class PartStore {
     this.certificates = certificates;
   }
 
+  static int estimateMemoryBytes(byte[] payload, List<Object> inputs) {
+    int memoryBytes = 2 * payload.length;
+    for (Object input : inputs) {
+      memoryBytes += StreamedInputs.estimateMemoryBytes(input);
+    }
+    return memoryBytes;
+  }
+
   @Nullable HeldPart findPart(PartId id) {
     WindowParts window = partsByWindow.get(Views.getWindow(id.view()));
     return window == null ? null : window.parts.get(id);
@@ -71,10 +79,7 @@ final class PartStore {
                     .ledger()
                     .verifyInputs(
                         context.epoch, StreamedInputs.replaceInputs(BlockBody.EMPTY, inputs)));
-    int memoryBytes = 2 * part.payload().length;
-    for (Object input : inputs) {
-      memoryBytes += StreamedInputs.estimateMemoryBytes(input);
-    }
+    int memoryBytes = estimateMemoryBytes(part.payload(), inputs);
     WindowParts window =
         partsByWindow.computeIfAbsent(Views.getWindow(part.id().view()), _ -> new WindowParts());
     window.parts.put(
