@@ -73,4 +73,5 @@ The scrape of all nodes' metrics at the end of a step fell on the last 400 ms of
 
 When 19,000 old receipts arrived after a pause, generators of six cores were saturated while their resident memory grew by 300 MB/s. A ballot
 cost about 4 us in place of 1.6, with most samples in allocation and copying. We attribute that to the first use of heap pages, so generator
-and webhook hosts now touch up to 3 GB at their start.
+and webhook hosts now touch up to 3 GB at their start. That takes 13 s on those machines. As one allocation it stopped every thread meanwhile, and the
+handshakes of the webhook's warm-up timed out.

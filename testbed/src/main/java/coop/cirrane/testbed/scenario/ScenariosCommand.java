@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,10 +100,15 @@ final class ScenariosCommand {
               ? Optional.empty()
               : WebhookPlan.startServer(devnet, host.name()).map(resources::add);
       if (host.role() != Host.Role.NODE) {
-        threads.add(log.startTask("", ScenariosCommand::touchHeap));
-      }
-      if (webhook.isPresent() && host.role() == Host.Role.WEBHOOK) {
-        threads.add(log.startTask("", () -> WebhookPlan.warmUp(devnet, host.name())));
+        threads.add(
+            log.startTask(
+                "",
+                () -> {
+                  touchHeap();
+                  if (webhook.isPresent() && host.role() == Host.Role.WEBHOOK) {
+                    WebhookPlan.warmUp(devnet, host.name());
+                  }
+                }));
       }
       if (!nodes.getNodes().isEmpty()) {
         var role =
@@ -140,7 +146,8 @@ final class ScenariosCommand {
   /** The first use of a page is slow on a virtual machine, and would fall into a burst of load. */
   private static void touchHeap() {
     long byteCount = Math.min(MAX_TOUCHED_BYTES, Runtime.getRuntime().maxMemory() / 2);
-    var _ = new byte[(int) (byteCount >> 16)][1 << 16];
+    // A single two-dimensional allocation has no safepoint, and would stop all threads for seconds.
+    Arrays.setAll(new byte[(int) (byteCount >> 16)][], _ -> new byte[1 << 16]);
   }
 
   /** Waits for the drain, and then for as long as a generator can still get a receipt. */
