@@ -140,6 +140,10 @@ came 1 to 5 s later. They saturated the leader, whose blocks then came 200 to 40
 neither. A slow leader has nothing in flight, and its ballots enlarge the window that caps its proposals. At about three blocks a second the cluster stayed
 saturated, so opening less at that point came too late.
 
+A batch now has at most 704 proposals while late ballots space the batches. That is 4,700/s at their least spacing of 150 ms, and 3,100/s at the
+230 ms of a saturated leader, so it tightens by itself. The number comes from that one trace, and is also a ceiling on faster machines. It was not
+measured before it was committed.
+
 Not built: while ballots are late, bound the rate of opening by a small multiple of the rate of decisions, so that it grows over seconds; and count
 the spacing of blocks as latency. Prompt votes need the fast growth, and a backlog for manual votes needs a floor.
 

@@ -142,8 +142,14 @@ final class EpochInstance {
               context.requestAdvance();
             });
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    mempool = new Mempool(context, tree, this::proposeSoon, streamer::offerInputs);
     ballotPool = new BallotPool(context, tree::getTipState, streamer::offerInputs);
+    mempool =
+        new Mempool(
+            context,
+            tree,
+            ballotPool::getBatchIntervalMs,
+            this::proposeSoon,
+            streamer::offerInputs);
     ballotRelay = new BallotRelay(context);
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -48,12 +49,13 @@ public final class Mempool {
   public Mempool(
       EpochContext context,
       BlockTree tree,
+      LongSupplier getBatchIntervalMs,
       Runnable onWork,
       Consumer<List<SignedProposal>> onStaged) {
     this.context = context;
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
-    proposals = new ProposalPool(context, tree, onWork, onStaged);
+    proposals = new ProposalPool(context, tree, getBatchIntervalMs, onWork, onStaged);
     rejoinLimiter = new RejoinLimiter(context, tree);
   }
 

@@ -23,6 +23,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -100,10 +101,11 @@ public final class ProposalPool {
   public ProposalPool(
       EpochContext context,
       BlockTree tree,
+      LongSupplier getBatchIntervalMs,
       Runnable onWork,
       Consumer<List<SignedProposal>> onStaged) {
     this.onStaged = onStaged;
-    window = new OpeningWindow(tree);
+    window = new OpeningWindow(tree, getBatchIntervalMs);
     minMemberShare =
         Math.clamp(
             Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
