@@ -140,6 +140,14 @@ second (one run of 20 s each on a loaded machine, at `e8d44250`):
 | Relays sum the shares of their groups | Not built. In a profile of an emulated leader, all that it would save was 3.3 of the replica thread's 34 ms per block. A relay would need a pairing per message, or one faulty member would void its group's sum. |
 | A block comes early once the pooled ballots decide a whole batch, so that blocks lock onto the ballots' round trip | In the cost model with 126 nodes (one run each): p50 and p99 of 211 and 257 ms at 30 to 60 ms between blocks, against 218 and 267 ms at a fixed 45, with more blocks and aggregates. The pool's part is in `c7598c2b`, and was removed. |
 
+On 600 nodes, one run each, with the other changes of the same commits, so these are not the ballots' gains alone:
+
+| Commit | Delayed p50; worst p99 from the deciding answer | Build under delayed votes | Note |
+| --- | --- | --- | --- |
+| `f80079ff` | Collapsed after 5 s | 55 to 130 ms | |
+| `0d6625fd` | 884; 2,542 ms | 36 ms | A quarter of the cores were saturated, 86 of them shared with the network card's interrupts. |
+| `40c20454` | 451; 750 ms | 21 ms | Three times the peak still saturates leaders, with blocks of 600 to 800 KB. |
+
 Three faults showed during this work.
 
 | Fault | Fix |

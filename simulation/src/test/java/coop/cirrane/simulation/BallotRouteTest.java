@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.entry.Outcome;
@@ -117,6 +119,43 @@ class BallotRouteTest extends ClusterTest {
 
     assertEquals(59, receivedSets.size());
     assertEquals(59, Set.copyOf(receivedSets).size());
+  }
+
+  @Test
+  void aReportThatOvertakesItsSetCausesNoSecondCopy() {
+    Multiset<Message> copies = HashMultiset.create();
+    List<Runnable> deliveries = new ArrayList<>();
+    List<BallotSet> receivedSets = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (!(message instanceof Message.Ballots ballots)
+                  || (relays.contains(sender) && ballots.isForRelay())) {
+                return true;
+              }
+              if (!ballots.isForRelay()) {
+                ballots.sets().forEach(shared -> receivedSets.add(shared.set()));
+                return true;
+              }
+              // A node sends to its first relay, then to the backup, and here once more.
+              int copyCount = copies.add(message, 1);
+              if (copyCount == 1) {
+                deliveries.add(
+                    () -> sender.getProcess().transmit(List.of(receiver.getId()), message));
+              }
+              return copyCount != 1;
+            });
+    SignedProposal proposal = submitProposal();
+    for (int step = 0; step < 20; step++) {
+      List<Runnable> due = List.copyOf(deliveries);
+      deliveries.clear();
+      cluster.advanceTime(Duration.ofMillis(25));
+      due.forEach(Runnable::run);
+    }
+
+    assertOutcome(Outcome.PASSED, proposal);
+    assertEquals(59, receivedSets.size());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +30,9 @@ public final class BallotRelay {
   private final RelayGroups groups;
   private final List<PooledSet> bufferedSets = new ArrayList<>();
   private final List<PooledSet> backupSets = new ArrayList<>();
+
+  /** The newest sets that a first relay has reported before their signers' copies arrived. */
+  private final Queue<PooledSet> reportedSets = EvictingQueue.create(Message.Ballots.MAX_SET_COUNT);
 
   /** The backups of the groups in {@link #bufferedSets}. */
   private final BitSet backupRelays = new BitSet();
@@ -94,8 +99,11 @@ public final class BallotRelay {
   private void addSet(PooledSet pooled, RelayGroups.Relays relays) {
     if (pooled.senderIndex == relays.firstIndex() && context.selfIndex == relays.backupIndex()) {
       // The first relay's own set arrives twice: from it as a member, and then in its report.
-      if (backupSets.removeIf(pooled::hasSameSet) || pooled.isRelayed()) {
+      if (backupSets.removeIf(pooled::hasSameSet)) {
         return;
+      }
+      if (pooled.isRelayed()) {
+        reportedSets.add(pooled);
       }
     }
     if (pooled.isRelayed()
@@ -107,7 +115,7 @@ public final class BallotRelay {
       bufferedSets.add(pooled);
       bufferedWeight += context.getWeight(pooled.signerIndex);
       backupRelays.set(relays.backupIndex());
-    } else {
+    } else if (!reportedSets.removeIf(pooled::hasSameSet)) {
       backupSets.add(pooled);
     }
   }
@@ -180,5 +188,6 @@ public final class BallotRelay {
 
   public void runMaintenance() {
     Arrays.fill(byteCountsBySender, 0);
+    reportedSets.removeIf(pooled -> pooled.receivedMs < context.getNowMs() - BACKUP_DELAY_MS);
   }
 }
