@@ -94,6 +94,8 @@ a cheaper ballot pool, which share the gain in the build and the verification. M
 | Two relays, 48 KB | `unanimous` | 16 | 21 | 9 | 108 |
 | Two relays, 48 KB | `independent` | 15 | 27 | 7 | 144 |
 | Two relays, 48 KB | `delayed` | 33 | 42 | 19 | 272 |
+| Evenly spaced second relays | `unanimous` | 18 | 24 | 11 | 73 |
+| Evenly spaced second relays | `delayed` | 21 | 28 | 14 | 194 |
 
 With two relays a node asked for parts 1.8 times a second under `delayed`, in place of 6.2. The webhooks of that run were saturated, so its ballots came
 later than they should.
@@ -101,7 +103,17 @@ later than they should.
 The peaks under prompt votes rose, although the leader sends the same. By calculation they are those of second relays: an independent draw per
 view gives some node 6 or 7 of a second's 13 blocks. Turns in steps of the golden ratio keep the shares by weight, and allow about 3.
 
+The `delayed` rows also differ in their placement: the first had one node per machine on the core that takes the network's interrupts, which was
+the saturated seventh. No run compared streamed and whole blocks on one cluster.
+
 Leaders with parts of 16 KB were no faster than those with 32. Each part costs a message and a signature on every node, so parts now have 48 KB.
+
+## A part that was evicted too early
+
+At three times the peak, the fifth to seventh block of a window often reached all nodes 600 to 750 ms late, or never, while its child took 200 ms.
+Blocks had 800 KB, so a follower's store held four of them, and a block could refer to a part that was five views old. An evicted part is
+not accepted again, so every node had to fetch the whole block. The leader now counts memory as its followers do, and sends inputs again
+whose part is beyond a third of their store. A simulation reproduces the fault. The limits on views and on memory had each been tested alone.
 
 ## The transport's share
 

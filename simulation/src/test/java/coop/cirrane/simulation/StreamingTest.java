@@ -10,6 +10,7 @@ import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.StreamedInputs;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -32,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +200,43 @@ class StreamingTest extends ClusterTest {
     assertTrue(messageCounts.contains(Message.PartRequest.class));
     assertEquals(0, messageCounts.count(Message.BlockRequest.class));
     assertTrue(worstMs <= usualMs + 40, worstMs + " ms, against " + usualMs);
+  }
+
+  /**
+   * The early proposal is refused for its deadline at first, and taken a few large blocks later.
+   */
+  @Test
+  void aBlockRefersToNoPartThatFollowersHaveEvicted() {
+    start(createOptions(1, 5).setConfig(Configs.create(true)));
+    countMessages((_, _, _) -> true);
+    SimulatedNode leader = cluster.getLeader();
+    String value = "1".repeat(16_000);
+    Consumer<List<SignedProposal>> submitToLeader =
+        proposals ->
+            leader.execute(
+                replica ->
+                    replica.onMessage(
+                        getFollowers().getFirst().getId(),
+                        new Message.Submission(0, BlockBody.ofProposals(proposals))));
+    SignedProposal early =
+        client.createProposal(
+            ProposalType.DISPATCH_RULE,
+            "key",
+            value,
+            Duration.ofMillis(Limits.MAX_DEADLINE_INTERVAL_MS + 50));
+    submitToLeader.accept(List.of(early));
+    for (int blockCount = 0; blockCount < 4; blockCount++) {
+      submitToLeader.accept(
+          IntStream.range(0, 80)
+              .mapToObj(
+                  _ -> client.createProposal(ProposalType.DISPATCH_RULE, "key", value, LIFETIME))
+              .toList());
+      cluster.advanceTime(Duration.ofMillis(30));
+    }
+    submitToLeader.accept(List.of(early));
+    client.waitForOutcome(early, TIMEOUT);
+
+    assertEquals(0, messageCounts.count(Message.BlockRequest.class));
   }
 
   @Test
