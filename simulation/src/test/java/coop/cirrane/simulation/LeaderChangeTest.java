@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,32 @@ class LeaderChangeTest extends ClusterTest {
     leader.execute(Replica::yieldLeadership);
     submitFor(Duration.ofMillis(500));
     assertEquals(1, countNullifiedWindows());
+  }
+
+  @Test
+  void threeAbsentLeadersInARowCostNoTimeout() {
+    start(createOptions(1, 13).setConfig(Configs.createWithInterval(70)));
+    Schedule schedule = new Schedule(getEpoch());
+    long window = getWindow() + 2;
+    while (LongStream.rangeClosed(window - 2, window + 3)
+            .map(schedule::getLeader)
+            .distinct()
+            .count()
+        < 6) {
+      window++;
+    }
+    while (getWindow() < window - 2) {
+      submitFor(Duration.ofMillis(10));
+    }
+    LongStream.range(window, window + 3)
+        .forEach(absent -> cluster.getNode(schedule.getLeader(absent)).pause());
+    long height = getCommittedHeight();
+    submitFor(Duration.ofSeconds(5));
+
+    long gapMs = measureMaxGapMs(height);
+    assertTrue(gapMs < 350, "no block for " + gapMs + " ms");
+    assertEquals(
+        3, cluster.getNode(schedule.getLeader(window + 3)).getStatus().nullifiedWindowCount());
   }
 
   @Test

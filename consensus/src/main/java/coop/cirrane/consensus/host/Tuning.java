@@ -23,8 +23,13 @@ public final class Tuning {
 
   // The pacemaker. journal/window-clock.md has the measurements.
 
-  /** The leaders of this many windows after the current one send heartbeats and accept inputs. */
+  /** The leaders of this many windows after the current one accept inputs, or decline. */
   public static final int UPCOMING_WINDOW_COUNT = 2;
+
+  /**
+   * Those of this many send heartbeats, so that a run of absent leaders is skipped without a wait.
+   */
+  public static final int HEARTBEAT_WINDOW_COUNT = 4;
 
   /** A leader stops after this much work. With one timeout, it is what a faulty window costs. */
   public static final long WINDOW_WORK_MS = 1_500;

@@ -41,10 +41,11 @@ public final class Heartbeats {
 
   public void sendIfDue() {
     long window = certificates.getCurrentWindow();
-    if (!voter.isEnabled() || !context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
+    if (!voter.isEnabled() || !context.leadsWithin(window, Tuning.HEARTBEAT_WINDOW_COUNT)) {
       return;
     }
-    if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT) {
+    if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT
+        && context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
       availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
     }
     if (isHeartbeatDue(window)) {

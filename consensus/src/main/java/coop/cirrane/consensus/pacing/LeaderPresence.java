@@ -36,7 +36,7 @@ final class LeaderPresence {
 
   void onWindowStarted(long window) {
     upcomingMsByWindow.headMap(window).clear();
-    for (int offset = 0; offset <= Tuning.UPCOMING_WINDOW_COUNT; offset++) {
+    for (int offset = 0; offset <= Tuning.HEARTBEAT_WINDOW_COUNT; offset++) {
       upcomingMsByWindow.putIfAbsent(window + offset, context.getNowMs());
     }
     silenceStartMs = Math.min(context.getNowMs(), getHeartbeatDueMs(window));
