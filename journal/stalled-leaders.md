@@ -55,6 +55,14 @@ With the 70 ms blocks of 600 nodes, a stall is noticed after about 240 ms, and i
 On 600 machines (`8c42b1e2`, 45 ms blocks, one run), a random 1% of the nodes stopping each second gave a p99 of 461 ms, against 1,060 on an earlier cluster; many other changes lie between them. With the three
 heaviest throttled it was 1,494 ms against 2,249, all of it in the first 3 s, in which two of them still led. Stalls are since averaged over 2 s in place of 3.
 
+A later run had 70 ms blocks and both ways to decline (`40c20454`, one run, with other changes too). The throttled step gave 500 ms, and late ballots 750 ms. Eleven nodes declined as busier than
+their peers in 310 s.
+
+With the three heaviest paused, three absent leaders in a row cost 960 ms there: only two upcoming leaders sent heartbeats, so nothing was known of the third. Four do now, which cut
+the gap in the simulator from 596 ms to under 350. That was not measured by itself on machines.
+
+In that run's overload, three windows in a row were lost as silent. Their leaders were probably swamped by inputs; no profile covers them.
+
 ## Not built
 
 - **Skipping without a round of votes.** An absent leader adds about 70 ms to a handoff. Nullifying a window before entering it breaks the rule for a rejoin
