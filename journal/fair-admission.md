@@ -142,7 +142,7 @@ saturated, so opening less at that point came too late.
 
 A batch now has at most 704 proposals while late ballots space the batches. That is 4,700/s at their least spacing of 150 ms, and 3,100/s at the
 230 ms of a saturated leader, so it tightens by itself. The number comes from that one trace, and is also a ceiling on faster machines. It was not
-measured before it was committed.
+measured before it was committed. The next run, which had two other fixes too, decided 3,358/s and recovered ([runs-at-600-nodes.md](runs-at-600-nodes.md)).
 
 Not built: while ballots are late, bound the rate of opening by a small multiple of the rate of decisions, so that it grows over seconds; and count
 the spacing of blocks as latency. Prompt votes need the fast growth, and a backlog for manual votes needs a floor.
