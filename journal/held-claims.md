@@ -91,3 +91,18 @@ and one leaf's signer has ballots in a dozen large blocks. The 8 reads were also
 
 Holders now compare their sets with the tallies just before the boundary block resets them. A read is one task, and a pause of 30 times
 its duration follows. Forwarded leaves go last, since their first holder compares them too.
+
+## A proof that a crash erased
+
+`bin/faults run --seed 2 random` failed `offenses_proven` on `ffd45845`, on a loaded machine. The double signer sent its yes and its no
+to disjoint nodes, the epoch ended about 150 ms later, and all seven nodes were killed 306 ms after the sending. The signer repeats an offense only
+within its epoch, so the ledger never got that entry. The other 31 entries were there, and no other check failed.
+
+By the timing, no holder had written its set yet: the log is written twice a second. That was not confirmed by a test, and the fault is not
+fixed. The check is unchanged.
+
+| Option | Assessment, not tried |
+| --- | --- |
+| Append each set to the log on arrival, without a sync | Survives a kill, and leaves a window of one write. A leader would write every set that it gets. |
+| The same only for sets that no relay or leader role explains, and all sets at an epoch's end | Cheap, but an offender can address the leader. |
+| Count an offense only once an honest node has acknowledged it | Some window always remains, so the promise and the check need such a definition too. |
