@@ -292,14 +292,12 @@ public class PlantedFaultTest {
                 "findViolation",
                 behavior.map(BehaviorKind::name),
                 nodeCount,
-                expectedKinds);
+                expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
   }
 
-  /** A planted fault can break further invariants, so the search goes on past those. */
   static String findViolation(
-      Optional<String> behaviorName, Integer nodeCount, String expectedKinds) {
-    boolean needsTimelyRun = expectedKinds.matches(TIMELY_KINDS);
+      Optional<String> behaviorName, Integer nodeCount, Boolean needsTimelyRun) {
     for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
       RandomScenario scenario =
           behaviorName.isPresent()
@@ -311,14 +309,14 @@ public class PlantedFaultTest {
       try {
         scenario.run();
       } catch (Violation violation) {
-        if (violation.getMessage().matches("(?s)(" + expectedKinds + ").*")) {
+        if (!violation.getMessage().startsWith(Violation.Kind.LIVENESS.name())) {
           return "seed " + seed + ": " + violation.getMessage();
         }
       } catch (RuntimeException crash) {
         // A planted fault can also crash a replica, which says nothing about the invariants.
       }
     }
-    return "no " + expectedKinds + " in " + MAX_SEED_COUNT + " seeds";
+    return "no violation in " + MAX_SEED_COUNT + " seeds";
   }
 
   private static CodeBuilder callStatic(CodeBuilder code, String methodName) {
