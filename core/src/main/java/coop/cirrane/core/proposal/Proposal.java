@@ -15,11 +15,12 @@ import coop.cirrane.crypto.Ed25519PublicKey;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -405,14 +406,17 @@ public final class Proposal implements Encodable {
       if (effectiveMs != NO_EFFECTIVE_TIME) {
         checkEffectiveTime(effectiveMs);
       }
-      Set<List<String>> typedKeys = new HashSet<>(List.of(List.of(first.type(), first.key())));
+      // Sorted, because the sender chooses the hash codes of the keys.
+      Set<KeyChange> typedKeys =
+          new TreeSet<>(Comparator.comparing(KeyChange::key).thenComparing(KeyChange::type));
+      typedKeys.add(first);
       for (KeyChange change : furtherChanges) {
         Limits.checkIdentifier("type", change.type());
         checkText("key", change.key(), Limits.MAX_KEY_BYTES);
         checkText("value", change.value(), Limits.MAX_VALUE_BYTES);
         checkExpectedVersion(change.expectedVersion());
         checkArgument(
-            typedKeys.add(List.of(change.type(), change.key())),
+            typedKeys.add(change),
             "two changes set the key \"%s\" of type %s",
             change.key(),
             change.type());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Utf8;
+import com.sun.management.ThreadMXBean;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -13,6 +14,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.Ed25519PublicKey;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -28,6 +30,26 @@ class ProposalTest {
 
   private static Proposal createProposal(String key, String value) {
     return new Proposal("member", createKey(1), "type", key, value, 7, 8, 9);
+  }
+
+  /** "Aa" and "BB" have one hash code. Comparing the keys in pairs allocates for each pair. */
+  @Test
+  void decodesKeysWithOneHashCodeWithinTheAllocationLimit() {
+    List<KeyChange> changes =
+        IntStream.range(2_048, 4_096)
+            .mapToObj(bits -> Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))
+            .map(key -> new KeyChange("type", key, "1"))
+            .toList();
+    byte[] encoding =
+        new Proposal("member", createKey(1), changes, "", OptionalLong.empty(), 7, 8).encode();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+    Proposal decoded = ByteReader.decode(encoding, Proposal::read);
+    long allocatedByteCount = threads.getCurrentThreadAllocatedBytes() - startByteCount;
+
+    assertEquals(changes, decoded.changes());
+    assertTrue(allocatedByteCount <= 64L * encoding.length, allocatedByteCount + " bytes");
   }
 
   @ParameterizedTest
