@@ -9,6 +9,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Rejection;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,35 @@ class SubmissionQueueTest extends ClusterTest {
   private void startWithoutQuorum() {
     start(createOptions(1, 4));
     cluster.getNodes(1, 2, 3).forEach(SimulatedNode::pause);
+  }
+
+  @Test
+  void resendsAFullQueueOfTheLargestProposalsWithinTheMessageLimit() {
+    startWithoutQuorum();
+    List<KeyChange> changes =
+        IntStream.range(0, 8)
+            .mapToObj(
+                index ->
+                    new KeyChange(ProposalType.DISPATCH_RULE, "key" + index, "1".repeat(16_000)))
+            .toList();
+    List<SignedProposal> proposals =
+        IntStream.range(0, 120)
+            .mapToObj(
+                index ->
+                    client.createProposal(
+                        index % SimulatedCluster.MEMBER_COUNT, changes, "", Duration.ofHours(1)))
+            .toList();
+    SimulatedNode node = cluster.getNode(0);
+    node.execute(replica -> proposals.forEach(replica::submitProposal));
+    advanceSeconds(1);
+    assertTrue(
+        (long) node.getStatus().pendingProposalCount() * proposals.getFirst().byteCount()
+            > Message.MAX_BYTE_COUNT);
+
+    cluster.getNodes(1, 2, 3).forEach(SimulatedNode::start);
+    cluster.runUntil(
+        "the queue is empty", TIMEOUT, () -> node.getStatus().pendingProposalCount() == 0);
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposals.getFirst(), TIMEOUT));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.mempool;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.MemberQueue.Pending;
@@ -29,6 +28,7 @@ import java.util.stream.Stream;
 final class ProposalOutbox {
 
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
+  private static final int MAX_PROPOSAL_BYTES_PER_MESSAGE = 256 << 10;
 
   private final ReplicaContext replica;
   private final Supplier<SubmissionRouter> router;
@@ -212,10 +212,26 @@ final class ProposalOutbox {
     }
     dueBySentWindow.forEach(
         (sentWindow, due) -> {
-          for (List<SignedProposal> chunk : Lists.partition(due, MAX_PROPOSALS_PER_MESSAGE)) {
+          for (List<SignedProposal> chunk : splitIntoMessages(due)) {
             router.get().submitToLeaders(sentWindow, BlockBody.ofProposals(chunk));
           }
         });
+  }
+
+  private static List<List<SignedProposal>> splitIntoMessages(List<SignedProposal> proposals) {
+    List<List<SignedProposal>> messages = new ArrayList<>();
+    int messageByteCount = 0;
+    for (SignedProposal signed : proposals) {
+      messageByteCount += signed.byteCount();
+      if (messages.isEmpty()
+          || messages.getLast().size() == MAX_PROPOSALS_PER_MESSAGE
+          || messageByteCount > MAX_PROPOSAL_BYTES_PER_MESSAGE) {
+        messages.add(new ArrayList<>());
+        messageByteCount = signed.byteCount();
+      }
+      messages.getLast().add(signed);
+    }
+    return messages;
   }
 
   /**
