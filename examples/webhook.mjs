@@ -27,9 +27,9 @@ if (process.argv.length !== 4 || !Number.isInteger(port) || !Number.isFinite(max
 function chooseVote({ type, value, effective_ms }) {
   // An effective time can backdate a price, or cancel a scheduled one.
   if (type !== "tariff_parameter" || effective_ms !== undefined) return "manual";
-  const price = JSON.parse(value);
-  if (typeof price !== "number" || price < 0) return "manual";
-  return price <= maxPrice ? "yes" : "no";
+  // Doubles order decimals of at most 15 digits exactly. A longer value could round to within the limits.
+  if (!/^\d{1,9}(\.\d{1,6})?$/.test(value)) return "manual";
+  return Number(value) <= maxPrice ? "yes" : "no";
 }
 
 const server = createServer(async (request, response) => {

@@ -546,6 +546,10 @@ final class EpochInstance {
     context.close();
   }
 
+  boolean hasChoice(DeferredChoice choice) {
+    return ballotCaster.hasChoice(choice);
+  }
+
   boolean hasUnaskedFinalBatches() {
     return ballotCaster.hasUnaskedFinalBatches();
   }

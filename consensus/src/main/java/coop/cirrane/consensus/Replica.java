@@ -102,6 +102,13 @@ public final class Replica {
     started.runStep(() -> started.getInstance().castBallots(choices));
   }
 
+  /**
+   * Returns whether this node holds any choice on the proposal of {@code choice}, signed or not.
+   */
+  public boolean hasChoice(DeferredChoice choice) {
+    return getLoop().getInstance().hasChoice(choice);
+  }
+
   /** Returns whether the policy has yet to see a final batch, after a start or an epoch change. */
   public boolean hasUnaskedFinalBatches() {
     return getLoop().getInstance().hasUnaskedFinalBatches();

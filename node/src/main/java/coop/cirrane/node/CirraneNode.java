@@ -3,6 +3,7 @@ package coop.cirrane.node;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.Message;
@@ -19,6 +20,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
 import coop.cirrane.node.api.NodeAccess;
+import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
@@ -55,6 +57,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -274,8 +277,15 @@ public final class CirraneNode implements AutoCloseable {
             getLedger(),
             storage.getStore(),
             choices -> runOnReplica(running -> running.castBallots(choices)),
+            this::hasChoice,
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
+  }
+
+  private boolean hasChoice(DeferredChoice choice) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    runOnReplica(running -> result.complete(running.hasChoice(choice)));
+    return result.orTimeout(ReplicaGateway.CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
   }
 
   private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,19 @@ public final class BallotCaster {
                 .ifPresentOrElse(
                     batch -> offerChoices(batch, batchChoices),
                     () -> batchChoices.forEach(ballots::addLateChoice)));
+  }
+
+  /** Returns whether memory or the journal holds any choice on the proposal of {@code choice}. */
+  public boolean hasChoice(DeferredChoice choice) {
+    OwnBatch own = ballots.findBatch(choice.openingHash(), context.getEpochNumber());
+    return ballots.getLateChoices().containsKey(choice.proposalId())
+        || Stream.concat(
+                recovery.getHistory().findAllChoices(choice.openingHash()).stream(),
+                own == null ? Stream.empty() : Stream.of(own.chosen, own.offered))
+            .anyMatch(
+                choices ->
+                    choice.position() < choices.size()
+                        && choices.get(choice.position()) != Choice.BLANK);
   }
 
   private boolean contradictsJournal(DeferredChoice choice) {

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 /** The API's calls into the replica. No task that it runs on the replica thread is slow. */
 public final class ReplicaGateway {
   /** Longer than a failing read barrier takes. */
-  private static final long CALL_TIMEOUT_MS = 5_000;
+  public static final long CALL_TIMEOUT_MS = 5_000;
 
   private final NodeAccess node;
 

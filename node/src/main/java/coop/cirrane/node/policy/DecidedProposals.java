@@ -24,7 +24,6 @@ public interface DecidedProposals {
       Digest openingHash,
       int position,
       long deadlineMs,
-      long decidedMs,
       boolean canRecordBallot,
       boolean isImplemented) {}
 
@@ -46,7 +45,6 @@ public interface DecidedProposals {
               content.openingHash(),
               content.position(),
               proposal.deadlineMs(),
-              entry.timestampMs(),
               nodeIndex >= 0
                   && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK
                   && !hasEarlierBallot(archive, nodeId, entry),

@@ -67,7 +67,17 @@ final class DeferredBallots {
   private Optional<WebhookDispatcher> createDispatcher() {
     return rules
         .findWebhook()
-        .map(_ -> new WebhookDispatcher(thread, replica, ledger, index, origin, rules));
+        .map(_ -> new WebhookDispatcher(thread, this::castAnswers, ledger, index, origin, rules));
+  }
+
+  /** A question can outlive its batch in {@link #index}, so only the store shows a manual vote. */
+  private void castAnswers(List<DeferredChoice> answers) {
+    replica
+        .castBallots()
+        .accept(
+            answers.stream()
+                .filter(answer -> votes.getChoice(answer.proposalId()) == Choice.BLANK)
+                .toList());
   }
 
   void close() {

@@ -13,6 +13,7 @@ import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.storage.database.RocksDatabase;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +44,9 @@ final class ManualVoteStore implements AutoCloseable {
   private final Path directory;
   private long writeCount;
   private volatile @Nullable RocksDatabase database;
+
+  /** After a failed write, the memtable can hold rows that are not on disk. */
+  private volatile @Nullable Exception writeFailure;
 
   /** {@code isRecorded} is set once the ledger holds a ballot of this node and the outcome. */
   record Vote(Digest proposalId, Choice choice, long deadlineMs, boolean isRecorded) {
@@ -152,6 +156,7 @@ final class ManualVoteStore implements AutoCloseable {
     }
     byte[] key = toKey(proposalId);
     byte[] row = opened.getReader(TABLE).getState(key);
+    checkNoWriteFailure();
     return row == null ? Choice.BLANK : Vote.decode(key, row).choice();
   }
 
@@ -162,8 +167,22 @@ final class ManualVoteStore implements AutoCloseable {
       byte[] countRow = new ByteWriter().writeByte(ROW_VERSION).writeLong(++writeCount).toBytes();
       List<StateChange> changes = new ArrayList<>(Lists.transform(votes, Vote::toPut));
       changes.add(new StateChange.Put(WRITE_COUNT_KEY, countRow));
-      opened.writeChanges(TABLE, changes, true);
-      DurableFiles.replace(directory.resolve(WRITE_COUNT_FILE_NAME), countRow);
+      checkNoWriteFailure();
+      try {
+        opened.writeChanges(TABLE, changes, true);
+        DurableFiles.replace(directory.resolve(WRITE_COUNT_FILE_NAME), countRow);
+      } catch (IOException | RuntimeException e) {
+        writeFailure = e;
+        throw e;
+      }
+    }
+  }
+
+  private void checkNoWriteFailure() {
+    Exception failure = writeFailure;
+    if (failure != null) {
+      throw new UncheckedIOException(
+          new IOException("a write to " + directory + " has failed", failure));
     }
   }
 

@@ -35,9 +35,6 @@ public final class ManualVoting {
   /** A page ends early once its values have this many characters. */
   private static final int MAX_PAGE_CHAR_COUNT = 8 << 20;
 
-  /** Within this time of an outcome, a choice of the policy may still be on its way to a block. */
-  private static final long RECORDING_INTERVAL_MS = 5_000;
-
   private static final long CALL_TIMEOUT_SECONDS = 10;
 
   private final PolicyThread thread;
@@ -45,6 +42,7 @@ public final class ManualVoting {
   private final LedgerView ledger;
   private final AwaitingIndex index;
   private final ManualVoteStore votes;
+  private final DecidedProposals decidedProposals;
 
   /** The result of a manual vote on one proposal. */
   public enum Result {
@@ -77,12 +75,14 @@ public final class ManualVoting {
       ReplicaAccess replica,
       LedgerView ledger,
       AwaitingIndex index,
-      ManualVoteStore votes) {
+      ManualVoteStore votes,
+      DecidedProposals decidedProposals) {
     this.thread = thread;
     this.replica = replica;
     this.ledger = ledger;
     this.index = index;
     this.votes = votes;
+    this.decidedProposals = decidedProposals;
   }
 
   private <T> CompletableFuture<T> callPolicyThread(Supplier<T> task) {
@@ -182,7 +182,7 @@ public final class ManualVoting {
           List<DeferredChoice> choices = new ArrayList<>();
           for (Target target : targets) {
             DeferredChoice choice = target.choice();
-            Choice earlierChoice = votes.getChoice(choice.proposalId());
+            Choice earlierChoice = readStoredChoice(choice.proposalId());
             Result result;
             if (earlierChoice == Choice.BLANK) {
               result = checkNewVote(target);
@@ -220,14 +220,28 @@ public final class ManualVoting {
     if (!decision.canRecordBallot() || choice.deadlineMs() < nowMs) {
       return Result.DECIDED;
     }
-    if (!isAwaiting && nowMs - decision.decidedMs() < RECORDING_INTERVAL_MS) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE,
-          "proposal "
-              + choice.proposalId()
-              + " has just been decided, and this node's ballot may still be recorded");
+    return isAwaiting || !hasChosen(choice) ? Result.LATE : Result.DECIDED;
+  }
+
+  /**
+   * The query follows every choice that this thread has passed to the replica. The replica forgets
+   * a choice once the chain holds it, so the chain is read afterwards.
+   */
+  private boolean hasChosen(DeferredChoice choice) {
+    return replica.hasChoice().test(choice)
+        || decidedProposals
+            .find(choice.proposalId())
+            .filter(DecidedProposals.Decision::canRecordBallot)
+            .isEmpty();
+  }
+
+  private Choice readStoredChoice(Digest proposalId) {
+    try {
+      return votes.getChoice(proposalId);
+    } catch (RuntimeException e) {
+      replica.onFailure().accept(e);
+      throw e;
     }
-    return Result.LATE;
   }
 
   private void storeAndCast(List<DeferredChoice> choices) {
@@ -241,8 +255,10 @@ public final class ManualVoting {
               choice ->
                   new ManualVoteStore.Vote(
                       choice.proposalId(), choice.choice(), choice.deadlineMs(), false)));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write the manual votes", e);
+    } catch (IOException | RuntimeException e) {
+      var failure = new IOException("cannot write the manual votes: " + e.getMessage(), e);
+      replica.onFailure().accept(failure);
+      throw new UncheckedIOException(failure);
     }
     for (DeferredChoice choice : choices) {
       index

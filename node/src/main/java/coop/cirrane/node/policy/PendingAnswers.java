@@ -114,7 +114,7 @@ final class PendingAnswers {
   }
 
   /** Passes on the questions whose promise has lapsed, or for which there is no space. */
-  void dropLapsedPromises(Consumer<WebhookQuestion> onDropped) {
+  void dropLapsedPromises(long blockTimeMs, Consumer<WebhookQuestion> onDropped) {
     // One unanswered question at the head would keep a minute of answered ones in memory.
     promisedQuestions.removeIf(question -> question.unansweredCount == 0);
     while (hasPromises()) {
@@ -123,7 +123,7 @@ final class PendingAnswers {
         return;
       }
       WebhookQuestion question = promisedQuestions.remove();
-      if (hasSpace && question.isDecided() && question.deadlineMs >= thread.getWallTimeMs()) {
+      if (hasSpace && question.isDecided() && question.deadlineMs >= blockTimeMs) {
         awaitPromise(question);
       } else {
         onDropped.accept(question);

@@ -86,7 +86,8 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
             .map(PolicyWatcher::load)
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
     deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
-    manualVoting = new ManualVoting(thread, replica, ledger, deferred.index, votes);
+    manualVoting =
+        new ManualVoting(thread, replica, ledger, deferred.index, votes, decidedProposals);
     scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
     status = deferred.getStatus();
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
  * @param findValue reads the finalized state by type and key; thread-safe
  * @param readProposals returns the batch that the final block at a height opened; thread-safe
  * @param castBallots passes choices to the replica; thread-safe
+ * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
+ *     of {@code castBallots}; waits for the replica thread
  * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
@@ -30,12 +33,14 @@ public record ReplicaAccess(
     BiFunction<String, String, Optional<KeyValue>> findValue,
     LongFunction<List<SignedProposal>> readProposals,
     Consumer<List<DeferredChoice>> castBallots,
+    Predicate<DeferredChoice> hasChoice,
     Consumer<Throwable> onFailure) {
 
   public static ReplicaAccess create(
       Ledger ledger,
       LedgerStore store,
       Consumer<List<DeferredChoice>> castBallots,
+      Predicate<DeferredChoice> hasChoice,
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
@@ -52,6 +57,7 @@ public record ReplicaAccess(
                         new HistoryUnavailableException(
                             "this node lacks the batch at height " + height)),
         castBallots,
+        hasChoice,
         onFailure);
   }
 }

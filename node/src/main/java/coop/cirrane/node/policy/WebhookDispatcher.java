@@ -14,6 +14,7 @@ import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,8 @@ final class WebhookDispatcher {
   private static final long ERROR_LIFETIME_MS = 90_000;
 
   private final PolicyThread thread;
-  private final ReplicaAccess replica;
+  private final Consumer<List<DeferredChoice>> castAnswers;
+  private final LedgerView ledger;
   private final AwaitingIndex index;
   private final WebhookEndpoint endpoint;
   private final WebhookClient client;
@@ -81,13 +83,14 @@ final class WebhookDispatcher {
   /** Requires that {@code rules} has a webhook. */
   WebhookDispatcher(
       PolicyThread thread,
-      ReplicaAccess replica,
+      Consumer<List<DeferredChoice>> castAnswers,
       LedgerView ledger,
       AwaitingIndex index,
       WebhookRequest.Origin origin,
       RuleSet rules) {
     this.thread = thread;
-    this.replica = replica;
+    this.castAnswers = castAnswers;
+    this.ledger = ledger;
     this.index = index;
     endpoint = rules.findWebhook().orElseThrow();
     client = new WebhookClient(thread.getEventLoop(), endpoint);
@@ -128,7 +131,8 @@ final class WebhookDispatcher {
       error = null;
       window.onSuccess(nowMs);
     }
-    pending.dropLapsedPromises(question -> onOmitted(question, question.isDecided()));
+    pending.dropLapsedPromises(
+        ledger.getTimeMs(), question -> onOmitted(question, question.isDecided()));
     dispatch();
   }
 
@@ -182,7 +186,7 @@ final class WebhookDispatcher {
   private void castChoices() {
     List<DeferredChoice> choices = pending.takeChoices();
     if (!choices.isEmpty()) {
-      replica.castBallots().accept(choices);
+      castAnswers.accept(choices);
     }
   }
 
@@ -250,7 +254,7 @@ final class WebhookDispatcher {
 
   /** Returns false if the request is full. */
   private boolean addProposal(AwaitingBatch batch, int position, SignedProposal proposal) {
-    if (proposal.proposal().deadlineMs() < thread.getWallTimeMs()) {
+    if (proposal.proposal().deadlineMs() < ledger.getTimeMs()) {
       index.setState(batch, position, State.NONE);
       return true;
     }
@@ -363,13 +367,15 @@ final class WebhookDispatcher {
     errorMs = nowMs;
     List<WebhookQuestion> questions =
         call.request.questions().stream().filter(pending::withdrawQuestion).toList();
-    if (call.kind != Kind.RETRY
-        || call.request.questions().size() > 1
-        || cause instanceof ConnectException
-        || cause instanceof UnknownHostException) {
+    boolean isUnreachable =
+        cause instanceof ConnectException || cause instanceof UnknownHostException;
+    if (call.kind != Kind.RETRY || call.request.questions().size() > 1 || isUnreachable) {
       outageSignMs = nowMs;
     }
     if (call.kind == Kind.RETRY) {
+      if (isUnreachable) {
+        window.markDown(call.startMs);
+      }
       window.onRetryFailure(nowMs);
     } else if (window.onFailure(call.startMs, nowMs)) {
       LOG.warn(

@@ -89,11 +89,16 @@ final class WebhookWindow {
       size = Math.max(1, size / 2);
     }
     if (lastSuccessMs <= startMs) {
-      downSinceMs = OptionalLong.of(downSinceMs.orElse(startMs));
+      markDown(startMs);
       nextFirstAttemptMs = nowMs + delayMs;
       delayMs = Math.min(2 * delayMs, MAX_DELAY_MS);
     }
     return true;
+  }
+
+  /** Starts an outage at {@code startMs}, unless one has begun. The next success ends it. */
+  void markDown(long startMs) {
+    downSinceMs = OptionalLong.of(downSinceMs.orElse(startMs));
   }
 
   void onRetryFailure(long nowMs) {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -188,7 +189,10 @@ class PolicyEngineTest {
     Path obstacle = Files.createFile(directory.resolve(ManualVoteStore.DIRECTORY_NAME));
     assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.YES));
     assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(1, fixture.failures.size());
+    fixture.failures.clear();
     Files.delete(obstacle);
+    fixture.restart();
     assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
   }
 
@@ -297,5 +301,42 @@ class PolicyEngineTest {
     fixture.runTasks();
     assertEquals(
         1, backlog.stream().filter(proposal -> fixture.getBallot(proposal) != Choice.YES).count());
+  }
+
+  @Test
+  void repeatDoesNotAcknowledgeTheRowOfAFailedWrite() throws IOException {
+    fixture.castVote(fixture.commitProposal(), Choice.YES);
+    SignedProposal proposal = fixture.commitProposal();
+    Path countFile = directory.resolve(ManualVoteStore.DIRECTORY_NAME).resolve("write-count");
+    Files.delete(countFile);
+    Files.createDirectories(countFile.resolve("obstacle"));
+    assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.YES));
+    assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.YES));
+    assertFalse(fixture.failures.isEmpty());
+    fixture.failures.clear();
+  }
+
+  @Test
+  void lateVoteIsRefusedWhileTheReplicaHoldsAnUnrecordedChoice() throws IOException {
+    fixture.reload(APPROVE_ALL);
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(600_000);
+    assertEquals(Result.DECIDED, fixture.castVote(proposal, Choice.NO));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueOneProposalExceedsThePageLimit() {
+    String value = '"' + "x".repeat(16_000) + '"';
+    KeyChange[] changes = new KeyChange[600];
+    for (int index = 0; index < changes.length; index++) {
+      changes[index] = new KeyChange(PolicyFixture.TYPE, "k" + index, "1");
+      fixture.chain.approveProposals(
+          fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "k" + index, value)));
+    }
+    fixture.commitProposal(changes);
+    int charCount = fixture.listAwaiting().getFirst().toString().length();
+    assertThrows(AssertionError.class, () -> assertTrue(charCount <= 8 << 20));
   }
 }

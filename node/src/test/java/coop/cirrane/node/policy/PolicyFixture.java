@@ -26,6 +26,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,10 @@ final class PolicyFixture implements AutoCloseable {
   final Map<Digest, Choice> ballots = new HashMap<>();
 
   final Map<Digest, DecidedProposals.Decision> decisions = new HashMap<>();
+
+  /** The causes with which the engine has stopped the node. A test removes those it expects. */
+  final List<Throwable> failures = new ArrayList<>();
+
   PolicyEngine engine;
   int blockReadCount;
   int proposalReadCount;
@@ -102,7 +107,8 @@ final class PolicyFixture implements AutoCloseable {
             choices ->
                 choices.forEach(
                     choice -> ballots.putIfAbsent(choice.proposalId(), choice.choice())),
-            Assertions::fail);
+            choice -> ballots.containsKey(choice.proposalId()),
+            failures::add);
     engine =
         new PolicyEngine(
             new TestThread(),
@@ -117,6 +123,7 @@ final class PolicyFixture implements AutoCloseable {
                   return real.readProposals().apply(height);
                 },
                 real.castBallots(),
+                real.hasChoice(),
                 real.onFailure()),
             id -> Optional.ofNullable(decisions.get(id)));
     engine.onEpochStarted(chain.getState().epoch());
@@ -202,7 +209,6 @@ final class PolicyFixture implements AutoCloseable {
             open.openingHash(),
             open.position(),
             proposal.proposal().deadlineMs(),
-            chain.getTimeMs(),
             true,
             RuleSet.isImplemented(proposal.proposal())));
     runTasks();
@@ -281,6 +287,7 @@ final class PolicyFixture implements AutoCloseable {
   @Override
   public void close() {
     engine.close();
+    Assertions.assertEquals(List.of(), failures);
   }
 
   private final class TestThread implements PolicyThread {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,7 +279,8 @@ class WebhookTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, '', set, -1, YES",
+    "1, '', set, -1, BLANK",
+    "1, '', set, 1, YES",
     "1, true, set, -1, BLANK",
     "2, '', set, 1, YES",
     "2, '', set, -1, BLANK",
@@ -549,5 +552,67 @@ class WebhookTest {
       fixture.advanceTime(5_000);
     }
     assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @Test
+  void operatorsLateVoteStandsAgainstAPromisedAnswer() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takeRequest();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(2 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(ManualVoting.Result.LATE, fixture.castVote(proposal, Choice.NO));
+    fixture.ballots.clear();
+    respond(poll, 200, Map.of(proposal.id().toHex(), "yes"));
+    assertEquals(Map.of(), fixture.ballots);
+  }
+
+  @Test
+  void wallClockPastTheDeadlineDropsNoQuestion() throws Exception {
+    fixture.clockOffsetMs = 7_200_000;
+    SignedProposal proposal = fixture.commitProposal();
+    serveRequests(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void refusedConnectionsAreAnOutageWhileTheProposerIsQuarantined() throws Exception {
+    fixture.commitBatch(List.of(fixture.createProposal(0, "null"), fixture.createProposal(1, "1")));
+    serveRequests(5_000);
+    server.stop(0);
+    for (int count = 0; count < 20; count++) {
+      fixture.commitBatch(List.of(fixture.createProposal(0, "1")));
+      fixture.advanceTime(1_000);
+      fixture.runUntil(() -> fixture.engine.countWebhookRequests() == 0);
+    }
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueWebhookThatFailsEveryRequestCountsAsHealthy() throws Exception {
+    fixture.commitProposal();
+    for (int count = 0; count < 120; count++) {
+      while (fixture.engine.countWebhookRequests() > 0) {
+        respond(takeRequest(), 502, Map.of());
+      }
+      fixture.advanceTime(1_000);
+    }
+    boolean isDown = fixture.engine.getStatus().toHealth().webhookDown();
+    assertThrows(AssertionError.class, () -> assertTrue(isDown));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueRestartForgetsTheQuestionOnADecidedProposal() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), 200, Map.of());
+    fixture.passWithoutThisNode(proposal);
+    fixture.chain.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.restart();
+    serveRequests(40_000);
+    Choice choice = fixture.getBallot(proposal);
+    assertThrows(AssertionError.class, () -> assertEquals(Choice.YES, choice));
   }
 }

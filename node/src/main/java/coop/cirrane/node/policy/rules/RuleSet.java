@@ -87,8 +87,13 @@ public final class RuleSet {
     boolean mayBeYes = verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK;
     if (mayBeYes) {
       if (variables.hasReadCurrent()) {
-        yesObstacle = checkCurrentIsPinned(input, "the rules read the key's current state");
-      } else if (verdict.action() == Action.WEBHOOK) {
+        yesObstacle =
+            checkCurrentIsPinned(
+                input,
+                "the rules read the key's current state",
+                version == FIRST_VERSION || variables.hasIgnoredEffectiveTime());
+      }
+      if (yesObstacle.isEmpty() && verdict.action() == Action.WEBHOOK) {
         yesObstacle = checkWebhookInput(input);
       }
     }
@@ -128,29 +133,28 @@ public final class RuleSet {
   }
 
   private Optional<Verdict> checkWebhookInput(PolicyInput input) {
-    return switch (webhook.orElseThrow().currentValueUse()) {
-      case NEVER -> Optional.empty();
-      case ALWAYS ->
-          checkCurrentIsPinned(
-              input, "the webhook sees current_value (see webhook.reads_current_value)");
-      case UNDECLARED ->
-          isCurrentScheduled(input)
-              ? Optional.of(
-                  Verdict.createManual(
-                      "would be yes, but the webhook saw a value that is not in force yet"))
-              : Optional.empty();
-    };
+    boolean needsVersion =
+        switch (webhook.orElseThrow().currentValueUse()) {
+          case NEVER -> false;
+          case ALWAYS -> true;
+          case UNDECLARED -> input.findCurrent().isPresent();
+        };
+    return needsVersion
+        ? checkCurrentIsPinned(
+            input, "the webhook sees current_value (see webhook.reads_current_value)", true)
+        : Optional.empty();
   }
 
   /** Returns a manual verdict if the proposal could pass against another state of its key. */
-  private Optional<Verdict> checkCurrentIsPinned(PolicyInput input, String cause) {
+  private Optional<Verdict> checkCurrentIsPinned(
+      PolicyInput input, String cause, boolean mustBeInForce) {
     long expectedVersion = input.getExpectedVersion();
     String problem;
     if (expectedVersion == Proposal.ANY_VERSION) {
       problem = "the proposal has no expected_version";
     } else if (expectedVersion != input.getCurrentVersion()) {
       problem = "expected_version is not the version that was read";
-    } else if (version == FIRST_VERSION && isCurrentScheduled(input)) {
+    } else if (mustBeInForce && isCurrentScheduled(input)) {
       problem = "that value is not in force yet";
     } else {
       return Optional.empty();

@@ -42,6 +42,8 @@ final class RuleVariables implements CelVariableResolver {
   private @Nullable JsonValues json;
   private @Nullable Map<String, Object> computedValues;
   private boolean hasReadCurrent;
+  private boolean hasReadValue;
+  private boolean hasReadEffectiveTime;
 
   RuleVariables(PolicyInput input) {
     this.input = input;
@@ -68,8 +70,11 @@ final class RuleVariables implements CelVariableResolver {
           case "now_ms" -> input.getLedger().getTimeMs();
           case "current_version" -> readCurrent().map(KeyValue::version).orElse(0L);
           case "current_changed_ms" -> readCurrent().map(RuleVariables::getChangedMs).orElse(0L);
-          case "current_effective_ms" ->
-              convertTime(readCurrent().map(KeyValue::effectiveMs).orElse(OptionalLong.empty()));
+          case "current_effective_ms" -> {
+            hasReadEffectiveTime = true;
+            yield convertTime(
+                readCurrent().map(KeyValue::effectiveMs).orElse(OptionalLong.empty()));
+          }
           default -> null;
         });
   }
@@ -81,8 +86,10 @@ final class RuleVariables implements CelVariableResolver {
         _ ->
             switch (name) {
               case "value" -> parseJson(name, input.getValue());
-              case "current_value" ->
-                  parseJson(name, readCurrent().map(KeyValue::value).orElse("null"));
+              case "current_value" -> {
+                hasReadValue = true;
+                yield parseJson(name, readCurrent().map(KeyValue::value).orElse("null"));
+              }
               default -> input.getLedger().listOffenders();
             });
   }
@@ -112,6 +119,14 @@ final class RuleVariables implements CelVariableResolver {
   /** Returns whether any evaluated condition, true or false, has read the key's state. */
   boolean hasReadCurrent() {
     return hasReadCurrent;
+  }
+
+  /**
+   * Returns whether a condition has read {@code current_value}, and none {@code
+   * current_effective_ms}.
+   */
+  boolean hasIgnoredEffectiveTime() {
+    return hasReadValue && !hasReadEffectiveTime;
   }
 
   /** See {@link JsonValues#selectNextRounding}. */

@@ -35,7 +35,7 @@ public record WebhookEndpoint(
     NEVER,
     ALWAYS,
     /**
-     * In a version 1 file: the requests show that state, and the webhook checks versions itself.
+     * In a version 1 file: as {@link #ALWAYS}, but a yes on a key without a value is cast as it is.
      */
     UNDECLARED
   }

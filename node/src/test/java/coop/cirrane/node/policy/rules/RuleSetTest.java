@@ -259,4 +259,15 @@ class RuleSetTest {
     }
     assertTrue(refusedCount > 100);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "current_value > 0, MANUAL",
+    "current_value > 0 && current_effective_ms > now_ms, YES"
+  })
+  void yesOnAScheduledValueMustReadItsEffectiveTime(String condition, Action expected) {
+    RuleSet rules = parse("version: 2\nrules: [{when: '" + condition + "', vote: yes}]");
+    FixedView scheduled = FixedView.create("200", 1, OptionalLong.of(FixedView.NOW_MS + 1));
+    assertEquals(expected, scheduled.evaluate(rules, createPrice("205", 3)).action());
+  }
 }
