@@ -84,7 +84,8 @@ test("shows new decisions without a reload, and markup as text", async () => {
   await devnet.submitProposal("dispatch_rule", "north/reserve", '{"mw":40}');
   await devnet.submitProposal("tariff_parameter", "reject/peak-price", "900");
   await devnet.submitProposal("dispatch_rule", MARKUP_KEY, '"<script>document.title=2</script>"');
-  await waitForText(ESCAPED_MARKUP_KEY);
+  // The key also appears among the open proposals, whose rows have no badge.
+  await findRow(ESCAPED_MARKUP_KEY).locator(".badge").waitFor();
   assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["passed", "rejected", "passed"]);
   assert.equal(await page.locator("main img, main script").count(), 0);
 });

@@ -33,6 +33,7 @@ public final class NodeCommand implements Callable<Integer> {
     ThreadPriorities.lowerPriority("C2 Compiler", 10);
     EagerCompilation.prepare();
     NodeConfig config = NodeConfig.read(configFile);
+    ServiceProcess process = new ServiceProcess();
     CirraneNode node =
         CirraneNode.start(
             dataDirectory == null
@@ -43,6 +44,6 @@ public final class NodeCommand implements Callable<Integer> {
     // On one core, the collector's concurrent marking yields to the replica and the signatures.
     ThreadPriorities.lowerPriority("G1 Conc", 5);
     EagerCompilation.start();
-    return ServiceProcess.runUntilStopped(node.getTermination(), node::close);
+    return process.runUntilStopped(node.getTermination(), node::close);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
+import coop.cirrane.node.runtime.LogQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,17 +17,29 @@ final class ServiceProcess {
    */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private ServiceProcess() {}
+  private volatile Runnable closeService = () -> {};
+
+  /** Must precede the start of the service, whose threads must never wait for the log's reader. */
+  ServiceProcess() {
+    LogQueue logQueue = LogQueue.install();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  closeWithTimeout(closeService);
+                  logQueue.stop();
+                }));
+  }
 
   /** Waits for a signal or a failure. The service is closed when the JVM exits. */
-  static int runUntilStopped(CompletableFuture<Void> termination, Runnable close) {
+  int runUntilStopped(CompletableFuture<Void> termination, Runnable close) {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LoggerFactory.getLogger(ServiceProcess.class)
               .error("thread {} failed", thread.getName(), failure);
           termination.completeExceptionally(failure);
         });
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeWithTimeout(close)));
+    closeService = close;
     try {
       termination.join();
       return ExitCode.SUCCESS;

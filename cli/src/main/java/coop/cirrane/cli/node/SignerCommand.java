@@ -22,7 +22,9 @@ public final class SignerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    SignerServer server = new SignerServer(SignerConfig.read(configFile));
-    return ServiceProcess.runUntilStopped(server.getTermination(), server::close);
+    SignerConfig config = SignerConfig.read(configFile);
+    ServiceProcess process = new ServiceProcess();
+    SignerServer server = new SignerServer(config);
+    return process.runUntilStopped(server.getTermination(), server::close);
   }
 }

@@ -53,6 +53,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The bytes of an incomplete frame that the transport has accounted for. */
   int bufferedByteCount;
 
+  /** The rounds of the {@link LivenessMonitor} since a byte last arrived. */
+  int silentRoundCount;
+
   private final long creationTimeNs = System.nanoTime();
   private long remoteIncarnation;
   private @Nullable Release remoteRelease;
@@ -157,6 +160,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void readFrames(ByteBuf input) {
+    silentRoundCount = 0;
     transport.metrics.receivedByteCount.add(input.readableBytes());
     while (input.isReadable() && !isClosed) {
       FrameDecoder.Payload payload;

@@ -72,7 +72,7 @@ final class DuplicateGuard {
     if (earlier != null) {
       earlier.close();
     }
-    sendMessage(peer, Kind.PING, current.getRemoteIncarnation());
+    peer.sendMessage(Kind.PING, current.getRemoteIncarnation());
     thread.schedule(
         PING_TIMEOUT_MS,
         () -> {
@@ -96,7 +96,7 @@ final class DuplicateGuard {
     if (message.kind() == Kind.PONG) {
       onPong(peer, message.incarnation());
     } else if (message.incarnation() == incarnation && message.kind() == Kind.PING) {
-      sendMessage(peer, Kind.PONG, incarnation);
+      peer.sendMessage(Kind.PONG, incarnation);
     } else if (message.incarnation() == incarnation && peer.weight > 0) {
       metrics.duplicateReportCount.increment();
       logWarning("peer " + peer.id + " reports that two running processes use this node's keys");
@@ -117,7 +117,7 @@ final class DuplicateGuard {
       refused.writeFrame(
           new ControlMessage(Kind.REFUSED, refused.getRemoteIncarnation()).toFrame());
       refused.closeAfter(CLOSE_DELAY_MS);
-      sendMessage(peer, Kind.DUPLICATE_SEEN, remoteIncarnation);
+      peer.sendMessage(Kind.DUPLICATE_SEEN, remoteIncarnation);
     }
   }
 
@@ -139,11 +139,6 @@ final class DuplicateGuard {
                   + totalWeight
                   + " are connected to it; stop one of the two"));
     }
-  }
-
-  private static void sendMessage(Peer peer, Kind kind, long incarnation) {
-    peer.outboundQueue.add(new ControlMessage(kind, incarnation).toFrame());
-    peer.flush();
   }
 
   private void logWarning(String text) {

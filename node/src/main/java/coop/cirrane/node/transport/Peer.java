@@ -53,9 +53,10 @@ final class Peer {
     Connection current = connection;
     if (current != null && current.outranks(candidate)) {
       drain(candidate);
-      // If the peer dialed because it had lost the current connection, this provokes a reset.
-      outboundQueue.add(
-          new ControlMessage(ControlMessage.Kind.PING, current.getRemoteIncarnation()).toFrame());
+      // The peer may have dialed because it had lost the current connection, which must now answer.
+      current.silentRoundCount =
+          Math.max(current.silentRoundCount, LivenessMonitor.PING_ROUND_COUNT);
+      sendMessage(ControlMessage.Kind.PING, current.getRemoteIncarnation());
     } else {
       connection = candidate;
       outboundQueue.releasePartialFrame();
@@ -86,6 +87,11 @@ final class Peer {
     connection = null;
     outboundQueue.releasePartialFrame();
     return true;
+  }
+
+  void sendMessage(ControlMessage.Kind kind, long incarnation) {
+    outboundQueue.add(new ControlMessage(kind, incarnation).toFrame());
+    flush();
   }
 
   void flush() {

@@ -10,6 +10,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -20,12 +21,12 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Opens TCP sockets on the replica thread, with the options that peer connections need. */
@@ -66,6 +67,7 @@ final class PeerSockets implements AutoCloseable {
           .buildOrThrow();
 
   private final EventLoop eventLoop;
+  private final ChannelFactory<Channel> channelFactory;
 
   /**
    * Name lookups block, and a slow one must not delay another peer. A peer has one dial at a time.
@@ -73,8 +75,9 @@ final class PeerSockets implements AutoCloseable {
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
-  PeerSockets(EventLoop eventLoop) {
+  PeerSockets(EventLoop eventLoop, ChannelFactory<Channel> channelFactory) {
     this.eventLoop = eventLoop;
+    this.channelFactory = channelFactory;
   }
 
   /** Binds {@code address}. It must not be called on the event loop. */
@@ -99,9 +102,18 @@ final class PeerSockets implements AutoCloseable {
     }
   }
 
-  /** Dials {@code address}. The channel is closed if that fails, also if the name is unknown. */
-  void connect(String address, int failureCount, Consumer<Channel> initializeChannel) {
-    Runnable connect = () -> connect(Addresses.resolve(address, failureCount), initializeChannel);
+  /**
+   * Dials {@code address}. The channel is closed if that fails, also if the name is unknown. If no
+   * channel can be created, {@code onCreationFailure} runs instead, on any thread.
+   */
+  void connect(
+      String address,
+      int failureCount,
+      Consumer<Channel> initializeChannel,
+      Runnable onCreationFailure) {
+    Runnable connect =
+        () ->
+            connect(Addresses.resolve(address, failureCount), initializeChannel, onCreationFailure);
     if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())) {
       connect.run();
     } else {
@@ -110,15 +122,24 @@ final class PeerSockets implements AutoCloseable {
   }
 
   @SuppressWarnings("unchecked")
-  private void connect(InetSocketAddress address, Consumer<Channel> initializeChannel) {
+  private void connect(
+      InetSocketAddress address, Consumer<Channel> initializeChannel, Runnable onCreationFailure) {
+    AtomicBoolean isCreated = new AtomicBoolean();
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(EpollSocketChannel.class)
+            .channelFactory(channelFactory)
             .disableResolver()
-            .handler(createInitializer(initializeChannel));
+            .handler(createInitializer(initializeChannel.andThen(_ -> isCreated.set(true))));
     OPTIONS.forEach((option, value) -> bootstrap.option((ChannelOption<Object>) option, value));
-    bootstrap.connect(address);
+    bootstrap
+        .connect(address)
+        .addListener(
+            _ -> {
+              if (!isCreated.get()) {
+                onCreationFailure.run();
+              }
+            });
   }
 
   /** Limits the rate of inbound handshakes. The other connections wait in the listen backlog. */

@@ -17,6 +17,8 @@ import coop.cirrane.node.runtime.FileDescriptors;
 import coop.cirrane.node.runtime.ReplicaThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -79,6 +81,7 @@ public final class PeerTransport implements AutoCloseable {
   /** Accepted connections without a hello, oldest first. */
   private final Set<Connection> unauthenticatedConnections = new LinkedHashSet<>();
 
+  final LivenessMonitor livenessMonitor;
   final TransportMetrics metrics = new TransportMetrics();
   final IncompleteFrames incompleteFrames = new IncompleteFrames();
 
@@ -90,15 +93,28 @@ public final class PeerTransport implements AutoCloseable {
       TlsKey key,
       Consumer<Throwable> onFailure)
       throws IOException {
+    this(thread, ledgerId, nodeId, key, onFailure, EpollSocketChannel::new);
+  }
+
+  PeerTransport(
+      ReplicaThread thread,
+      Digest ledgerId,
+      String nodeId,
+      TlsKey key,
+      Consumer<Throwable> onFailure,
+      ChannelFactory<Channel> channelFactory)
+      throws IOException {
     this.thread = thread;
     this.ledgerId = ledgerId;
     peers = new PeerTable(nodeId, outboundTotals);
-    sockets = new PeerSockets(thread.getEventLoop());
+    sockets = new PeerSockets(thread.getEventLoop(), channelFactory);
     tls = new PeerTls(key, peers::isKnownKey);
     dialer = new Dialer(thread, this::dial);
     duplicateGuard =
         new DuplicateGuard(thread, incarnation, metrics, this::acceptConnection, onFailure);
     inboundScheduler = new InboundScheduler(thread, this::deliver);
+    livenessMonitor = new LivenessMonitor(thread, peers);
+    livenessMonitor.scheduleRounds();
   }
 
   /** Sets the handler of {@code channel}. Until then its frames are dropped. Thread-safe. */
@@ -186,7 +202,13 @@ public final class PeerTransport implements AutoCloseable {
     sockets.connect(
         requireNonNull(peer.address),
         peer.failedDialCount,
-        channel -> initializeChannel(channel, peer));
+        channel -> initializeChannel(channel, peer),
+        () -> thread.execute(() -> onDialFailed(peer)));
+  }
+
+  private void onDialFailed(Peer peer) {
+    peer.isDialing = false;
+    dialer.retry(peer);
   }
 
   private void initializeChannel(Channel channel, @Nullable Peer dialedPeer) {
@@ -256,8 +278,7 @@ public final class PeerTransport implements AutoCloseable {
       }
       dialer.retry(peer);
     } else if (peer == null && connection.dialedPeer != null) {
-      connection.dialedPeer.isDialing = false;
-      dialer.retry(connection.dialedPeer);
+      onDialFailed(connection.dialedPeer);
     }
     if (peer != null) {
       duplicateGuard.onClosed(peer, connection);

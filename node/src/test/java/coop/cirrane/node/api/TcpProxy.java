@@ -1,6 +1,7 @@
 package coop.cirrane.node.api;
 
 import coop.cirrane.node.runtime.Resources;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Forwards loopback connections to a node, and can fall silent or corrupt its large messages. */
-final class TcpProxy implements AutoCloseable {
+public final class TcpProxy implements AutoCloseable {
   private static final int MIN_CORRUPTED_BYTE_COUNT = 600;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -18,9 +19,10 @@ final class TcpProxy implements AutoCloseable {
   private final AtomicLong requestByteCount = new AtomicLong();
   private final AtomicInteger corruptedCount = new AtomicInteger();
   private volatile boolean isSilent;
+  private volatile boolean isHalfOpen;
   private volatile boolean isCorrupting;
 
-  TcpProxy(URI target) throws IOException {
+  public TcpProxy(URI target) throws IOException {
     Thread.ofVirtual()
         .start(
             () -> {
@@ -40,7 +42,7 @@ final class TcpProxy implements AutoCloseable {
   private void forwardBytes(Socket source, Socket destination, boolean isRequest) {
     byte[] buffer = new byte[65_536];
     try (source;
-        destination) {
+        Closeable _ = () -> forwardClose(destination)) {
       for (int count; (count = source.getInputStream().read(buffer)) > 0; ) {
         requestByteCount.addAndGet(isRequest ? count : 0);
         if (isCorrupting && !isRequest && count >= MIN_CORRUPTED_BYTE_COUNT) {
@@ -56,7 +58,13 @@ final class TcpProxy implements AutoCloseable {
     }
   }
 
-  URI getUrl() {
+  private void forwardClose(Socket destination) throws IOException {
+    if (!isHalfOpen) {
+      destination.close();
+    }
+  }
+
+  public URI getUrl() {
     return URI.create("http://127.0.0.1:" + listener.getLocalPort());
   }
 
@@ -69,6 +77,12 @@ final class TcpProxy implements AutoCloseable {
   }
 
   void startSilence() {
+    isSilent = true;
+  }
+
+  /** Like {@link #startSilence}, but the close of one side is not forwarded either. */
+  public void startHalfOpenSilence() {
+    isHalfOpen = true;
     isSilent = true;
   }
 

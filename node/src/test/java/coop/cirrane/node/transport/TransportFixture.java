@@ -15,6 +15,9 @@ import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +54,12 @@ final class TransportFixture implements AutoCloseable {
       resources.add(this);
       transport =
           new PeerTransport(
-              thread, ledgerId, nodes.get(index).nodeId(), key, duplicateFailures::add);
+              thread,
+              ledgerId,
+              nodes.get(index).nodeId(),
+              key,
+              duplicateFailures::add,
+              () -> channelFactory.newChannel());
       transport.registerMetrics(registry);
       transport.registerChannel(CHANNEL, (peerId, payload) -> handler.onFrame(peerId, payload));
       run(() -> transport.setSnapshot(snapshot));
@@ -105,6 +113,7 @@ final class TransportFixture implements AutoCloseable {
   final Resources resources = new Resources();
   final List<TlsKey> keys = new ArrayList<>();
   final List<NodeInfo> nodes = new ArrayList<>();
+  volatile ChannelFactory<Channel> channelFactory = EpollSocketChannel::new;
   private final MemberInfo member = MemberKey.generate("member").toMemberInfo();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final AtomicLong markerCount = new AtomicLong();

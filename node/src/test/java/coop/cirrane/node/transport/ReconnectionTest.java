@@ -1,0 +1,149 @@
+package coop.cirrane.node.transport;
+
+import static coop.cirrane.node.TestSupport.waitUntil;
+import static coop.cirrane.node.transport.TransportFixture.LEDGER_ID;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.TcpProxy;
+import coop.cirrane.node.transport.TransportFixture.Endpoint;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two nodes whose connection fails in a way that the kernel does not report. */
+class ReconnectionTest {
+  private TransportFixture fixture;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+
+  /** The index of the node whose dial wins against a simultaneous one. */
+  private int dialerIndex;
+
+  private int acceptorIndex;
+  private String closedAddress;
+
+  @BeforeEach
+  void startUnconnectedNodes() throws IOException {
+    fixture = new TransportFixture(4);
+    closedAddress = TestSupport.reserveAddress(fixture.resources);
+    List<NodeInfo> nodes = createNodes(closedAddress);
+    for (int index = 0; index < 2; index++) {
+      endpoints.add(fixture.start(index, fixture.keys.get(index), LEDGER_ID, nodes));
+    }
+    dialerIndex =
+        endpoints.get(0).transport.getIncarnation() < endpoints.get(1).transport.getIncarnation()
+            ? 0
+            : 1;
+    acceptorIndex = 1 - dialerIndex;
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  private List<NodeInfo> createNodes(String address) {
+    return IntStream.range(0, 4)
+        .mapToObj(
+            index ->
+                TransportFixture.createNode(
+                    index, fixture.keys.get(index), index < 2 ? address : closedAddress))
+        .toList();
+  }
+
+  private void setPeerAddress(int index, String address) {
+    Endpoint endpoint = endpoints.get(index);
+    endpoint.run(
+        () -> endpoint.transport.setSnapshot(fixture.createSnapshot(createNodes(address))));
+  }
+
+  private TcpProxy connectThroughProxy() throws IOException {
+    TcpProxy proxy =
+        fixture.resources.add(
+            new TcpProxy(URI.create("tcp://" + fixture.nodes.get(acceptorIndex).address())));
+    setPeerAddress(dialerIndex, proxy.getUrl().getAuthority());
+    exchangeFrames();
+    return proxy;
+  }
+
+  private void exchangeFrames() {
+    endpoints.get(0).exchange("n1", endpoints.get(1));
+    endpoints.get(1).exchange("n0", endpoints.get(0));
+  }
+
+  private void runRounds(int index, int roundCount) {
+    Endpoint endpoint = endpoints.get(index);
+    endpoint.run(
+        () ->
+            IntStream.range(0, roundCount)
+                .forEach(_ -> endpoint.transport.livenessMonitor.runRound()));
+  }
+
+  @Test
+  void replacesAHalfOpenConnectionThatOutranksTheRedial() throws IOException {
+    TcpProxy proxy = connectThroughProxy();
+    setPeerAddress(acceptorIndex, fixture.nodes.get(dialerIndex).address());
+    proxy.startHalfOpenSilence();
+    runRounds(acceptorIndex, LivenessMonitor.CLOSE_ROUND_COUNT);
+    waitUntil("the redial arrives", () -> endpoints.get(dialerIndex).getMetric("handshakes") > 1);
+
+    runRounds(dialerIndex, LivenessMonitor.CLOSE_ROUND_COUNT - LivenessMonitor.PING_ROUND_COUNT);
+    exchangeFrames();
+  }
+
+  @Test
+  void replacesAConnectionThatIsSilentInBothDirections() throws IOException {
+    TcpProxy proxy = connectThroughProxy();
+    setPeerAddress(dialerIndex, fixture.nodes.get(acceptorIndex).address());
+    proxy.startHalfOpenSilence();
+
+    runRounds(dialerIndex, LivenessMonitor.CLOSE_ROUND_COUNT);
+    exchangeFrames();
+  }
+
+  @Test
+  void keepsAnIdleConnectionThatAnswersPings() throws IOException {
+    connectThroughProxy();
+    Endpoint dialer = endpoints.get(dialerIndex);
+    for (int repetition = 0; repetition < 3; repetition++) {
+      long receivedByteCount = dialer.getMetric("received.bytes");
+      dialer.run(
+          () -> {
+            long sentByteCount = dialer.transport.getSentByteCount();
+            while (dialer.transport.getSentByteCount() == sentByteCount) {
+              dialer.transport.livenessMonitor.runRound();
+            }
+          });
+      waitUntil("the pong arrives", () -> dialer.getMetric("received.bytes") > receivedByteCount);
+    }
+    exchangeFrames();
+    assertEquals(1, dialer.getMetric("handshakes"));
+  }
+
+  @Test
+  void dialsAgainAfterASocketCouldNotBeCreated() {
+    int peerCount = 3;
+    AtomicInteger dialCount = new AtomicInteger();
+    fixture.channelFactory =
+        () -> {
+          if (endpoints.get(dialerIndex).thread.isCurrent()
+              && dialCount.incrementAndGet() <= peerCount) {
+            throw new ChannelException("socket() failed: Too many open files");
+          }
+          return new EpollSocketChannel();
+        };
+    waitUntil("each peer's dial fails", () -> dialCount.get() >= peerCount);
+
+    setPeerAddress(dialerIndex, fixture.nodes.get(acceptorIndex).address());
+    exchangeFrames();
+  }
+}
