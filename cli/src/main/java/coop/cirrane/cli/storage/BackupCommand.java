@@ -38,7 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "DIR",
-      description = "The backup. Only the blocks that it lacks are copied.")
+      description = "The backup. The blocks that it lacks are copied, and the others are checked.")
   private Path backupDirectory;
 
   @Mixin private Output output;

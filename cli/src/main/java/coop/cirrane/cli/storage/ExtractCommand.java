@@ -53,7 +53,7 @@ public final class ExtractCommand {
         names = "--cache-dir",
         paramLabel = "DIR",
         description =
-            "Keep the indexed copy of the blocks here, so that the next run reads only new ones.")
+            "Keep the indexed copy of the blocks here, so that the next run executes only new ones.")
     private @Nullable Path cacheDirectory;
 
     @Option(

@@ -15,6 +15,7 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -286,5 +287,54 @@ class StorageCommandsTest {
         "--output",
         directory.resolve("damaged.csv"));
     assertFalse(Files.exists(directory.resolve("damaged.csv")));
+  }
+
+  /** Returns a complete backup of several files. */
+  private Path createBackup() throws IOException {
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    for (Path segment : segments) {
+      Files.copy(segment, backup.resolve(segment.getFileName()));
+    }
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    return backup;
+  }
+
+  @Test
+  void backupRefusesADamagedOrMissingOlderFile() throws IOException {
+    Path backup = createBackup();
+    Path file = backup.resolve(segments.get(1).getFileName());
+    TestFiles.flipBit(file, 100);
+    runCommand(1, "backup", "--data-dir", data, "--output", backup);
+    Files.delete(file);
+    runCommand(1, "backup", "--data-dir", data, "--output", backup);
+  }
+
+  @Test
+  void extractRefusesASourceThatEndsBeforeItsCache() throws IOException {
+    List<Object> options =
+        List.of("--data-dir", data, "--cache-dir", directory.resolve("cache"), "--output");
+    runCommand(0, "extract", "head", options, directory.resolve("first.json"));
+    Files.delete(segments.getLast());
+    runCommand(1, "extract", "head", options, directory.resolve("second.json"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void auditAndRestoreRefuseADamagedTail(boolean isTruncated) throws IOException {
+    Path backup = createBackup();
+    Path file = backup.resolve(segments.getLast().getFileName());
+    byte[] bytes = Files.readAllBytes(file);
+    int lastFrameOffset = ByteBuffer.wrap(bytes).getInt(bytes.length - 12);
+    if (isTruncated) {
+      Files.write(file, Arrays.copyOf(bytes, lastFrameOffset));
+    } else {
+      TestFiles.flipBit(file, lastFrameOffset + 4);
+    }
+    runCommand(1, "audit", "--data-dir", backup);
+    runCommand(1, "restore", "--from", backup, "--data-dir", directory.resolve("restored"));
+
+    // A data directory may end in an unsealed file, but not in a damaged sealed one.
+    Files.write(segments.getLast(), Files.readAllBytes(file));
+    runCommand(isTruncated ? 0 : 1, "audit", "--data-dir", data);
   }
 }

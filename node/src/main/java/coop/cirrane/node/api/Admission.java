@@ -1,7 +1,6 @@
 package coop.cirrane.node.api;
 
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -66,10 +65,7 @@ record Admission(
 
   /** Returns whether an outcome could be among the entries that {@code archive} does not hold. */
   boolean lacksHistory(LedgerArchive archive) {
-    long firstIndex = archive.getFirstHeldIndex();
-    return firstIndex > 0
-        && archive.readEntries(firstIndex, 1).stream()
-            .noneMatch(entry -> deadlineMs - entry.timestampMs() > Limits.MAX_DEADLINE_INTERVAL_MS);
+    return OutcomeLookup.mayPrecedeIndex(archive, archive.getFirstHeldIndex(), deadlineMs);
   }
 
   ApiError createUnconfirmedError(String cause) {

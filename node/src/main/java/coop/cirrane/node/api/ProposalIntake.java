@@ -82,6 +82,7 @@ final class ProposalIntake implements AutoCloseable {
   private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
   private final Subscriptions subscriptions;
+  private final OutcomeLookup outcomes;
   private final ApiMetrics metrics;
   private final FairLimiter<Flow> queuedBytes = new FairLimiter<>(MAX_QUEUED_BYTES);
   private final BlockingFairQueue<Flow, Submission> queue = new BlockingFairQueue<>(TURN_SIZE);
@@ -103,6 +104,11 @@ final class ProposalIntake implements AutoCloseable {
     this.monitor = monitor;
     this.subscriptions = subscriptions;
     this.metrics = metrics;
+    outcomes = new OutcomeLookup(node, gateway, subscriptions);
+  }
+
+  OutcomeLookup getOutcomeLookup() {
+    return outcomes;
   }
 
   void start() {
@@ -257,6 +263,10 @@ final class ProposalIntake implements AutoCloseable {
       Admission admission = admissions.get(index);
       mayBeUnavailable =
           admission.error().filter(error -> error.code() == ErrorCode.UNAVAILABLE).isPresent();
+      if (admission.isOpened() && admission.error().isEmpty()) {
+        finishOpened(submission);
+        continue;
+      }
       if (admission.mayBeDecided() && finishIfDecided(submission)) {
         continue;
       }
@@ -285,6 +295,21 @@ final class ProposalIntake implements AutoCloseable {
     if (!awaitingBarrier.isEmpty()) {
       repeatAfterBarrier(awaitingBarrier);
     }
+  }
+
+  private void finishOpened(Submission submission) {
+    CompletableFuture.completedFuture(List.of(submission.proposal().id()))
+        .thenCompose(outcomes::resolveSubscriptions)
+        .whenComplete(
+            (unavailableIds, failure) -> {
+              if (failure == null) {
+                finish(
+                    submission,
+                    unavailableIds.stream().findAny().map(_ -> OutcomeLookup.MISSING_HISTORY));
+              } else {
+                finishAll(List.of(submission), failure);
+              }
+            });
   }
 
   /** Returns whether the submission is finished, which a failed lookup does too. */

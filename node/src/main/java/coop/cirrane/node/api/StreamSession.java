@@ -107,16 +107,20 @@ final class StreamSession implements Subscriptions.Subscriber {
   private void startLookups(List<Digest> proposalIds) {
     queuedLookupCount++;
     updateAutoRead();
-    CompletableFuture.runAsync(
-            () -> proposalIds.forEach(services.subscriptions()::notifyIfDecided),
-            services.receiptThread())
+    CompletableFuture.completedFuture(proposalIds)
+        .thenComposeAsync(
+            services.intake().getOutcomeLookup()::resolveSubscriptions, services.receiptThread())
         .whenCompleteAsync(
-            (_, failure) -> {
+            (unavailableIds, failure) -> {
               queuedLookupCount--;
               updateAutoRead();
               if (failure != null) {
                 ApiError error = ApiErrors.fromNodeFailure(failure);
                 proposalIds.stream().filter(this::unsubscribe).forEach(id -> refuse(id, error));
+              } else {
+                unavailableIds.stream()
+                    .filter(this::unsubscribe)
+                    .forEach(id -> refuse(id, OutcomeLookup.MISSING_HISTORY));
               }
             },
             channel.eventLoop());

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 
 /**
  * Extends a directory of segment files: a backup or an exported archive. It holds blocks only,
@@ -25,6 +26,7 @@ public final class ArchiveWriter implements Closeable {
   private final FileChannel lockFile;
   private final SegmentLog log;
   private final SegmentLog.Appender appender;
+  private final Digest ledgerId;
   private Digest lastHash;
 
   public ArchiveWriter(Path directory, Digest ledgerId) throws IOException {
@@ -44,7 +46,13 @@ public final class ArchiveWriter implements Closeable {
       log = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES);
       long lastFileHeight = log.listFirstHeights().isEmpty() ? 1 : log.listFirstHeights().last();
       appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
-      lastHash = ledgerId;
+    } catch (IOException | RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+    this.ledgerId = ledgerId;
+    lastHash = ledgerId;
+    try {
       if (getNextHeight() > 1) {
         check(
             readBlock(1).header().parentHash().equals(ledgerId),
@@ -54,7 +62,8 @@ public final class ArchiveWriter implements Closeable {
         lastHash = readBlock(getNextHeight() - 1).block().hash();
       }
     } catch (IOException | RuntimeException e) {
-      lockFile.close();
+      // The recovery has removed the footer of the last file.
+      close();
       throw e;
     }
   }
@@ -85,13 +94,35 @@ public final class ArchiveWriter implements Closeable {
     lastHash = archived.block().hash();
   }
 
-  /** Copies the blocks that the archive lacks from a data directory, whose node may be running. */
+  /**
+   * Copies the blocks that the archive lacks from a data directory, whose node may be running. Then
+   * checks that the archive's older blocks are intact and of the same chain.
+   */
   public void copyFrom(Path dataDirectory) throws IOException {
+    long previousHeight = getNextHeight() - 1;
+    Digest previousHash = lastHash;
     try (SegmentReader reader = new SegmentReader(dataDirectory, getNextHeight())) {
       for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
         append(ByteReader.decode(payload, ArchivedBlock::read));
       }
     }
+    if (previousHeight > 0) {
+      SegmentReader.verifyPrefix(log.getDirectory(), ledgerId, previousHeight, previousHash);
+      if (lastHash.equals(previousHash)) {
+        checkSameChain(dataDirectory);
+      }
+    }
+  }
+
+  /** Without a copied block, no parent hash has linked {@code dataDirectory} to the archive. */
+  private void checkSameChain(Path dataDirectory) throws IOException {
+    Optional<ArchivedBlock> last = SegmentReader.findLastBlock(dataDirectory, getNextHeight() - 1);
+    check(
+        last.isPresent()
+            && last.get().block().hash().equals(readBlock(last.get().height()).block().hash()),
+        "%s holds no blocks, or another chain than %s",
+        dataDirectory,
+        log.getDirectory());
   }
 
   /** Seals and syncs the archive. */

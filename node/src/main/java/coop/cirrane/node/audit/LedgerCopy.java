@@ -1,6 +1,7 @@
 package coop.cirrane.node.audit;
 
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.crypto.SignatureScheme;
@@ -25,6 +26,7 @@ public final class LedgerCopy implements Closeable {
   /** Keeps a directory that the user names from being taken for, or changed as, a node's ledger. */
   private static final String SUBDIRECTORY = "ledger-copy";
 
+  private final Digest ledgerId;
   private final LedgerStorage storage;
   private final @Nullable Path temporaryDirectory;
 
@@ -37,6 +39,7 @@ public final class LedgerCopy implements Closeable {
     Path directory =
         cacheDirectory == null ? Files.createTempDirectory("cirrane-copy") : cacheDirectory;
     temporaryDirectory = cacheDirectory == null ? directory : null;
+    ledgerId = genesis.ledgerId();
     storage = LedgerStorage.open(directory.resolve(SUBDIRECTORY), genesis, scheme, _ -> {});
   }
 
@@ -44,6 +47,7 @@ public final class LedgerCopy implements Closeable {
   public void addBlocks(Path source, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
       throws IOException {
     Ledger ledger = storage.getLedger();
+    verifyCachedBlocks(source, ledger.getFinalizedState().height());
     try (SegmentReader reader =
         new SegmentReader(source, ledger.getFinalizedState().height() + 1)) {
       for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
@@ -57,6 +61,22 @@ public final class LedgerCopy implements Closeable {
         }
         ledger.commit(executed, archived.head());
         onExecuted.accept(executed, archived);
+      }
+    }
+  }
+
+  /** A proof from the copy must be one that {@code source} alone gives too. */
+  private void verifyCachedBlocks(Path source, long cachedHeight) throws IOException {
+    if (cachedHeight > 0) {
+      try {
+        SegmentReader.verifyPrefix(
+            source,
+            ledgerId,
+            cachedHeight,
+            storage.getStore().findBlock(cachedHeight).orElseThrow().hash());
+      } catch (VerificationException e) {
+        throw new VerificationException(
+            "the cache holds blocks that the source lacks: " + e.getMessage());
       }
     }
   }

@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +18,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +35,14 @@ final class SegmentReader implements Closeable {
   private long nextHeight;
   private final long fromHeight;
 
+  /** Only a node leaves its last file unsealed. */
+  private final boolean isDataDirectory;
+
   /** Accepts a data directory, a backup or a directory of segment files. */
   SegmentReader(Path directory, long fromHeight) throws IOException {
     NavigableMap<Long, Path> segments = listSegments(directory);
     this.fromHeight = fromHeight;
+    isDataDirectory = Files.isDirectory(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
     path = directory;
     nextHeight = Objects.requireNonNullElse(segments.floorKey(fromHeight), fromHeight);
     files = segments.tailMap(nextHeight).entrySet().iterator();
@@ -50,6 +59,48 @@ final class SegmentReader implements Closeable {
     return segments;
   }
 
+  /**
+   * Checks that {@code directory} holds the intact chain that ends in the block {@code lastHash}.
+   */
+  static void verifyPrefix(Path directory, Digest ledgerId, long lastHeight, Digest lastHash)
+      throws IOException {
+    Digest hash = ledgerId;
+    try (SegmentReader reader = new SegmentReader(directory, 1)) {
+      for (long height = 1; height <= lastHeight; height++) {
+        byte[] payload = reader.readNext();
+        check(
+            payload != null,
+            "%s ends at block %s, before block %s",
+            directory,
+            height - 1,
+            lastHeight);
+        ArchivedBlock archived = ByteReader.decode(requireNonNull(payload), ArchivedBlock::read);
+        check(
+            archived.header().parentHash().equals(hash),
+            "block %s in %s does not continue the chain",
+            height,
+            directory);
+        hash = archived.block().hash();
+      }
+    }
+    check(hash.equals(lastHash), "%s holds another block at height %s", directory, lastHeight);
+  }
+
+  /** Returns the highest intact block of {@code directory} up to {@code maxHeight}. */
+  static Optional<ArchivedBlock> findLastBlock(Path directory, long maxHeight) throws IOException {
+    for (var entry : listSegments(directory).headMap(maxHeight, true).descendingMap().entrySet()) {
+      try (SegmentContents contents = new SegmentContents(entry.getValue(), entry.getKey())) {
+        if (contents.getCount() > 0) {
+          return Optional.ofNullable(
+                  contents.readRecord(
+                      Math.min(maxHeight, entry.getKey() + contents.getCount() - 1)))
+              .map(payload -> ByteReader.decode(payload, ArchivedBlock::read));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Returns the encoding of the next {@link ArchivedBlock}, or null at the end. */
   byte @Nullable [] readNext() throws IOException {
     while (file != null || openNextFile()) {
@@ -64,10 +115,16 @@ final class SegmentReader implements Closeable {
         }
         continue;
       }
+      boolean isSealed = current.hasFooter(offset, offsets, count);
       boolean isIntact =
-          current.hasFooter(offset, offsets, count)
-              || (!files.hasNext() && current.hasIncompleteFrame(offset, nextHeight, length));
+          isSealed || (!files.hasNext() && current.hasIncompleteFrame(offset, nextHeight, length));
       check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
+      check(
+          isSealed || isDataDirectory,
+          "%s is truncated after block %s; repeat the backup or the copy, or move the files to a subdirectory '%s' to accept this prefix",
+          path,
+          nextHeight - 1,
+          LedgerStorage.SEGMENTS_DIRECTORY);
       close();
     }
     return null;
@@ -80,7 +137,7 @@ final class SegmentReader implements Closeable {
     Map.Entry<Long, Path> entry = files.next();
     check(
         entry.getKey() == nextHeight,
-        "blocks %s to %s are missing before %s; a pruned or backfilling node does not hold the whole ledger",
+        "blocks %s to %s are missing before %s; a file is lost, or the node has pruned them or is backfilling",
         nextHeight,
         entry.getKey() - 1,
         entry.getValue());

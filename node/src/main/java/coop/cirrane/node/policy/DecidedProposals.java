@@ -7,6 +7,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.api.OutcomeLookup;
 import coop.cirrane.node.policy.rules.RuleSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,7 +32,7 @@ public interface DecidedProposals {
 
   static DecidedProposals create(LedgerArchive archive, String nodeId) {
     return proposalId -> {
-      OptionalLong ledgerIndex = archive.findDecisionIndex(proposalId);
+      OptionalLong ledgerIndex = OutcomeLookup.findUnexpiredDecisionIndex(archive, proposalId);
       if (ledgerIndex.isEmpty()) {
         return Optional.empty();
       }

@@ -301,8 +301,7 @@ public final class DiskLedgerStore implements LedgerStore {
         filter,
         fromHeight,
         manifest.tip().height() + 1,
-        height ->
-            findArchivedBlock(height).map(ArchivedBlock::block).map(visitor::test).orElse(true));
+        height -> findBlock(height).map(visitor::test).orElse(true));
   }
 
   /** Reports no damage: the caller then reads the whole block, which does. */

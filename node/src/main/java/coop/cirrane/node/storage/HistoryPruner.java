@@ -52,7 +52,7 @@ final class HistoryPruner {
   void pruneBefore(long cutoffMs) throws IOException {
     long oldHeight = findLastOldHeight(cutoffMs, Long.MAX_VALUE);
     if (oldHeight > 0) {
-      long confirmedHeight = queryConfirmedHeight();
+      long confirmedHeight = confirmBlocks(oldHeight);
       long height = findLastOldHeight(cutoffMs, confirmedHeight);
       if (height > 0) {
         moveEdge(height);
@@ -86,14 +86,29 @@ final class HistoryPruner {
     return lastHeight;
   }
 
+  /** Repeats the query while it advances, since a peer reads a limited amount for each. */
+  private long confirmBlocks(long lastHeight) {
+    long height = storage.getStore().getManifest().pruned().height();
+    while (height < lastHeight) {
+      long confirmedHeight = queryConfirmedHeight(height + 1);
+      if (confirmedHeight <= height) {
+        break;
+      }
+      height = confirmedHeight;
+    }
+    return height;
+  }
+
   /** Returns the greatest height that more than a third of the weight confirms, or 0. */
-  private long queryConfirmedHeight() {
+  private long queryConfirmedHeight(long fromHeight) {
     Snapshot snapshot = storage.getLatestEpoch().snapshot();
     Map<NodeInfo, Supplier<Optional<HoldingResponse>>> responses = new HashMap<>();
     for (NodeInfo node : snapshot.nodes()) {
       if (!node.nodeId().equals(ownNodeId)) {
         responses.put(
-            node, peers.sendRequest(node.nodeId(), new HoldingRequest(), HoldingResponse.class));
+            node,
+            peers.sendRequest(
+                node.nodeId(), new HoldingRequest(fromHeight), HoldingResponse.class));
       }
     }
     NavigableMap<Long, Long> weightsByHeight = new TreeMap<>();

@@ -18,26 +18,32 @@ import java.util.List;
 import java.util.Optional;
 
 /** Answers the storage requests of peers. What it cannot serve is left out of the response. */
-record HistoryServer(LedgerStorage storage, boolean hasRetention) {
+record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges verifiedRanges) {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  HistoryServer(LedgerStorage storage, boolean hasRetention) {
+    this(storage, hasRetention, new VerifiedRanges(storage.getStore().getBlocks()));
+  }
 
   StorageMessage.Body createResponse(StorageMessage.Request request) {
     return switch (request) {
       case BlocksRequest(long lastHeight, int count) ->
           new BlocksResponse(readBlocks(lastHeight, count));
-      case HoldingRequest() -> new HoldingResponse(getArchivedHeight());
+      case HoldingRequest(long fromHeight) -> new HoldingResponse(getArchivedHeight(fromHeight));
       case ReceiptRequest(Digest proposalId, Head head) ->
           new ReceiptResponse(findReceipt(proposalId, head));
     };
   }
 
-  private long getArchivedHeight() {
+  private long getArchivedHeight(long fromHeight) {
     if (hasRetention) {
       return 0;
     }
-    return storage.getStore().getBlocks().getDamagedHeights().stream()
-        .map(height -> height - 1)
-        .reduce(storage.getStore().syncCompleteHistory(), Math::min);
+    long heldHeight =
+        storage.getStore().getBlocks().getDamagedHeights().stream()
+            .map(height -> height - 1)
+            .reduce(storage.getStore().syncCompleteHistory(), Math::min);
+    return verifiedRanges.verifyBlocks(Math.max(1, fromHeight), heldHeight);
   }
 
   private List<ProvedBlock> readBlocks(long lastHeight, int count) {

@@ -92,11 +92,13 @@ final class LateBallotReader {
         }
       }
       long[] nextEpoch = {-1};
-      store.scanBallotBlocks(
+      BallotIndex.scanHeights(
+          store.getIndex(),
           collector.createFilter(),
           store.getFirstHeight(epoch + 1),
-          block -> {
-            nextEpoch[0] = block.header().epoch();
+          store.getManifest().tip().height() + 1,
+          height -> {
+            nextEpoch[0] = entryReader.getBlock(height).header().epoch();
             return false;
           });
       epoch = nextEpoch[0];

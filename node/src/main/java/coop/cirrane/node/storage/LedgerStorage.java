@@ -156,7 +156,8 @@ public final class LedgerStorage implements Closeable {
         return new RocksDatabase(
             Files.createDirectories(directory), BLOCK_CACHE_BYTES, onCorruption);
       } catch (RocksDBException e) {
-        if (isCorrupt || !RocksDatabase.isCorruption(e)) {
+        if (isCorrupt
+            || !(RocksDatabase.isCorruption(e) || RocksDatabase.lacksManifest(directory))) {
           throw new StorageException("cannot open the index in " + directory, e);
         }
         isCorrupt = true;

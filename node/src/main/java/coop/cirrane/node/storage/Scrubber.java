@@ -77,17 +77,20 @@ final class Scrubber {
 
   /**
    * Checks the file that should hold {@code height}, or else the next held block, and repairs it as
-   * far as peers deliver. Returns the height after that file, or 1 after the last file.
+   * far as peers deliver. Returns the height after that file, or 1 if no block is held from {@code
+   * height} on.
    */
   @CanIgnoreReturnValue
   long scrubSegment(long height) throws IOException {
     Manifest manifest = store.getManifest();
+    if (height > manifest.tip().height()) {
+      return 1;
+    }
     if (!manifest.holdsBlock(height)) {
-      return height > manifest.tip().height()
-          ? 1
-          : height <= manifest.pruned().height()
+      return scrubSegment(
+          height <= manifest.pruned().height()
               ? manifest.pruned().height() + 1
-              : manifest.getLastMissing().height() + 1;
+              : manifest.getLastMissing().height() + 1);
     }
     long firstHeight = getFirstHeight(height, manifest);
     long endHeight = getEndHeight(height, manifest);
@@ -96,7 +99,11 @@ final class Scrubber {
       // After the sync, the file of each block of this manifest exists and bounds the repair.
       Manifest synced = store.getManifest();
       log.sync();
-      repairSegment(firstHeight, getEndHeight(firstHeight, synced));
+      try {
+        repairSegment(firstHeight, getEndHeight(firstHeight, synced));
+      } catch (IOException e) {
+        LOG.error("Cannot repair {}; continuing with the other files", log.getPath(firstHeight), e);
+      }
     }
     return endHeight;
   }

@@ -77,6 +77,9 @@ public final class StorageMaintenance implements AutoCloseable {
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
   private long nextScrubHeight;
 
+  /** The tip at the start of the current pass, so that a growing ledger cannot prolong it. */
+  private long lastScrubHeight;
+
   /**
    * @param retention how long blocks are kept; empty to keep all
    * @param send sends a message to one peer, from any thread
@@ -94,9 +97,9 @@ public final class StorageMaintenance implements AutoCloseable {
     scrubber = new Scrubber(storage, new RepairFetcher(storage, scheme, peers, nodeId));
     pruner = new HistoryPruner(storage, peers, nodeId);
     verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
+    lastScrubHeight = storage.getStore().getManifest().tip().height();
     // A random start covers the whole ledger even on a node that restarts often.
-    nextScrubHeight =
-        1 + new Random().nextLong(storage.getStore().getManifest().tip().height() + 1);
+    nextScrubHeight = 1 + new Random().nextLong(lastScrubHeight + 1);
   }
 
   /** Starts the periodic work. */
@@ -136,10 +139,13 @@ public final class StorageMaintenance implements AutoCloseable {
         .register(registry);
   }
 
-  private void maintainNextSegment() throws IOException {
-    long height = nextScrubHeight;
-    nextScrubHeight = scrubber.scrubSegment(height);
-    new SegmentCompactor(storage).compactSegment(height);
+  void maintainNextSegment() throws IOException {
+    if (nextScrubHeight > lastScrubHeight) {
+      nextScrubHeight = 1;
+      lastScrubHeight = storage.getStore().getManifest().tip().height();
+    }
+    nextScrubHeight = scrubber.scrubSegment(nextScrubHeight);
+    new SegmentCompactor(storage).compactSegment(nextScrubHeight - 1);
   }
 
   /** The first run is at a random time, so that nodes that start together do not scrub together. */

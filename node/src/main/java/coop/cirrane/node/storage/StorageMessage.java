@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** The messages of the storage channel between peers. A response repeats its request's ID. */
 record StorageMessage(long requestId, Body body) implements Encodable {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int MAX_BLOCK_COUNT = 1_024;
 
   static StorageMessage read(ByteReader reader) {
@@ -30,7 +30,7 @@ record StorageMessage(long requestId, Body body) implements Encodable {
         switch (reader.readTag(6)) {
           case 0 -> new BlocksRequest(reader.readLong(), reader.readCount(MAX_BLOCK_COUNT));
           case 1 -> new BlocksResponse(reader.readList(MAX_BLOCK_COUNT, ProvedBlock::read));
-          case 2 -> new HoldingRequest();
+          case 2 -> new HoldingRequest(reader.readLong());
           case 3 -> new HoldingResponse(reader.readLong());
           case 4 -> new ReceiptRequest(Digest.read(reader), Head.read(reader));
           default -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
@@ -44,7 +44,7 @@ record StorageMessage(long requestId, Body body) implements Encodable {
       case BlocksRequest(long lastHeight, int count) ->
           writer.writeByte(0).writeLong(lastHeight).writeCount(count);
       case BlocksResponse(List<ProvedBlock> blocks) -> writer.writeByte(1).writeList(blocks);
-      case HoldingRequest() -> writer.writeByte(2);
+      case HoldingRequest(long fromHeight) -> writer.writeByte(2).writeLong(fromHeight);
       case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
       case ReceiptRequest(Digest proposalId, Head head) ->
           writer.writeByte(4).write(proposalId).write(head);
@@ -69,9 +69,13 @@ record StorageMessage(long requestId, Body body) implements Encodable {
 
   record BlocksResponse(List<ProvedBlock> blocks) implements Body {}
 
-  record HoldingRequest() implements Request {}
+  /** Asks the peer to check its copies of the blocks from {@code fromHeight} on. */
+  record HoldingRequest(long fromHeight) implements Request {}
 
-  /** The peer has no retention period and holds every block up to {@code archivedHeight}. */
+  /**
+   * The peer has no retention period and has recently read the requested blocks up to {@code
+   * archivedHeight}.
+   */
   record HoldingResponse(long archivedHeight) implements Body {}
 
   record ReceiptRequest(Digest proposalId, Head head) implements Request {}

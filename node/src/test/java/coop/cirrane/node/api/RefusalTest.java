@@ -2,7 +2,9 @@ package coop.cirrane.node.api;
 
 import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
 import static coop.cirrane.node.api.ClientTest.getError;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
@@ -12,11 +14,13 @@ import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.policy.DecidedProposals;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.http.HttpResponse;
@@ -57,11 +61,7 @@ class RefusalTest {
   private static Optional<ErrorCode> submitWithArchive(
       SignedProposal proposal, BiFunction<String, Object, Object> alterResult) {
     NodeAccess real = cluster.getNode(0).createNodeAccess();
-    LedgerArchive archive =
-        Reflection.newProxy(
-            LedgerArchive.class,
-            (_, method, arguments) ->
-                alterResult.apply(method.getName(), method.invoke(real.archive(), arguments)));
+    LedgerArchive archive = createArchive(alterResult);
     NodeAccess node =
         new NodeAccess(
             real.nodeId(),
@@ -256,5 +256,36 @@ class RefusalTest {
         assertTrue(refusedCount < 500, "refused: " + refusedCount);
       }
     }
+  }
+
+  @Test
+  void neverAcceptsADecidedProposalWhoseEntryIsPruned() {
+    SignedProposal decided = createProposal(600_000);
+    long index =
+        cluster.createClient(cluster.getUrl(0)).propose(decided, TIMEOUT).join().entry().index();
+    BiFunction<String, Object, Object> hideEntry =
+        (method, result) ->
+            switch (method) {
+              case "findDecisionIndex" -> OptionalLong.empty();
+              case "getFirstHeldIndex" -> index + 1;
+              default -> result;
+            };
+    assertAll(
+        () ->
+            assertEquals(Optional.of(ErrorCode.UNAVAILABLE), submitWithArchive(decided, hideEntry)),
+        () ->
+            assertThrows(
+                HistoryUnavailableException.class,
+                () ->
+                    DecidedProposals.create(createArchive(hideEntry), "node-0")
+                        .find(decided.id())));
+  }
+
+  private static LedgerArchive createArchive(BiFunction<String, Object, Object> alterResult) {
+    LedgerArchive archive = cluster.getNode(0).createNodeAccess().archive();
+    return Reflection.newProxy(
+        LedgerArchive.class,
+        (_, method, arguments) ->
+            alterResult.apply(method.getName(), method.invoke(archive, arguments)));
   }
 }

@@ -111,4 +111,22 @@ class AuditorTest {
                     deciding.block(), Optional.empty(), deciding.entries(), List.of(), List.of()))
             .blockCount());
   }
+
+  @Test
+  void backupRefusesAShorterSourceOfAnotherChain() throws IOException {
+    Digest ledgerId = network.genesis().ledgerId();
+    ArchivedBlock first = openProposal(createProposal());
+    try (ArchiveWriter prefix = new ArchiveWriter(directory.resolve("prefix"), ledgerId);
+        ArchiveWriter other = new ArchiveWriter(directory.resolve("other"), ledgerId)) {
+      prefix.append(first);
+      other.append(
+          ArchivedBlock.create(new TestChain(network).commitEmptyBlock(), Optional.empty()));
+    }
+    try (ArchiveWriter backup = new ArchiveWriter(directory.resolve("backup"), ledgerId)) {
+      backup.append(first);
+      backup.append(openProposal(createProposal()));
+      backup.copyFrom(directory.resolve("prefix"));
+      assertThrows(VerificationException.class, () -> backup.copyFrom(directory.resolve("other")));
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -24,9 +25,12 @@ import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.disk.StorageException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,6 +213,39 @@ class BallotArchiveTest {
           new ReceiptVerifier(large.scheme(), large.genesis())
               .verify(archive.createBundle(LongStream.range(0, 100).boxed().toList(), head, 0))
               .size());
+    }
+  }
+
+  @Test
+  void neverOmitsTheBallotsOfADamagedBlock() throws IOException {
+    Digest batch;
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      batch =
+          chain.openBatch(
+              chain.createProposal(ProposalType.NODE_BAN, TestNetwork.getNodeId(4), "\"left\""));
+      chain.vote(batch, "y", 0, 1, 2, 3, 4);
+      chain.commitEmptyBlock();
+      storage.getStore().sealSegments();
+      chain.recordSets(chain.signSet(5, Map.of(batch, "n")));
+      chain.advanceTime(20_000);
+      chain.commitEmptyBlock();
+      chain.commitEmptyBlock();
+    }
+    TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 40);
+    try (LedgerStorage storage =
+        LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {})) {
+      assertAll(
+          () ->
+              assertThrows(
+                  HistoryUnavailableException.class, () -> storage.getArchive().readLateBallots(0)),
+          () ->
+              assertThrows(
+                  StorageException.class,
+                  () ->
+                      storage
+                          .getLedger()
+                          .readBallots(1, batch, 5, BitSet.valueOf(new long[] {1}))));
     }
   }
 }

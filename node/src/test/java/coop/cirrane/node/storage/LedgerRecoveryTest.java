@@ -258,4 +258,14 @@ class LedgerRecoveryTest {
   private static byte[] encodeKey(int key) {
     return new byte[] {(byte) 0xf0, (byte) key};
   }
+
+  @Test
+  void rebuildsAnIndexWithoutItsManifest() throws IOException {
+    sample.openFilledStorage(directory).close();
+    Path index = directory.resolve("index");
+    Files.delete(index.resolve(Files.readString(index.resolve("CURRENT")).strip()));
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+  }
 }

@@ -253,7 +253,7 @@ class StorageMaintenanceTest {
     assertTrue(TestFiles.listSegments(data).size() < fileCount / 2);
     assertEquals(
         new StorageMessage.HoldingResponse(0),
-        new HistoryServer(storage, false).createResponse(new StorageMessage.HoldingRequest()));
+        new HistoryServer(storage, false).createResponse(new StorageMessage.HoldingRequest(1)));
   }
 
   @Test
@@ -332,7 +332,7 @@ class StorageMaintenanceTest {
     long confirmedHeight =
         ((StorageMessage.HoldingResponse)
                 new HistoryServer(storage, false)
-                    .createResponse(new StorageMessage.HoldingRequest()))
+                    .createResponse(new StorageMessage.HoldingRequest(1)))
             .archivedHeight();
     assertEquals(missingBlockCount == 0, confirmedHeight == sample.getHeight());
 
@@ -379,5 +379,33 @@ class StorageMaintenanceTest {
     sample.assertComplete(storage);
     maintenance.getPruner().pruneBefore(0);
     assertEquals(heldFiles, TestFiles.listSegments(data));
+  }
+
+  @Test
+  void keepsBlocksWhoseCopiesHaveUndetectedDamage() throws IOException {
+    startNode();
+    peerStorage.sync();
+    TestFiles.flipBit(TestFiles.listSegments(directory.resolve("peer")).getFirst(), 40);
+    pruneAll();
+    assertEquals(0, storage.getStore().getManifest().pruned().height());
+  }
+
+  @Test
+  void scrubReturnsToTheFirstSegmentWhileTheLedgerGrows() throws IOException {
+    startNode();
+    int fileCount = TestFiles.listSegments(data).size();
+    for (int pass = 1; pass <= 2; pass++) {
+      TestFiles.flipBit(TestFiles.listSegments(data).getFirst(), 40);
+      for (int step = 0;
+          step < 4 * fileCount && maintenance.getScrubber().getRepairedBlockCount() < pass;
+          step++) {
+        storage.getStore().sealSegments();
+        sample.addRandomBatches(new Random(step), 1, 1);
+        sample.copyTo(storage.getLedger(), sample.getHeight());
+        storage.sync();
+        maintenance.maintainNextSegment();
+      }
+      assertEquals(pass, maintenance.getScrubber().getRepairedBlockCount());
+    }
   }
 }

@@ -8,9 +8,11 @@ import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.node.disk.StorageException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -181,6 +183,13 @@ public final class RocksDatabase implements AutoCloseable {
   public static boolean isCorruption(RocksDBException exception) {
     return exception.getStatus() != null
         && exception.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  /** Returns whether the manifest that the file {@code CURRENT} names is missing. */
+  public static boolean lacksManifest(Path directory) throws IOException {
+    Path current = directory.resolve("CURRENT");
+    return Files.exists(current)
+        && Files.notExists(directory.resolve(Files.readString(current).strip()));
   }
 
   public StateReader getReader(Table table) {

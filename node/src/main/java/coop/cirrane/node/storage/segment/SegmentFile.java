@@ -5,6 +5,7 @@ import coop.cirrane.node.disk.Checksums;
 import coop.cirrane.node.disk.ScratchWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,6 +33,8 @@ public final class SegmentFile implements Closeable {
   public static final int MAX_RECORD_COUNT = 65_536;
   public static final int MISSING_OFFSET = -1;
   public static final int FRAME_HEADER_BYTES = 16;
+  private static final int PAGE_BYTES = 4_096;
+  private static final int WINDOW_BYTES = 1 << 20;
   private static final int FOOTER_MAGIC = 0x43534731;
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg");
 
@@ -41,7 +44,11 @@ public final class SegmentFile implements Closeable {
   private final long firstHeight;
 
   public SegmentFile(Path path, long firstHeight) throws IOException {
-    file = new RandomAccessFile(path.toFile(), "r");
+    this(new RandomAccessFile(path.toFile(), "r"), firstHeight);
+  }
+
+  SegmentFile(RandomAccessFile file, long firstHeight) {
+    this.file = file;
     this.firstHeight = firstHeight;
   }
 
@@ -141,7 +148,10 @@ public final class SegmentFile implements Closeable {
     }
   }
 
-  /** Finds the intact frames without using the footer, and continues after damaged ones. */
+  /**
+   * Finds the intact frames without using the footer, and continues after damaged or unreadable
+   * ones.
+   */
   public Scan scan() throws IOException {
     int[] offsets = new int[MAX_RECORD_COUNT];
     int[] endOffsets = new int[MAX_RECORD_COUNT];
@@ -149,7 +159,7 @@ public final class SegmentFile implements Closeable {
     int count = 0;
     long offset = 0;
     while (count < MAX_RECORD_COUNT && offset >= 0) {
-      byte[] payload = readPayload(offset, firstHeight + count);
+      byte[] payload = findPayload(offset, firstHeight + count);
       if (payload == null) {
         offset = findNextFrame(offset, firstHeight + count);
         count = offset < 0 ? count : (int) (readBytes(offset + 8, 8).getLong() - firstHeight);
@@ -165,20 +175,56 @@ public final class SegmentFile implements Closeable {
   /** Returns the offset of the next intact frame of at least {@code minHeight}, or -1. */
   private long findNextFrame(long fromOffset, long minHeight) throws IOException {
     long length = file.length();
-    int windowByteCount = 1 << 20;
-    for (long start = fromOffset; start < length; start += windowByteCount) {
+    for (long start = fromOffset; start < length; start += WINDOW_BYTES) {
       ByteBuffer window =
-          readBytes(start, (int) Math.min(length - start, windowByteCount + FRAME_HEADER_BYTES));
+          readAvailableBytes(
+              start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES));
       for (int index = 0; index + FRAME_HEADER_BYTES <= window.limit(); index++) {
         long height = window.getLong(index + 8);
         if (height >= minHeight
             && height < firstHeight + MAX_RECORD_COUNT
-            && readPayload(start + index, height) != null) {
+            && findPayload(start + index, height) != null) {
           return start + index;
         }
       }
     }
     return -1;
+  }
+
+  /** Like {@link #readPayload}, but a failed read counts as a damaged frame. */
+  private byte @Nullable [] findPayload(long offset, long height) {
+    try {
+      return readPayload(offset, height);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  /** Like {@link #readBytes}, with zeros for each page whose read fails. */
+  private ByteBuffer readAvailableBytes(long offset, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    for (int start = 0; start < byteCount; ) {
+      int end = (int) Math.min(byteCount, start + PAGE_BYTES - (offset + start) % PAGE_BYTES);
+      try {
+        file.seek(offset + start);
+        file.readFully(bytes, start, end - start);
+      } catch (IOException _) {
+        Arrays.fill(bytes, start, end, (byte) 0);
+      }
+      start = end;
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+
+  /** Copies the file to {@code target}, with zeros for its unreadable pages. */
+  void copyTo(Path target) throws IOException {
+    long length = file.length();
+    try (OutputStream output = Files.newOutputStream(target)) {
+      for (long start = 0; start < length; start += WINDOW_BYTES) {
+        output.write(
+            readAvailableBytes(start, (int) Math.min(length - start, WINDOW_BYTES)).array());
+      }
+    }
   }
 
   public long getLength() throws IOException {
@@ -197,7 +243,7 @@ public final class SegmentFile implements Closeable {
 
   /**
    * Returns whether the first {@code length} bytes end at {@code offset} or inside a frame that
-   * starts there.
+   * starts there. A frame that the footer lists is damaged, not incomplete.
    */
   public boolean hasIncompleteFrame(long offset, long height, long length) throws IOException {
     if (length - offset < FRAME_HEADER_BYTES) {
@@ -206,7 +252,8 @@ public final class SegmentFile implements Closeable {
     ByteBuffer header = readBytes(offset, FRAME_HEADER_BYTES);
     return header.getLong(8) == height
         && header.getInt(4) > length - offset - FRAME_HEADER_BYTES
-        && (file.length() > length || findNextFrame(offset, height + 1) < 0);
+        && ((readSealedOffset(height) != offset && findNextFrame(offset, height + 1) < 0)
+            || file.length() > length);
   }
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {

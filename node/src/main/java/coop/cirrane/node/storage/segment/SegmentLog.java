@@ -154,8 +154,9 @@ public final class SegmentLog implements Closeable {
             "Block {} in {} is damaged; later blocks will be fetched from peers",
             nextHeight,
             entry.getValue());
-        Files.copy(
-            entry.getValue(), getOrphanPath(entry.getValue()), StandardCopyOption.REPLACE_EXISTING);
+        try (SegmentFile file = new SegmentFile(entry.getValue(), firstHeight)) {
+          file.copyTo(getOrphanPath(entry.getValue()));
+        }
       }
       appender.seal();
       appender.reopen(firstHeight, scan, keptCount);

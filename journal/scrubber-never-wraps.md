@@ -1,0 +1,13 @@
+# The scrubber stayed on the newest segment
+
+Found by an independent model-run test of storage.
+
+**Symptom.** Old segments were not checked on a ledger in use, and were still confirmed to pruning peers.
+
+**Cause.** A pass ended only above the current tip. A confirmation subtracted only known damage.
+
+**Fix.** A pass ends at the tip of its start. A node reads the blocks that it confirms, at most once an hour.
+
+**Test.** `scrubReturnsToTheFirstSegmentWhileTheLedgerGrows` and `keepsBlocksWhoseCopiesHaveUndetectedDamage` failed before the fix.
+
+**Cost.** Version 2 of the storage messages, which does not interoperate with version 1. Nodes without retention read what peers prune.
