@@ -35,12 +35,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedClusterTest {
   private static final String VERSION_1 = "d5b40f0";
   private static final String VERSION_2 = "a46afe3";
+  private static final String LAST_VERSION_2 = "2ccc73b";
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
 
   @TempDir private Path directory;
 
   @ParameterizedTest(name = "commit={0}")
-  @ValueSource(strings = {VERSION_1, VERSION_2})
+  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2})
   void rebuildsEveryReceiptWithTheStoredIndexAndWithANewOne(String commit) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(commit, directory)) {
       // The index of node 0 is behind its segments. That of node 3 is complete, but lacks the end.
@@ -78,7 +79,7 @@ class ReleasedClusterTest {
   }
 
   @ParameterizedTest(name = "commit={0}")
-  @ValueSource(strings = {VERSION_1, VERSION_2})
+  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2})
   void continuesWithItsOpenProposalsAndItsEarlierChoices(String commit) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(commit, directory)) {
       cluster.startNodes();
@@ -102,7 +103,7 @@ class ReleasedClusterTest {
         assertTrue(Set.of("accepted", "late", "decided").contains(result), result);
       }
       assertEquals(Outcome.REJECTED, awaitDecision(cluster, "manual/unvoted/0").outcome());
-      if (commit.equals(VERSION_2)) {
+      if (!commit.equals(VERSION_1)) {
         assertLateBallotsAndSchedule(cluster);
       }
     }
