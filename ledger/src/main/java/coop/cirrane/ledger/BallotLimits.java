@@ -1,6 +1,9 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
+import java.util.List;
 
 /**
  * The limits on ballots from rules version 2 on. They decide which blocks are valid, so all nodes
@@ -15,6 +18,18 @@ public final class BallotLimits {
 
   /** The bytes of open proposals that count as much as one position. */
   public static final int PROPOSAL_BYTES_PER_LOAD = 512;
+
+  /**
+   * The sum of {@link #getExtraWork} over the proposals that one block's ballots decide. It binds
+   * only honest leaders.
+   */
+  public static final int MAX_EXTRA_WORK_PER_BLOCK = 16_384;
+
+  /** Lets every proposal fit into a block. Its size bounds the work beyond this. */
+  private static final int MAX_EXTRA_WORK_PER_PROPOSAL = 4_096;
+
+  /** A pairing, or the rebuilding of a snapshot, in plain changes. */
+  private static final int GOVERNANCE_WORK = 16;
 
   /** The tokens of all signers. Half are shared equally, and half by weight. */
   public static final int TOKENS_PER_SECOND = 6_000;
@@ -33,6 +48,17 @@ public final class BallotLimits {
   public static final int MAX_TOKENS_PER_RECORD = 8;
 
   private BallotLimits() {}
+
+  /** Returns what deciding a proposal costs beyond a single plain change, in plain changes. */
+  public static int getExtraWork(List<String> types, int changeCount) {
+    int work = changeCount - 1;
+    for (int index = 0; index < types.size(); index++) {
+      String type = types.get(index);
+      work += ProposalType.isGovernance(type, RulesVersion.SECOND) ? GOVERNANCE_WORK : 0;
+      work += type.equals(ProposalType.MEMBERSHIP_CHANGE) ? GOVERNANCE_WORK * changeCount : 0;
+    }
+    return Math.min(work, MAX_EXTRA_WORK_PER_PROPOSAL);
+  }
 
   /** Returns the time in which a node earns one token. */
   public static int getTokenIntervalMs(Snapshot snapshot, int nodeIndex) {

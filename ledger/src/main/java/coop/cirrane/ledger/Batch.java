@@ -49,6 +49,12 @@ public interface Batch {
    */
   int getLoad();
 
+  /** Returns whether {@link #getExtraWork} is above 0 at some position. Never reads the store. */
+  boolean hasExtraWork();
+
+  /** Returns {@link BallotLimits#getExtraWork} of an open proposal, and 0 for a decided one. */
+  int getExtraWork(int position);
+
   /**
    * Returns where {@code epoch} opened the batch: at its first view if it carried the batch over.
    */

@@ -21,6 +21,7 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.OpenPosition;
@@ -35,9 +36,12 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What ballots cost stays bounded, whatever nodes send and however many proposals are open. */
 class BallotLoadTest extends ClusterTest {
@@ -223,6 +227,39 @@ class BallotLoadTest extends ClusterTest {
         "the backlog is decided",
         Duration.ofMillis(500),
         () -> cluster.getInvariants().countOpenProposals() == 0);
+  }
+
+  @ParameterizedTest(name = "{0} with {1} changes")
+  @CsvSource({"tariff_parameter, 2048, 3", "membership_change, 150, 2", "weight_change, 1, 256"})
+  void aBacklogIsSpreadOverBlocksByTheWorkOfItsDecisions(
+      String type, int changeCount, int maxDecisionCount) {
+    start(new ClusterOptions(1, List.of(22, 22, 22, 31)));
+    SimulatedNode absent = cluster.getNode(3);
+    absent.pause();
+    String value =
+        type.equals(ProposalType.MEMBERSHIP_CHANGE) ? "{\"action\":\"remove_node\"}" : "1";
+    List<KeyChange> changes =
+        IntStream.range(0, changeCount)
+            .mapToObj(index -> new KeyChange(type, "k" + index, value))
+            .toList();
+    int proposalCount = changeCount == 1 ? 600 : 12;
+    for (int index = 0; index < proposalCount; index++) {
+      SignedProposal proposal = client.createProposal(0, changes, "r" + index, LIFETIME);
+      cluster.getNode(0).execute(replica -> replica.submitProposal(proposal));
+    }
+    advanceSeconds(10);
+    assertEquals(proposalCount, cluster.getInvariants().countOpenProposals());
+
+    absent.start();
+    cluster.runUntil(
+        "the backlog is decided", TIMEOUT, () -> cluster.getInvariants().countOpenProposals() == 0);
+
+    long ledgerSize = 0;
+    for (Block block : cluster.getInvariants().getBlocks()) {
+      long decisionCount = block.header().ledgerSize() - ledgerSize;
+      assertTrue(decisionCount <= maxDecisionCount, "decisions in one block: " + decisionCount);
+      ledgerSize += decisionCount;
+    }
   }
 
   @Test

@@ -1,6 +1,8 @@
 package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.ledger.BallotLimits;
@@ -55,11 +57,36 @@ final class BallotTuning {
     return opening.timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS;
   }
 
+  /** Returns the sum of {@link Batch#getExtraWork} over the ballots of {@code choices}. */
+  static int sumExtraWork(Batch batch, SparseChoices choices) {
+    return batch.hasExtraWork()
+        ? choices.listPositions().stream().map(batch::getExtraWork).sum()
+        : 0;
+  }
+
+  /** Returns the first ballots of {@code choices}, up to the one whose work fills a block. */
+  static ChoiceVector limitExtraWork(Batch batch, ChoiceVector choices) {
+    int work = 0;
+    for (int position = choices.findNextBallot(0);
+        position >= 0 && batch.hasExtraWork();
+        position = choices.findNextBallot(position + 1)) {
+      if (work >= MAX_BACKLOG_BALLOTS_PER_BLOCK) {
+        int endPosition = position;
+        return ChoiceVector.create(
+            choices.size(), index -> index < endPosition ? choices.get(index) : Choice.BLANK);
+      }
+      work += batch.getExtraWork(position);
+    }
+    return choices;
+  }
+
+  /** A ballot on a proposal with extra work counts that much more, at any age. */
   static int countBacklogBallots(Batch batch, SparseChoices choices, LedgerState tip) {
     long ageMs = tip.timestampMs() - batch.openingHeader().timestampMs();
-    return ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
-        ? batch.countOpenBallots(choices)
-        : 0;
+    return sumExtraWork(batch, choices)
+        + (ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
+            ? batch.countOpenBallots(choices)
+            : 0);
   }
 
   /**

@@ -7,6 +7,7 @@ import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Arrays;
@@ -51,9 +52,9 @@ final class SetJudge {
 
   /**
    * Sets and returns {@link PooledSet#isUseful}: whether the set adds ballots to {@code state},
-   * without much padding and within the limit on load. It stops at the first leaf that makes the
-   * set useless. Only an authentic set, and only with {@code mayLoadTallies}, makes it read the
-   * store.
+   * without much padding and within the limits on load and work. It stops at the first leaf that
+   * makes the set useless. Only an authentic set, and only with {@code mayLoadTallies}, makes it
+   * read the store.
    */
   boolean judgeSet(PooledSet pooled, LedgerState state, boolean mayLoadTallies) {
     if (!state.equals(batchesState)) {
@@ -66,6 +67,7 @@ final class SetJudge {
         loadEndMs < context.getNowMs() + TALLY_LOAD_BURST_COUNT * TALLY_LOAD_INTERVAL_MS;
     int balanceBytes = MAX_WASTED_BYTES;
     int load = 0;
+    int extraWork = 0;
     pooled.isUseful = false;
     pooled.isJudged = true;
     pooled.backlogBallotCount = 0;
@@ -88,6 +90,7 @@ final class SetJudge {
           loadEndMs += TALLY_LOAD_INTERVAL_MS;
         }
         load += batch.getLoad();
+        extraWork += BallotTuning.sumExtraWork(batch, choices);
         newBallotCount =
             areBallotsNew
                 ? choices.countBallots()
@@ -98,7 +101,9 @@ final class SetJudge {
       int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);
       balanceBytes += 2 * usefulBytes - byteCount - (newBallotCount == 0 ? Digest.LENGTH : 0);
       pooled.isUseful |= newBallotCount > 0;
-      if (balanceBytes < 0 || load > BallotTuning.MAX_LOAD_PER_SET) {
+      if (balanceBytes < 0
+          || load > BallotTuning.MAX_LOAD_PER_SET
+          || extraWork > BallotLimits.MAX_EXTRA_WORK_PER_BLOCK) {
         pooled.isUseful = false;
         break;
       }

@@ -214,10 +214,12 @@ final class SetSigner {
         && choicesByBatch.size() < maxLeafCount
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
       OwnBatch own = unsignedBatches.first();
-      ChoiceVector choices = own.chosen.subtract(own.signed);
-      if (choices.countBallots() > 0) {
-        SparseChoices sparse = SparseChoices.of(choices);
+      ChoiceVector unsigned = own.chosen.subtract(own.signed);
+      if (unsigned.countBallots() > 0) {
         Optional<Batch> batch = tip.findBatch(own.openingHash);
+        ChoiceVector choices =
+            batch.map(known -> BallotTuning.limitExtraWork(known, unsigned)).orElse(unsigned);
+        SparseChoices sparse = SparseChoices.of(choices);
         byteCount += sparse.getByteCount();
         load += batch.map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
         if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
@@ -226,6 +228,9 @@ final class SetSigner {
         choicesByBatch.put(own, choices);
         backlogBallotCount +=
             batch.map(known -> BallotTuning.countBacklogBallots(known, sparse, tip)).orElse(0);
+        if (unsigned.fillsBlankOf(choices)) {
+          break; // The next set takes the rest of this batch.
+        }
       }
       unsignedBatches.remove(own);
     }

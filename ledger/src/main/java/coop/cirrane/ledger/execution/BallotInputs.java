@@ -26,6 +26,7 @@ import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.tally.SignerBudgets;
 import coop.cirrane.ledger.tally.Tally;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 final class BallotInputs {
   private static final int BATCH_PREFIX_BYTES = Digest.LENGTH + 2;
   private static final String BLOCK_FULL = "the ballots exceed MAX_BALLOT_COST or MAX_BALLOT_BYTES";
+  private static final String TOO_MUCH_WORK =
+      "the ballots decide more than MAX_EXTRA_WORK_PER_BLOCK";
   private static final String TOO_MANY_BATCHES =
       "the ballots exceed the batches or the load of one block";
 
@@ -69,6 +72,8 @@ final class BallotInputs {
   private final int[] version1LaterSheetCounts;
   private @Nullable SignerBudgets budgets;
   private boolean hasTakenTokens;
+  private final DecisionWork work;
+  private long maxWork;
 
   @SuppressWarnings("UnusedVariable") // See Tally.prefetchRow.
   private long prefetchedBits;
@@ -97,8 +102,15 @@ final class BallotInputs {
     this.overlay = overlay;
     this.timestampMs = timestampMs;
     isVersion1 = parent.epoch().isVersion1();
+    work = new DecisionWork(parent.epoch());
+    maxWork = isVersion1 ? Long.MAX_VALUE : BallotLimits.MAX_EXTRA_WORK_PER_BLOCK;
     nodeCount = parent.epoch().snapshot().nodeCount();
     version1LaterSheetCounts = new int[isVersion1 ? nodeCount : 0];
+  }
+
+  /** Lifts the limits that an honest leader observes, but that make no block invalid. */
+  void liftLeaderLimits() {
+    maxWork = Long.MAX_VALUE;
   }
 
   /** Adds the record, or returns why the block cannot hold it. */
@@ -120,6 +132,16 @@ final class BallotInputs {
       return Optional.of("a ballot record does not match the size of its batch or of the snapshot");
     }
     int[] signers = Tally.listSigners(record);
+    work.clearStaged();
+    if (update.batch.open().hasExtraWork() && record.choices().countBallots() > 0) {
+      work.stageBallots(
+          update,
+          SparseChoices.of(record.choices()),
+          Arrays.stream(signers).mapToLong(parent.epoch().snapshot()::getWeight).sum());
+    }
+    if (work.getTotalWork() > maxWork) {
+      return Optional.of(TOO_MUCH_WORK);
+    }
     long[] words = update.getTally().toWords(record.choices());
     if (!chargeSigners(update, signers, words)) {
       return Optional.of("a ballot record adds no ballot of a signer that is within its limit");
@@ -129,6 +151,7 @@ final class BallotInputs {
     }
     registerVote(update);
     update.addRecord(record);
+    work.chargeStaged();
     if (recordRuns.isEmpty() || !recordRuns.getLast().getKey().equals(openingHash)) {
       recordRuns.add(Map.entry(openingHash, new ArrayList<>()));
     }
@@ -182,6 +205,7 @@ final class BallotInputs {
       return Optional.of("a ballot set is of rules version 1, names no node, or lacks a token");
     }
     findTargets(set);
+    work.clearStaged();
     int addedByteCount = set.getByteCount();
     int chargedByteCount = set.getChoiceByteCount();
     int ballotCount = 0;
@@ -207,6 +231,9 @@ final class BallotInputs {
         chargedByteCount += Digest.LENGTH;
       } else {
         newBallotCount += newChoices.countBallots();
+        if (update != null && update.batch.open().hasExtraWork()) {
+          work.stageBallots(update, newChoices, parent.epoch().snapshot().getWeight(signerIndex));
+        }
       }
 
       newChoicesByLeaf[index] = newChoices;
@@ -214,6 +241,10 @@ final class BallotInputs {
     if (newBallotCount == 0 || !hasRoom(1, addedByteCount)) {
       return Optional.of(newBallotCount == 0 ? "a ballot set adds no ballot" : BLOCK_FULL);
     }
+    if (work.getTotalWork() > maxWork) {
+      return Optional.of(TOO_MUCH_WORK);
+    }
+    work.chargeStaged();
     if (newBallotCount < ballotCount) {
       findUncountedBallots(set);
     }

@@ -183,6 +183,7 @@ final class BlockAssembler implements BlockBuilder {
 
   /** Admits every item of the block's body, executes them and compares the resulting header. */
   ExecutedBlock replayBlock(Block block, BlockBody body) throws InvalidBlockException {
+    ballots.liftLeaderLimits();
     require(!isUpgrade || body.equals(BlockBody.EMPTY), "an upgrade boundary must have no inputs");
     require(
         body.carryOverCount() == newBatch.carryOverCount,

@@ -71,7 +71,7 @@ public record BatchSummary(
           }
           return new BatchSummary(
               new BatchContents(context, header, header.computeHash()),
-              new OpenProposals(positions, positions.cardinality(), Long.MAX_VALUE, 0),
+              new OpenProposals(positions, positions.cardinality(), Long.MAX_VALUE, 0, false),
               isVersion1 ? header.epoch() : reader.readLong(),
               reader.readInt(),
               reader.readLong(),

@@ -103,6 +103,16 @@ public final class BatchView implements Batch {
   }
 
   @Override
+  public boolean hasExtraWork() {
+    return summary.open().hasExtraWork();
+  }
+
+  @Override
+  public int getExtraWork(int position) {
+    return hasExtraWork() && !isDecided(position) ? getTerms().getExtraWork(position) : 0;
+  }
+
+  @Override
   public boolean isDecided(int position) {
     return !summary.open().positions().get(Objects.checkIndex(position, size()));
   }

@@ -95,7 +95,8 @@ public final class OpenIndex {
       if (batch.hasOpenProposals()) {
         positionCount += batch.header().batchSize();
         if (isDue(height - batch.height(), positionCount, context.limits)
-            || hasRows(context, batch)) {
+            || hasRows(context, batch)
+            || context.table.getState(StateKeys.forLegacyTerms(batch.height())) != null) {
           return batch.height();
         }
       }
@@ -106,7 +107,9 @@ public final class OpenIndex {
   /** Indexes an open batch of a checkpoint, or of a state that an older release wrote. */
   static void indexIfMissing(StateContext context, BatchSummary batch, BatchTerms terms) {
     if (!hasRows(context, batch)) {
-      context.store.writeState(createRows(context.table, batch, terms));
+      List<StateChange> changes = createRows(context.table, batch, terms);
+      changes.add(context.table.createDelete(StateKeys.forLegacyTerms(batch.height())));
+      context.store.writeState(changes);
     }
   }
 

@@ -19,7 +19,8 @@ public final class StateKeys {
   private static final byte IMPORTED_BLOCK = 0x04;
   private static final byte EXPECTED_HASH = 0x05;
   private static final byte OPEN_PROPOSAL = 0x06;
-  private static final byte TERMS = 0x07;
+  private static final byte LEGACY_TERMS = 0x07;
+  private static final byte TERMS = 0x08;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
@@ -76,6 +77,11 @@ public final class StateKeys {
 
   public static byte[] forTerms(long height) {
     return createKey(TERMS, height);
+  }
+
+  /** Releases before 0.3.0 stored a batch's terms here, without the numbers of changes. */
+  public static byte[] forLegacyTerms(long height) {
+    return createKey(LEGACY_TERMS, height);
   }
 
   public static byte[] forBudgets() {

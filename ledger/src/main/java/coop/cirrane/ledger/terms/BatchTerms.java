@@ -13,6 +13,7 @@ import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.LedgerLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchTerms implements Encodable {
   public static final BatchTerms EMPTY = create(List.of());
 
-  private static final int BYTES_PER_POSITION = 72;
+  private static final int BYTES_PER_POSITION = 74;
   private static final int BYTES_PER_BATCH = 256;
 
   /** Batches share their categories, so that a batch is a few arrays for the garbage collector. */
@@ -68,6 +69,7 @@ public final class BatchTerms implements Encodable {
   private final char[] categoryIndexes;
   private final long[] deadlinesMs;
   private final int[] byteCounts;
+  private final char[] changeCounts;
 
   /** Where each proposal starts in the encoded list, and then the list's end. */
   private final int[] offsets;
@@ -88,6 +90,7 @@ public final class BatchTerms implements Encodable {
     categoryIndexes = new char[size];
     deadlinesMs = new long[size];
     byteCounts = new int[size];
+    changeCounts = new char[size];
     offsets = new int[size + 1];
     signatureChecksums = new int[size];
   }
@@ -104,6 +107,7 @@ public final class BatchTerms implements Encodable {
               (int) indexesByCategory.computeIfAbsent(Category.of(signed.proposal()), addCategory);
       terms.deadlinesMs[position] = signed.proposal().deadlineMs();
       terms.byteCounts[position] = LedgerLimits.getByteCount(signed);
+      terms.changeCounts[position] = (char) signed.proposal().changeCount();
       terms.offsets[position + 1] = terms.offsets[position] + signed.byteCount();
       terms.signatureChecksums[position] = signed.computeSignatureChecksum();
     }
@@ -146,6 +150,7 @@ public final class BatchTerms implements Encodable {
       terms.categoryIndexes[position] = (char) reader.readCount(terms.categories.size() - 1);
       terms.deadlinesMs[position] = reader.readLong();
       terms.byteCounts[position] = reader.readCount(Limits.MAX_BODY_BYTES);
+      terms.changeCounts[position] = (char) reader.readCount(Limits.MAX_CHANGES_PER_PROPOSAL);
       terms.offsets[position + 1] =
           terms.offsets[position] + reader.readCount(Limits.MAX_BODY_BYTES);
       terms.signatureChecksums[position] = reader.readInt();
@@ -162,6 +167,7 @@ public final class BatchTerms implements Encodable {
           .writeCount(categoryIndexes[position])
           .writeLong(deadlinesMs[position])
           .writeCount(byteCounts[position])
+          .writeCount(changeCounts[position])
           .writeCount(getEncodedByteCount(position))
           .writeInt(signatureChecksums[position]);
     }
@@ -231,6 +237,11 @@ public final class BatchTerms implements Encodable {
   /** See {@link LedgerLimits#getByteCount(SignedProposal)}. */
   public int getByteCount(int position) {
     return byteCounts[position];
+  }
+
+  /** See {@link BallotLimits#getExtraWork}. */
+  public int getExtraWork(int position) {
+    return BallotLimits.getExtraWork(getCategory(position).types, changeCounts[position]);
   }
 
   /** Returns the encoded size of the proposals before {@code position}, which can be the size. */
