@@ -67,6 +67,11 @@ record ErrorReporter(boolean isJson)
     return exitCode;
   }
 
+  int reportBadInput(CommandLine command, String message) {
+    reportError(command, ExitCode.BAD_INPUT, message);
+    return ExitCode.BAD_INPUT;
+  }
+
   /** A library that cannot load says nothing about the command's input. */
   int handleError(Error error, CommandLine command) {
     if (!(error instanceof LinkageError)) {

@@ -136,7 +136,12 @@ public final class Main {
         .setExecutionExceptionHandler(errorReporter);
     int exitCode;
     try {
-      exitCode = commandLine.execute(arguments);
+      exitCode =
+          Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))
+              ? errorReporter.reportBadInput(
+                  commandLine,
+                  "an argument holds characters that the locale could not decode; set LC_ALL=C.UTF-8")
+              : commandLine.execute(arguments);
     } catch (Error e) {
       exitCode = errorReporter.handleError(e, commandLine);
     }

@@ -13,6 +13,7 @@ import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.api.OpenBallots;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.ValueResponse;
@@ -106,6 +107,14 @@ final class AnswerVerifier {
             : proposal.effectiveMs().orElse(0) <= System.currentTimeMillis() + MAX_CLOCK_SKEW_MS,
         "the value of the receipt is not in force at the requested time");
     return verified;
+  }
+
+  static SubmissionResult verifyAcknowledgment(SubmissionResult result, Digest proposalId) {
+    check(
+        result.equals(SubmissionResult.create(proposalId, Optional.empty())),
+        "the answer does not acknowledge proposal %s",
+        proposalId);
+    return result;
   }
 
   static Receipt checkSelfContained(Receipt receipt) {
@@ -294,6 +303,7 @@ final class AnswerVerifier {
   }
 
   EntryList verifyEntries(EntryList list, EntryQuery query) {
+    check(list.entries().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
     checkOrder(list, query);
     if (!list.entries().isEmpty()) {
       HeadProof proof = requireNonNull(list.proof(), "proof is missing");

@@ -83,6 +83,7 @@ public final class CirraneClient implements AutoCloseable {
               && ("http".equals(node.getScheme()) || "https".equals(node.getScheme())),
           "a node's URL must be like http://127.0.0.1:7001, got \"%s\"",
           node);
+      checkArgument(node.getPort() <= 65_535, "the port of %s must be <= 65535", node);
     }
     this.context = context;
     EventLoop eventLoop = context.selectEventLoop();
@@ -156,7 +157,13 @@ public final class CirraneClient implements AutoCloseable {
 
   /** Hands a proposal to one node. That is not a commit, and a crash of the node can lose it. */
   public CompletableFuture<SubmissionResult> submit(SignedProposal proposal, Duration timeout) {
-    return post("/v1/proposals", proposal, SubmissionResult.class, timeout);
+    return requests.execute(
+        HttpTransport.Request.createPost("/v1/proposals", proposal, true),
+        Duration.ZERO,
+        timeout,
+        body ->
+            AnswerVerifier.verifyAcknowledgment(
+                Json.parse(body, SubmissionResult.class), proposal.id()));
   }
 
   /** Hands a withdrawal to one node. The proposal's outcome shows whether it came in time. */

@@ -23,13 +23,14 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.governance.PendingChanges;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Shows what proposals would do. It sends no signature, so that no node can submit them. */
@@ -79,7 +80,7 @@ final class DryRun {
     return isValid ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
   }
 
-  int checkAll(List<Row<Proposal>> rows) throws IOException, InterruptedException {
+  int checkAll(List<Row<Proposal>> rows) throws InterruptedException {
     IdentityHashMap<Proposal, Preview> previews = new IdentityHashMap<>();
     RowRunner<Proposal, Map.Entry<Proposal, DryRunResult>> runner =
         new RowRunner<>(output, RowRunner.MAX_REQUEST_COUNT, Function.identity());
@@ -90,14 +91,23 @@ final class DryRun {
                 .getClient()
                 .previewProposal(proposal, session.getTimeout())
                 .thenApply(result -> Map.entry(proposal, result)),
-        (answer, results) ->
-            previews.put(
-                answer.getKey(), new Preview(answer.getKey(), answer.getValue(), results)));
+        (answer, results) -> {
+          results.forEach(row -> describeStatus(Optional.empty(), row));
+          previews.put(answer.getKey(), new Preview(answer.getKey(), answer.getValue(), results));
+        });
     List<Proposal> proposals = rows.stream().map(Row::value).filter(previews::containsKey).toList();
     Forecast forecast = new Forecast(proposals);
+    Set<KeySchedule.Key> failedKeys = new HashSet<>();
     for (Proposal proposal : proposals) {
       Preview preview = requireNonNull(previews.get(proposal));
+      List<KeySchedule.Key> keys = Lists.transform(proposal.changes(), Schedules::toKey);
+      if (keys.stream().anyMatch(failedKeys::contains)) {
+        failedKeys.addAll(keys);
+        preview.rows.forEach(row -> row.put("status", "not_sent").remove("proposal_id"));
+        continue;
+      }
       Optional<String> supersededReason = forecast.applyProposal(preview);
+      supersededReason.ifPresent(_ -> failedKeys.addAll(keys));
       for (ObjectNode row : preview.rows) {
         row.remove("proposal_id"); // A real run chooses another nonce and deadline.
         describeStatus(supersededReason, row);

@@ -99,9 +99,6 @@ final class ProposalOptions {
   }
 
   List<Row<Proposal>> createProposals(ProposalFactory factory, Output output) throws IOException {
-    checkArgument(
-        !(key + value + rationale).contains("\uFFFD"),
-        "--key, --value or --rationale holds characters that the locale could not decode; use a UTF-8 locale or --file");
     ProposalDraft defaults =
         new ProposalDraft(
             List.of(),

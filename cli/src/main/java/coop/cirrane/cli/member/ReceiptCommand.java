@@ -9,11 +9,9 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.proof.HeadFiles;
-import coop.cirrane.core.api.ReceiptFile;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.VerificationException;
@@ -81,8 +79,7 @@ public final class ReceiptCommand implements Callable<Integer> {
         receipt = proveAgainstHead(session, receipt.toReceipt(), head);
       }
       if (outputFile != null) {
-        Receipt complete = session.makeSelfContained(receipt, session.getRemainingTime());
-        Json.writeFile(outputFile, ReceiptFile.create(complete, lateBallots).toJson());
+        Outcomes.saveReceipt(session, receipt, lateBallots, outputFile, session.getRemainingTime());
       }
       return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
     }

@@ -14,7 +14,6 @@ import coop.cirrane.cli.table.Row;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,11 +31,13 @@ import java.util.function.Function;
 /**
  * Runs one call per row of a file, many at a time, prints the progress, and reports a result per
  * change. The ledger does not keep the order of concurrent proposals, so a row starts only after
- * the previous row with each of its keys has a result.
+ * the previous row with each of its keys has succeeded. A refused row can pass in a later run, and
+ * a successor's expected version can rest on a row that did not pass.
  */
 final class RowRunner<T, R> {
   static final int MAX_STREAMED_COUNT = 2_048;
   static final int MAX_REQUEST_COUNT = 32;
+  static final String RECEIPT_ERROR_FIELD = "receipt_error";
 
   private static final long PROGRESS_INTERVAL_NS = 1_000_000_000L;
   private static final ImmutableSet<String> SUCCESS_STATUSES =
@@ -45,7 +46,7 @@ final class RowRunner<T, R> {
   /** Adds {@code status} and further fields to the results of a proposal, one per change. */
   @FunctionalInterface
   interface ResultWriter<R> {
-    void write(R result, List<ObjectNode> results) throws IOException;
+    void write(R result, List<ObjectNode> results);
   }
 
   private record Completion<R>(int rowIndex, CompletableFuture<R> result) {}
@@ -69,7 +70,7 @@ final class RowRunner<T, R> {
   @CanIgnoreReturnValue
   ObjectNode run(
       List<Row<T>> rows, Function<T, CompletableFuture<R>> startCall, ResultWriter<R> writer)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     prepareRows(rows);
     boolean isUnavailable = false;
     int activeCount = 0;
@@ -88,6 +89,9 @@ final class RowRunner<T, R> {
         activeCount--;
         doneCount++;
         isUnavailable |= !recordResult(completion, writer);
+        if (hasFailed(completion.rowIndex())) {
+          successorsByIndex.removeAll(completion.rowIndex());
+        }
         for (int successorIndex : successorsByIndex.get(completion.rowIndex())) {
           predecessorCounts.set(successorIndex, predecessorCounts.get(successorIndex) - 1);
           if (predecessorCounts.get(successorIndex) == 0) {
@@ -101,6 +105,11 @@ final class RowRunner<T, R> {
       }
     }
     return createReport();
+  }
+
+  private boolean hasFailed(int rowIndex) {
+    return !SUCCESS_STATUSES.contains(
+        resultsByRow.get(rowIndex).getFirst().get("status").textValue());
   }
 
   private void prepareRows(List<Row<T>> rows) {
@@ -135,13 +144,12 @@ final class RowRunner<T, R> {
     }
   }
 
-  /** Returns false if the result is unknown. */
-  private boolean recordResult(Completion<R> completion, ResultWriter<R> writer)
-      throws IOException {
+  /** Returns false if the result is unknown, or if its receipt was not saved. */
+  private boolean recordResult(Completion<R> completion, ResultWriter<R> writer) {
     List<ObjectNode> results = resultsByRow.get(completion.rowIndex());
     try {
       writer.write(ClientSession.await(completion.result()), results);
-      return true;
+      return !results.getFirst().has(RECEIPT_ERROR_FIELD);
     } catch (ApiException e) {
       boolean isUnknown = e.getError().code().isRetryable();
       results.forEach(
@@ -169,7 +177,7 @@ final class RowRunner<T, R> {
   /** {@code report} is a result of {@link #run}. */
   static int getExitCode(ObjectNode report) {
     JsonNode counts = report.get("counts");
-    if (counts.has("unknown")) {
+    if (counts.has("unknown") || report.findValue(RECEIPT_ERROR_FIELD) != null) {
       return ExitCode.UNAVAILABLE;
     }
     return counts.propertyStream().map(Map.Entry::getKey).allMatch(SUCCESS_STATUSES::contains)

@@ -5,16 +5,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.CommandException;
+import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.node.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,14 +55,15 @@ final class SubmitOptions {
     return receiptDirectory != null;
   }
 
-  int submitOne(ClientSession session, SignedProposal signed, Output output) throws IOException {
+  int submitOne(ClientSession session, SignedProposal signed, Output output) {
     checkArgument(
         receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
     checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
     SubmissionWarnings.printWarnings(session, List.of(signed.proposal()), output);
     if (isNoWait) {
       return Outcomes.printReceived(
-          output, session.call((client, timeout) -> client.submit(signed, timeout)));
+          output,
+          awaitResult(signed, session.getClient().submit(signed, session.getRemainingTime())));
     }
     CompletableFuture<VerifiedReceipt> result =
         session.getClient().propose(signed, session.getRemainingTime());
@@ -69,9 +74,24 @@ final class SubmitOptions {
                 output.printProgress("Waiting for the outcome of proposal " + signed.id());
               }
             });
-    VerifiedReceipt receipt = ClientSession.await(result);
+    VerifiedReceipt receipt = awaitResult(signed, result);
     Outcomes.saveReceipt(session, receipt, receiptFile);
     return Outcomes.printOutcome(output, receipt, Outcome.PASSED);
+  }
+
+  /** Adds the proposal ID to an unknown result, since `propose` chooses a random nonce. */
+  private static <T> T awaitResult(SignedProposal signed, CompletableFuture<T> result) {
+    try {
+      return ClientSession.await(result);
+    } catch (ApiException e) {
+      if (!e.getError().code().isRetryable()) {
+        throw e;
+      }
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "the result of proposal " + signed.id() + " is unknown: " + e.getMessage(),
+          e);
+    }
   }
 
   int submitAll(ClientSession session, List<Row<SignedProposal>> rows, Output output)
@@ -79,7 +99,7 @@ final class SubmitOptions {
     checkArgument(receiptFile == null, "--receipt is for one proposal; use --receipt-dir");
     checkArgument(receiptDirectory == null || !isNoWait, "--no-wait excludes --receipt-dir");
     if (receiptDirectory != null) {
-      Files.createDirectories(receiptDirectory);
+      DurableFiles.createDirectories(receiptDirectory);
       checkArgument(
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
@@ -91,7 +111,7 @@ final class SubmitOptions {
   }
 
   private ObjectNode runRows(ClientSession session, List<Row<SignedProposal>> rows, Output output)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     CirraneClient client = session.getClient();
     Duration timeout = session.getTimeout();
     if (isNoWait) {
@@ -117,9 +137,16 @@ final class SubmitOptions {
                 }
               }
               if (receiptDirectory != null) {
-                Json.writeFile(
-                    receiptDirectory.resolve(receipt.proposalId() + ".json"),
-                    session.makeSelfContained(receipt, timeout));
+                try {
+                  Outcomes.saveReceipt(
+                      session,
+                      receipt,
+                      List.of(),
+                      receiptDirectory.resolve(receipt.proposalId() + ".json"),
+                      timeout);
+                } catch (CommandException e) {
+                  results.forEach(row -> row.put(RowRunner.RECEIPT_ERROR_FIELD, e.getMessage()));
+                }
               }
             });
   }

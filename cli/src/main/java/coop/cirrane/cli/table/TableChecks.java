@@ -48,6 +48,17 @@ record TableChecks(Path file, TableSchema schema, Header header) {
     }
   }
 
+  /** Sorting a whole sheet moves data rows above its header. */
+  void checkTitleRow(Row<List<String>> row) {
+    if (row.value().stream().filter(cell -> !cell.isEmpty()).count() > 1
+        && schema.requiredColumns().stream()
+            .noneMatch(column -> getCell(row, header.indexOf(column)).isEmpty())) {
+      throw createError(
+          row.lineNumber(),
+          "the row is above the header, but fills every required column; move it below the header, or remove it");
+    }
+  }
+
   void checkRows(List<Row<List<String>>> rows) {
     List<String> keys = header.listKeys();
     for (Row<List<String>> row : rows) {
@@ -91,13 +102,17 @@ record TableChecks(Path file, TableSchema schema, Header header) {
             : !header.isNotesColumn(nextIndex)
                 && rows.stream()
                     .allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
+    // If the next column is optional, every row can be split and omit its last cell.
+    boolean mayAllBeSplit =
+        schema.optionalColumns().stream().anyMatch(name -> header.indexOf(name) == nextIndex)
+            && rows.stream().allMatch(row -> mayBeSplit(row, index));
     if (holdsNumbers
+        && !mayAllBeSplit
         && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {
       return;
     }
     for (Row<List<String>> row : rows) {
-      if (INTEGER_PART.matcher(getCell(row, index)).matches()
-          && NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches()) {
+      if (mayBeSplit(row, index)) {
         throw createError(
             row.lineNumber(),
             "%s \"%s\" and the next cell \"%s\" can be one number that a comma has split; write the number without a comma, or %s"
@@ -106,10 +121,15 @@ record TableChecks(Path file, TableSchema schema, Header header) {
                     getCell(row, index),
                     getCell(row, nextIndex),
                     holdsNumbers
-                        ? "give every row all of its cells"
+                        ? "separate the columns with semicolons"
                         : "put a word in the next cell"));
       }
     }
+  }
+
+  private static boolean mayBeSplit(Row<List<String>> row, int index) {
+    return INTEGER_PART.matcher(getCell(row, index)).matches()
+        && NUMBER_REMAINDER.matcher(getCell(row, index + 1)).matches();
   }
 
   private boolean isKnown(int index) {

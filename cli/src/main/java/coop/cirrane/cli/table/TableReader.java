@@ -26,7 +26,7 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /**
  * Reads a CSV file as spreadsheets save it. The header is the first row that holds every required
- * column, under one of the delimiters; rows above it and empty rows are skipped.
+ * column, under one of the delimiters; title rows above it and empty rows are skipped.
  */
 public final class TableReader {
   public static final int MAX_FILE_BYTES = 64 << 20;
@@ -55,7 +55,7 @@ public final class TableReader {
     Header header = reader.findHeader(schema.requiredColumns());
     TableChecks checks = new TableChecks(file, schema, header);
     checks.checkHeader();
-    List<Row<List<String>>> rows = reader.readDataRows(header);
+    List<Row<List<String>>> rows = reader.readDataRows(header, checks);
     checks.checkRows(rows);
     Map<String, Integer> indexesByColumn =
         Maps.toMap(
@@ -135,14 +135,17 @@ public final class TableReader {
     return closest;
   }
 
-  private List<Row<List<String>>> readDataRows(Header header) throws IOException {
+  private List<Row<List<String>>> readDataRows(Header header, TableChecks checks)
+      throws IOException {
     List<Row<List<String>>> rows = new ArrayList<>();
     long lineNumber = 0;
     try (CSVParser parser = createFormat(header.delimiter()).get().parse(new StringReader(text))) {
       for (CSVRecord row : parser) {
         lineNumber = parser.getCurrentLineNumber();
         List<String> cells = row.stream().map(CharMatcher.whitespace()::trimFrom).toList();
-        if (lineNumber > header.lineNumber() && !cells.stream().allMatch(String::isEmpty)) {
+        if (lineNumber < header.lineNumber()) {
+          checks.checkTitleRow(new Row<>(lineNumber, cells));
+        } else if (lineNumber > header.lineNumber() && !cells.stream().allMatch(String::isEmpty)) {
           rows.add(new Row<>(lineNumber, cells));
         }
       }

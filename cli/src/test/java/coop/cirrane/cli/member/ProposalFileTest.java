@@ -82,6 +82,7 @@ class ProposalFileTest {
           type,key,value,effective/W,a,1,2027-04-01 => line 2: a weight_change applies at the next epoch
           type,key,value/W,a,1/W,a,2 => line 3: line 2 of the same proposal already sets
           type,key,value,deadline/W,a,1,1d/W,b,2,2d => line 3: deadline differs from line 2
+          type,key,value,expected_version/T,a,2,1 => line 2: value "2" and the next cell "1"
           type,key,value/T,a,- => line 2: value "-"
           """)
   void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
@@ -133,6 +134,12 @@ class ProposalFileTest {
     assertEquals(
         List.of("1.250", "0", "\"TBD\"", "\"summer\""),
         signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
+  }
+
+  @Test
+  void refusesADataRowAboveTheHeader() throws IOException {
+    signFile("a.csv", "dispatch_rule,a,1\ntype,key,value\ndispatch_rule,b,2\n")
+        .assertBadInput("line 1: the row is above the header");
   }
 
   @Test

@@ -137,7 +137,7 @@ class ScheduleCommandsTest {
     "current, current, valid, passed",
     "0, 1, valid, passed",
     "'', 0, would_be_superseded, superseded",
-    "7, 0, valid, passed"
+    "7, 0, not_sent, not_sent"
   })
   void dryRunOfARepeatedKeyAgreesWithTheRealRun(
       String firstVersion, String secondVersion, String forecast, String outcome)

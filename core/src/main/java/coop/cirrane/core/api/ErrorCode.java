@@ -40,6 +40,9 @@ public enum ErrorCode {
    * submission later can accept it.
    */
   public boolean isConditional() {
-    return this == UNKNOWN_MEMBER || this == DEADLINE_TOO_FAR || this == NOT_OPEN;
+    return this == UNKNOWN_MEMBER
+        || this == UNKNOWN_TYPE
+        || this == DEADLINE_TOO_FAR
+        || this == NOT_OPEN;
   }
 }

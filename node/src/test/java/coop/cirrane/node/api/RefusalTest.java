@@ -157,7 +157,10 @@ class RefusalTest {
         cluster.createProposal(
             MemberKey.generate("stranger"), ProposalType.DISPATCH_RULE, "key", "1", 600_000);
     for (SignedProposal proposal :
-        List.of(stranger, createProposal(Duration.ofDays(31).toMillis()))) {
+        List.of(
+            stranger,
+            cluster.createProposal(cluster.getMemberKey(0), "levy", "key", "1", 600_000),
+            createProposal(Duration.ofDays(31).toMillis()))) {
       try (TcpProxy proxy = new TcpProxy(cluster.getUrl(0))) {
         CirraneClient client =
             cluster.createClient(proxy.getUrl(), cluster.getUrl(1), cluster.getUrl(2));
