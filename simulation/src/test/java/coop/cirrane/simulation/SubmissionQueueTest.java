@@ -18,9 +18,11 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,22 +63,72 @@ class SubmissionQueueTest extends ClusterTest {
     cluster.getNodes(1, 2, 3).forEach(SimulatedNode::pause);
   }
 
-  @Test
-  void resendsAFullQueueOfTheLargestProposalsWithinTheMessageLimit() {
-    startWithoutQuorum();
+  /** The members from 0 to {@code memberCount - 1} take turns. */
+  private List<SignedProposal> createLargestProposals(int count, int memberCount) {
     List<KeyChange> changes =
         IntStream.range(0, 8)
             .mapToObj(
                 index ->
                     new KeyChange(ProposalType.DISPATCH_RULE, "key" + index, "1".repeat(16_000)))
             .toList();
-    List<SignedProposal> proposals =
-        IntStream.range(0, 120)
-            .mapToObj(
-                index ->
-                    client.createProposal(
-                        index % SimulatedCluster.MEMBER_COUNT, changes, "", Duration.ofHours(1)))
+    return IntStream.range(0, count)
+        .mapToObj(
+            index -> client.createProposal(index % memberCount, changes, "", Duration.ofHours(1)))
+        .toList();
+  }
+
+  @Test
+  void aMemberDoesNotWaitBehindAnotherMembersLargeProposals() {
+    start(createOptions(1, 4));
+    SimulatedNode node = getFollowers().getFirst();
+    List<SignedProposal> proposals = new ArrayList<>(createLargestProposals(64, 1));
+    SignedProposal other = createProposals(1, 1, "2").getFirst();
+    proposals.add(other);
+    node.execute(replica -> proposals.forEach(replica::submitProposal));
+    cluster.advanceTime(Duration.ofMillis(10));
+    cluster.runUntil(
+        "the queue is empty", TIMEOUT, () -> node.getStatus().pendingProposalCount() == 0);
+
+    List<Digest> openedIds =
+        cluster.getInvariants().getBlocks().stream()
+            .flatMap(block -> block.getBody().proposals().stream())
+            .map(SignedProposal::id)
             .toList();
+    assertEquals(proposals.size(), openedIds.size());
+    assertTrue(openedIds.indexOf(other.id()) < 4, "position " + openedIds.indexOf(other.id()));
+  }
+
+  @Test
+  void sendsALeaderOnlyThisNodesShareOfABacklog() {
+    int nodeCount = 32;
+    start(createOptions(1, nodeCount));
+    SimulatedNode node = getFollowers().getFirst();
+    Set<SignedProposal> sentProposals = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Submission submission) {
+                sentProposals.addAll(submission.items().proposals());
+              }
+              return false;
+            });
+    List<SignedProposal> proposals = createLargestProposals(40, SimulatedCluster.MEMBER_COUNT);
+    node.execute(replica -> proposals.forEach(replica::submitProposal));
+    advanceSeconds(2);
+
+    assertEquals(
+        Math.ceilDiv((16 << 20) / nodeCount, proposals.getFirst().byteCount()),
+        sentProposals.size());
+    cluster.getNetwork().heal();
+    cluster.runUntil(
+        "the queue is empty", TIMEOUT, () -> node.getStatus().pendingProposalCount() == 0);
+  }
+
+  @Test
+  void resendsAFullQueueOfTheLargestProposalsWithinTheMessageLimit() {
+    startWithoutQuorum();
+    List<SignedProposal> proposals = createLargestProposals(120, SimulatedCluster.MEMBER_COUNT);
     SimulatedNode node = cluster.getNode(0);
     node.execute(replica -> proposals.forEach(replica::submitProposal));
     advanceSeconds(1);

@@ -146,14 +146,17 @@ final class MemberQueue {
   }
 
   /**
-   * Returns the oldest proposals, which the leaders should have. Of a backlog these are about as
-   * many as blocks take in one interval, since each new leader gets them again.
+   * Returns the oldest proposals, of which {@link InFlightProposals} selects. Of a backlog these
+   * are about as many as blocks take in one interval, since each new leader gets them again.
    */
   Iterable<Pending> getInFlight(long nowMs) {
-    int count =
-        (int) Math.max(drainRate, intervalOpenedCount)
-            + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
+    int count = getDrainedCount() + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
     return Iterables.limit(proposals, count);
+  }
+
+  /** Returns how many proposals blocks have recently taken in one interval. */
+  int getDrainedCount() {
+    return (int) Math.max(drainRate, intervalOpenedCount);
   }
 
   /** Returns the proposals in the order of their acceptance. */

@@ -198,16 +198,16 @@ final class ProposalOutbox {
     long lastWindow = router.get().getTargets().lastWindow();
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
-    for (MemberQueue queue : queuesByMember.values()) {
-      for (Pending pending : queue.getInFlight(nowMs)) {
-        if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
-          dueBySentWindow
-              .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
-              .add(pending.proposal);
-          pending.sentWindow = lastWindow;
-          pending.sentMs = nowMs;
-          lastSendMs = nowMs;
-        }
+    int nodeCount = replica.getFinalizedState().epoch().snapshot().nodeCount();
+    for (Pending pending :
+        InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs)) {
+      if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
+        dueBySentWindow
+            .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
+            .add(pending.proposal);
+        pending.sentWindow = lastWindow;
+        pending.sentMs = nowMs;
+        lastSendMs = nowMs;
       }
     }
     dueBySentWindow.forEach(

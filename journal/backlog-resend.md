@@ -1,0 +1,18 @@
+# Backlogs made each new leader close honest connections
+
+Found by independent model-run tests of ordering and of scale.
+
+**Symptom.** With 20 or more nodes that held large proposals, each new leader exceeded its 48 MiB for incomplete frames and closed
+connections. The senders took that for a failed leader, and sent everything to the next one.
+
+**Cause.** Each node sent at least 32 proposals per member to each leader, whatever their size. The leader keeps 16 MiB in all.
+
+**Fix.** Messages of at most 256 KiB ([oversized-submission.md](oversized-submission.md)) ended the closes on small clusters, but not the
+waste. Beyond what blocks have recently taken of its members, a node now sends only its share of the leader's pool, and at least 64 KiB.
+
+**Test.** `SubmissionQueueTest.sendsALeaderOnlyThisNodesShareOfABacklog`. Without the fix, a node of 32 sent 40 proposals in place of 5.
+
+**Cost.** At 600 nodes, a burst above 64 KiB at one node starts over several blocks, while the measured rate grows.
+
+**Limit.** A node always sends one proposal. By arithmetic, over 380 nodes that each hold one of 128 KiB at once still exceed the 48 MiB.
+That was not run.
