@@ -49,6 +49,9 @@ public class PlantedFaultTest {
   @Test
   void countingBallotsOfAnOldEpochIsCaught() {
     patch("ledger.state.BatchSummary", "carryInto", replaceBody(code -> code.aload(0).areturn()));
+    // A second guard: each node would stop at its own ballots, which its journal has in another
+    // epoch.
+    patch("consensus.recovery.JournalAudit", "checkBatch", replaceBody(CodeBuilder::return_));
     assertCaught("WRONG_OUTCOME");
   }
 

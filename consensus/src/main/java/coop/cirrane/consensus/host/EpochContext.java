@@ -147,6 +147,11 @@ public final class EpochContext {
 
   /** Returns a random peer: on even attempts a near one, on odd attempts any one by weight. */
   public int samplePeer(int attempt) {
+    return samplePeer(attempt, false);
+  }
+
+  /** Like {@link #samplePeer(int)}. With {@code includesIgnored}, ignored peers are as likely. */
+  public int samplePeer(int attempt, boolean includesIgnored) {
     for (int draw = attempt, drawCount = 0; ; draw |= 1, drawCount++) {
       int peer;
       if (draw % 2 == 0 && selfIndex >= 0) {
@@ -157,7 +162,7 @@ public final class EpochContext {
       }
       // An ignored peer's answer would be dropped. After a fork, all peers may be ignored.
       if (!getNodeId(peer).equals(replica.identity().nodeId())
-          && (!isIgnored(peer) || drawCount >= Schedule.MAX_DRAW_COUNT)) {
+          && (includesIgnored || !isIgnored(peer) || drawCount >= Schedule.MAX_DRAW_COUNT)) {
         return peer;
       }
     }

@@ -3,7 +3,6 @@ package coop.cirrane.consensus.recovery;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
@@ -27,15 +26,24 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
  * Compares the journal with this node's signatures in one epoch's chain, certificates and answers,
  * and reports each one that neither the journal nor this process accounts for. It goes on after the
- * recovery, for the windows that an earlier process can have reached.
+ * recovery, for the windows that an earlier process can have reached. It reads no clock, because a
+ * restored machine can have an old clock as well as an old journal.
  */
 final class JournalAudit {
+  /** The limit of {@link #ownSignaturesByView}. Beyond it, the lowest view leaves the audit. */
+  private static final int MAX_VIEW_COUNT = 4_096;
+
+  /** The votes in one view, and its keys in {@link #ownChoicesByBatch}. */
+  private record OwnSignatures(Set<Statement> statements, Set<Digest> openingHashes) {}
+
   private final EpochParts parts;
   private final EpochContext context;
   private final Supplier<SigningHistory> getHistory;
@@ -43,21 +51,15 @@ final class JournalAudit {
 
   private final Runnable onStale;
 
-  /** No earlier process has seen a block with a later time. */
-  private final long lastEarlierTimeMs;
-
-  /** What this process has signed up to {@link #lastAuditedWindow}. */
-  private final Set<Statement> ownStatements = new HashSet<>();
+  /** What this process has signed in the audited views. */
+  private final NavigableMap<Long, OwnSignatures> ownSignaturesByView = new TreeMap<>();
 
   private final Map<Digest, ChoiceVector> ownChoicesByBatch = new HashMap<>();
+  private long lastDroppedView = Long.MIN_VALUE;
   private long lastAuditedWindow = Long.MAX_VALUE;
 
-  /** {@code startTimeMs} is the wall time at which this process started. */
-  JournalAudit(
-      EpochParts parts, Supplier<SigningHistory> getHistory, long startTimeMs, Runnable onStale) {
+  JournalAudit(EpochParts parts, Supplier<SigningHistory> getHistory, Runnable onStale) {
     this.onStale = onStale;
-    // The clocks of the leader and of this node can each be off by the skew.
-    lastEarlierTimeMs = startTimeMs + 2 * Tuning.MAX_CLOCK_SKEW_MS;
     this.parts = parts;
     this.getHistory = getHistory;
     context = parts.context();
@@ -74,23 +76,41 @@ final class JournalAudit {
         .fillBlanks(exposed == null ? blank : exposed.resize(batch.size()));
   }
 
-  /** Returns whether an earlier process can have signed in the window of {@code view}. */
+  /** Returns whether signatures in {@code view} are compared with the journal. */
   boolean isAudited(long view) {
-    return Views.getWindow(view) <= lastAuditedWindow;
+    return view > lastDroppedView && Views.getWindow(view) <= lastAuditedWindow;
+  }
+
+  /** Requires that the finalization of {@code view} covers a rejoin nonce of this process. */
+  void onRejoinFinalized(long view) {
+    // A leader of release 0.1.0 proposed one window early.
+    lastAuditedWindow = Math.min(lastAuditedWindow, Views.getWindow(view) + 1);
   }
 
   /** Notes a request of this process, before any peer can hold its signature. */
   void onSigningRequest(SigningRequest request) {
     if (request instanceof SigningRequest.SignVote vote && isAudited(vote.statement().view())) {
-      ownStatements.add(vote.statement());
+      getOrCreateSignatures(vote.statement().view()).statements().add(vote.statement());
     } else if (request instanceof SigningRequest.SignBallots ballots) {
       for (SigningRequest.BatchChoices batch : ballots.batches()) {
-        if (isAudited(batch.opening().getOpeningView(context.getEpochNumber()).view())) {
-          ownChoicesByBatch.merge(
-              batch.opening().computeHash(), batch.choices(), ChoiceVector::fillBlanks);
+        long view = batch.opening().getOpeningView(context.getEpochNumber()).view();
+        if (isAudited(view)) {
+          Digest openingHash = batch.opening().computeHash();
+          getOrCreateSignatures(view).openingHashes().add(openingHash);
+          ownChoicesByBatch.merge(openingHash, batch.choices(), ChoiceVector::fillBlanks);
         }
       }
     }
+    while (ownSignaturesByView.size() > MAX_VIEW_COUNT) {
+      Map.Entry<Long, OwnSignatures> oldest = ownSignaturesByView.pollFirstEntry();
+      lastDroppedView = oldest.getKey();
+      ownChoicesByBatch.keySet().removeAll(oldest.getValue().openingHashes());
+    }
+  }
+
+  private OwnSignatures getOrCreateSignatures(long view) {
+    return ownSignaturesByView.computeIfAbsent(
+        view, _ -> new OwnSignatures(new HashSet<>(), new HashSet<>()));
   }
 
   void checkStoredState() {
@@ -100,10 +120,6 @@ final class JournalAudit {
 
   void checkBlock(ExecutedBlock executed) {
     Block block = executed.block();
-    if (block.header().timestampMs() > lastEarlierTimeMs) {
-      // A leader of release 0.1.0 proposed one window early.
-      lastAuditedWindow = Math.min(lastAuditedWindow, Views.getWindow(block.view()) + 1);
-    }
     if (block.header().leaderIndex() == context.selfIndex) {
       checkStatement(new Statement(VoteKind.PROPOSE, block.view(), block.hash()));
     }
@@ -210,8 +226,9 @@ final class JournalAudit {
   private boolean isMissing(Statement statement) {
     SigningHistory history = getHistory.get();
     long epochNumber = context.getEpochNumber();
+    OwnSignatures own = ownSignaturesByView.get(statement.view());
     return isAudited(statement.view())
-        && !ownStatements.contains(statement)
+        && (own == null || !own.statements().contains(statement))
         && history.covers(new EpochView(epochNumber, statement.view()))
         && !history.contains(epochNumber, statement);
   }

@@ -60,8 +60,6 @@ public final class Recovery {
   /** The epoch of the floor that the journal had at the start. */
   private final long journalEpoch;
 
-  private final long startTimeMs;
-
   /** Holds while {@link #history} is that of a new key, and the signer has no journal yet. */
   private boolean isFirstStart;
 
@@ -79,7 +77,6 @@ public final class Recovery {
             .mapToLong(record -> record.floor().epoch())
             .max()
             .orElse(0);
-    startTimeMs = replica.host().getWallTimeMs();
   }
 
   /** Returns whether this node may cast ballots and answer read barriers. */
@@ -196,7 +193,7 @@ public final class Recovery {
           new Attempt(
               parts,
               new PeerAnswers(context),
-              new JournalAudit(parts, this::getHistory, startTimeMs, this::onJournalStale),
+              new JournalAudit(parts, this::getHistory, this::onJournalStale),
               new RejoinSubmitter(parts));
       attempt.audit.checkStoredState();
     }
@@ -236,11 +233,12 @@ public final class Recovery {
     endFirstStartIfOver(attempt);
     attempt.answers.onCommitted();
     attempt.audit.checkBlock(executed);
-    if (state instanceof Complete) {
+    attempt.rejoins.onCommitted(executed.block());
+    if (!attempt.rejoins.isCommitted() || head.isEmpty()) {
       return;
     }
-    attempt.rejoins.onCommitted(executed.block());
-    if (attempt.rejoins.isCommitted() && head.isPresent() && !(state instanceof Rejoined)) {
+    attempt.audit.onRejoinFinalized(head.get().header().view());
+    if (!(state instanceof Complete || state instanceof Rejoined)) {
       state = new Rejoined(head.get().header().epochView());
     }
   }

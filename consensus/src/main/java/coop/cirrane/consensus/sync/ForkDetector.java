@@ -139,7 +139,8 @@ public final class ForkDetector {
           .ifPresent(
               head ->
                   context.send(
-                      context.samplePeer(announcementCount++), new Message.HeadAnnouncement(head)));
+                      context.samplePeer(announcementCount++, /* includesIgnored= */ true),
+                      new Message.HeadAnnouncement(head)));
     }
     if (!comparisons.isEmpty() && replica.getNowMs() >= nextComparisonMs) {
       replica.ledger().findLatestHead().ifPresent(this::startComparison);

@@ -20,6 +20,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import java.util.List;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Signatures of this node that its journal lacks, before and after a resume. */
 class JournalAuditTest {
   private static final Statement NULLIFY = Statement.createNullify(0);
-  private static final long EARLIER_PERIOD_MS = 2 * Tuning.MAX_CLOCK_SKEW_MS;
+  private static final long CLOCK_LAG_MS = 3_600_000;
 
   private final RecoveryFixture node = new RecoveryFixture();
 
@@ -109,6 +110,14 @@ class JournalAuditTest {
             List.of(SignedClaim.OfLeaf.fromSet(node.signSet(0, batch, "y-"), 0)),
             List.of(node.signSet(1, batch, "y-"))));
     assertStale(false);
+  }
+
+  @Test
+  void aVoteOfThisProcessDoesNotAccountForAnotherOneInItsView() {
+    start(true);
+    node.signStatement(new Statement(VoteKind.NOTARIZE, 0, new Digest(1, 2, 3, 4)));
+    checkCertificate(0);
+    assertStale(true);
   }
 
   @Test
@@ -231,14 +240,46 @@ class JournalAuditTest {
     assertFalse(node.recovery.isAwaitingSheets(batch));
   }
 
-  @ParameterizedTest(name = "extraTimeMs={0} view={1}")
-  @CsvSource({"0, 64, true", "1, 63, true", "1, 64, false"})
+  @ParameterizedTest(name = "resumes={0}")
+  @ValueSource(booleans = {false, true})
+  void aBlockTimeAfterTheStartTimeDoesNotEndTheAudit(boolean resumes) {
+    start(resumes);
+    node.advanceTime(CLOCK_LAG_MS);
+    node.commitBlock(_ -> {});
+    checkCertificate(640);
+    assertStale(true);
+  }
+
+  @ParameterizedTest(name = "resumes={0} hasHead={1} view={2}")
+  @CsvSource({
+    "false, true, 63, true",
+    "false, true, 64, false",
+    "false, false, 64, true",
+    "true, true, 63, true",
+    "true, true, 64, false"
+  })
   void theAuditEndsOneWindowAfterABlockThatNoEarlierProcessHasSeen(
-      long extraTimeMs, long view, boolean expected) {
-    node.start(NEW_JOURNAL).advanceTime(EARLIER_PERIOD_MS + extraTimeMs);
-    node.commitBlock(_ -> {});
+      boolean resumes, boolean hasHead, long view, boolean expected) {
+    start(resumes);
+    node.answer(SMALL_QUORUM);
+    node.runRounds(1);
+    node.commitBlock(
+        node.buildBlock(1, builder -> builder.addRejoin(node.submissions.getLast().rejoin())),
+        hasHead);
+    assertEquals(resumes, node.recovery.isComplete());
     node.nullifyWindow();
-    node.commitBlock(_ -> {});
+    node.commitBlock(node.buildBlock(1, _ -> {}), hasHead);
+    checkCertificate(view);
+    assertStale(expected);
+  }
+
+  @ParameterizedTest(name = "extraViewCount={0} view={1}")
+  @CsvSource({"0, 31, true", "1, 31, false", "1, 33, true", "1, 64, false"})
+  void theAuditDropsItsOldestViewAtTheLimit(int extraViewCount, long view, boolean expected) {
+    start(true);
+    for (long window = 1; window <= 4_096 + extraViewCount; window++) {
+      node.signStatement(Statement.createNullify(32 * window));
+    }
     checkCertificate(view);
     assertStale(expected);
   }
@@ -246,7 +287,7 @@ class JournalAuditTest {
   @Test
   void ballotsOnLaterBatchesAreNotAudited() {
     start(true);
-    node.commitBlock(_ -> {});
+    node.commitLastRejoin();
     node.nullifyWindow();
     node.nullifyWindow();
     Batch batch = node.openBatch();
@@ -264,10 +305,20 @@ class JournalAuditTest {
     IntStream.of(ALL_NODES).forEach(index -> node.answer(index, false, 0));
     node.tick();
     assertTrue(node.recovery.isComplete());
-    node.advanceTime(isBoundaryLate ? EARLIER_PERIOD_MS : 0);
+    node.advanceTime(isBoundaryLate ? CLOCK_LAG_MS : 0);
     node.closeEpoch();
     checkCertificate(0);
-    assertStale(!isBoundaryLate);
+    assertStale(true);
+  }
+
+  @Test
+  void anEpochAfterTheCommittedRejoinIsNotAudited() {
+    start(true);
+    node.commitLastRejoin();
+    node.closeEpoch();
+    node.closeEpoch();
+    checkCertificate(0);
+    assertStale(false);
   }
 
   @Test
@@ -278,7 +329,7 @@ class JournalAuditTest {
     node.tick();
     node.closeEpoch();
     assertFalse(node.recovery.isAwaitingSheets(batch));
-    node.advanceTime(EARLIER_PERIOD_MS);
+    node.advanceTime(CLOCK_LAG_MS);
     node.closeEpoch();
     node.closeEpoch();
     assertFalse(node.recovery.isAwaitingSheets(batch));
@@ -288,8 +339,8 @@ class JournalAuditTest {
   void aRecoveryOutlastsTheAudit() {
     Batch batch = node.storeBatch();
     node.start(NEW_JOURNAL).answer(SMALL_QUORUM);
-    node.advanceTime(EARLIER_PERIOD_MS);
-    node.commitBlock(_ -> {});
+    node.runRounds(1);
+    node.commitLastRejoin();
     node.nullifyWindow();
     node.nullifyWindow();
     node.runRounds(STALL_ROUND_COUNT);

@@ -170,6 +170,10 @@ class ResumeTest {
     assertEquals(List.of(), node.delayReports);
     node.commitBlock(_ -> {});
     node.nullifyWindow();
+    node.nullifyWindow();
+    assertEquals(List.of(silentNodes), listQueriedNodes(10));
+    node.commitLastRejoin();
+    node.nullifyWindow();
     assertEquals(List.of(silentNodes), listQueriedNodes(10));
     node.nullifyWindow();
     assertEquals(List.of(), listQueriedNodes(10));
