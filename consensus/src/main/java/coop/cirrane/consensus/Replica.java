@@ -152,6 +152,11 @@ public final class Replica {
     onMessage(peerId, new Message.Decline(status.epoch(), Views.getWindow(status.view())));
   }
 
+  /** Reports that a peer's address shows another key, so that the peer may be in a later epoch. */
+  public void onPeerKeyChanged(String peerId) {
+    getLoop().getShared().chainSync.onLaterEpochClaimed(peerId);
+  }
+
   public ReplicaStatus getStatus() {
     return getLoop().getInstance().getStatus();
   }

@@ -184,6 +184,8 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(peerHealth);
     transport.registerChannel(PeerHealth.CHANNEL, peerHealth::onFrame);
     transport.setDisconnectListener(this::onPeerDisconnected);
+    transport.registerResponseChannel(NodeHost.CONSENSUS_CHANNEL, this::onUnverifiedFrame);
+    transport.setKeyChangeListener(this::onPeerKeyChanged);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
@@ -267,6 +269,7 @@ public final class CirraneNode implements AutoCloseable {
         maintenance::fetchReceipt,
         () -> policy.getStatus().toHealth(),
         signer::isConnected,
+        maintenance::isBackfillUrgent,
         peerHealth);
   }
 
@@ -316,11 +319,26 @@ public final class CirraneNode implements AutoCloseable {
     }
   }
 
+  private void onPeerKeyChanged(String peerId) {
+    if (isReplicaStarted) {
+      replica.onPeerKeyChanged(peerId);
+    }
+  }
+
+  private void onUnverifiedFrame(String peerId, byte[] payload) {
+    if (ByteReader.decode(payload, Message::read) instanceof Message.ChainResponse response) {
+      onConsensusMessage(peerId, response);
+    }
+  }
+
   private void onConsensusFrame(String peerId, byte[] payload) {
+    onConsensusMessage(peerId, ByteReader.decode(payload, Message::read));
+  }
+
+  private void onConsensusMessage(String peerId, Message message) {
     if (!isReplicaStarted) {
       return;
     }
-    Message message = ByteReader.decode(payload, Message::read);
     try {
       replica.onMessage(peerId, message);
     } catch (DecodingException e) {

@@ -159,7 +159,11 @@ public final class NodeHost implements Host, AutoCloseable {
   @Override
   public void send(List<String> peerIds, Message message) {
     sentCounters.computeIfAbsent(message.getClass(), createSentCounter).increment(peerIds.size());
-    transport.send(peerIds, CONSENSUS_CHANNEL, message);
+    if (message instanceof Message.ChainRequest) {
+      peerIds.forEach(peerId -> transport.sendRequest(peerId, CONSENSUS_CHANNEL, message));
+    } else {
+      transport.send(peerIds, CONSENSUS_CHANNEL, message);
+    }
   }
 
   @Override

@@ -41,6 +41,7 @@ import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.runtime.ForkReport;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.signer.SignerServer;
+import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -177,20 +178,39 @@ class OperatorWorkflowTest {
     waitForStatus(0, status -> status.epoch() > epoch);
   }
 
-  @Test
-  void rotatesKeysChangesAddressAndAddsMemberWithNode() throws IOException {
-    Path newKeys = directory.resolve("new-keys");
-    changeMembership("rotate-keys", "n1", "--output-dir", newKeys);
-    waitForStatus(1, status -> status.phase() == ReplicaStatus.Phase.OBSERVING);
-    nodes.get(1).close();
+  private void rotateKeys(int index) throws IOException {
+    Path newKeys = directory.resolve("new-keys-" + index);
+    changeMembership("rotate-keys", "n" + index, "--output-dir", newKeys);
+    waitForStatus(index, status -> status.phase() == ReplicaStatus.Phase.OBSERVING);
+    nodes.get(index).close();
     for (String name : List.of(NodeConfig.SIGNING_KEY_FILE_NAME, NodeConfig.TLS_KEY_FILE_NAME)) {
       Files.move(
           newKeys.resolve(name),
-          fixture.getNodeDirectory(1).resolve(name),
+          fixture.getNodeDirectory(index).resolve(name),
           StandardCopyOption.REPLACE_EXISTING);
     }
-    startNode(1);
-    waitUntilReady(1);
+    startNode(index);
+    waitUntilReady(index);
+  }
+
+  @Test
+  void fetchesTheChainFromANodeWhoseNewKeyItDoesNotKnowYet() throws IOException {
+    rotateKeys(1);
+    nodes.get(0).close();
+    nodes.get(2).close();
+    nodes.get(SIGNER_NODE_INDEX).close();
+    LedgerStorage.deleteDirectory(readConfig(2).dataDirectory());
+    startNode(2);
+
+    waitForStatus(2, status -> status.epoch() == 1);
+    waitUntil(
+        "the nodes connect with their current keys",
+        () -> nodes.get(2).getTransport().getConnectedPeerCount() == 1);
+  }
+
+  @Test
+  void rotatesKeysChangesAddressAndAddsMemberWithNode() throws IOException {
+    rotateKeys(1);
 
     String newAddress = TestSupport.reserveAddress(resources);
     changeMembership("change-address", "n2", newAddress);

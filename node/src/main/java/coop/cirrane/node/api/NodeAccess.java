@@ -38,4 +38,5 @@ public record NodeAccess(
     BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers,
     Supplier<BallotHealth> ballotHealth,
     BooleanSupplier isSignerConnected,
+    BooleanSupplier isBackfillUrgent,
     PeerHealth peerHealth) {}

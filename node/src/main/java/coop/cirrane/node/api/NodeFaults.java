@@ -7,7 +7,10 @@ import coop.cirrane.core.json.Json;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Names what keeps this node from voting, for both its readiness and its status. */
+/**
+ * Names what keeps this node from voting or from replacing a lost one, for both its readiness and
+ * its status.
+ */
 final class NodeFaults {
   private NodeFaults() {}
 
@@ -28,6 +31,12 @@ final class NodeFaults {
         .ifPresent(fault -> faults.add(subject + " cannot vote, because " + fault + "."));
     if (!node.isSignerConnected().getAsBoolean()) {
       faults.add(subject + " cannot vote, because its signer is unreachable.");
+    }
+    if (node.isBackfillUrgent().getAsBoolean()) {
+      faults.add(
+          subject
+              + " is backfilling history that at most two-thirds of the weight have confirmed. Replace no other node or disk"
+              + " until it is ready.");
     }
     return faults;
   }

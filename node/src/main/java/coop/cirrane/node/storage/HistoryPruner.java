@@ -2,26 +2,16 @@ package coop.cirrane.node.storage;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.NodeInfo;
-import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.storage.Manifest.Position;
-import coop.cirrane.node.storage.StorageMessage.HoldingRequest;
-import coop.cirrane.node.storage.StorageMessage.HoldingResponse;
 import coop.cirrane.node.storage.database.RocksDatabase;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,14 +28,12 @@ final class HistoryPruner {
   private static final int MAX_HELD_ENTRIES_PER_PRUNED_ENTRY = 16;
 
   private final LedgerStorage storage;
-  private final StoragePeers peers;
-  private final String ownNodeId;
+  private final HistoryHolders holders;
   private long compactedLedgerSize;
 
-  HistoryPruner(LedgerStorage storage, StoragePeers peers, String ownNodeId) {
+  HistoryPruner(LedgerStorage storage, HistoryHolders holders) {
     this.storage = storage;
-    this.peers = peers;
-    this.ownNodeId = ownNodeId;
+    this.holders = holders;
   }
 
   /** Prunes the whole files whose blocks have a time before {@code cutoffMs}. */
@@ -90,44 +78,13 @@ final class HistoryPruner {
   private long confirmBlocks(long lastHeight) {
     long height = storage.getStore().getManifest().pruned().height();
     while (height < lastHeight) {
-      long confirmedHeight = queryConfirmedHeight(height + 1);
+      long confirmedHeight = holders.queryConfirmedHeight(height + 1, 1);
       if (confirmedHeight <= height) {
         break;
       }
       height = confirmedHeight;
     }
     return height;
-  }
-
-  /** Returns the greatest height that more than a third of the weight confirms, or 0. */
-  private long queryConfirmedHeight(long fromHeight) {
-    Snapshot snapshot = storage.getLatestEpoch().snapshot();
-    Map<NodeInfo, Supplier<Optional<HoldingResponse>>> responses = new HashMap<>();
-    for (NodeInfo node : snapshot.nodes()) {
-      if (!node.nodeId().equals(ownNodeId)) {
-        responses.put(
-            node,
-            peers.sendRequest(
-                node.nodeId(), new HoldingRequest(fromHeight), HoldingResponse.class));
-      }
-    }
-    NavigableMap<Long, Long> weightsByHeight = new TreeMap<>();
-    responses.forEach(
-        (node, response) ->
-            response
-                .get()
-                .ifPresent(
-                    holding ->
-                        weightsByHeight.merge(
-                            holding.archivedHeight(), (long) node.weight(), Long::sum)));
-    long weight = 0;
-    for (Map.Entry<Long, Long> level : weightsByHeight.descendingMap().entrySet()) {
-      weight += level.getValue();
-      if (3 * weight > snapshot.totalWeight()) {
-        return level.getKey();
-      }
-    }
-    return 0;
   }
 
   /**

@@ -40,6 +40,7 @@ public final class StorageMaintenance implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(StorageMaintenance.class);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration GAP_QUERY_INTERVAL = Duration.ofSeconds(10);
   private static final Duration FIRST_PRUNE_DELAY = Duration.ofSeconds(5);
   private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
 
@@ -61,6 +62,7 @@ public final class StorageMaintenance implements AutoCloseable {
   private final String nodeId;
   private final StoragePeers peers;
   private final Scrubber scrubber;
+  private final HistoryHolders holders;
   private final HistoryPruner pruner;
   private final ReceiptVerifier verifier;
   private final Optional<Duration> retention;
@@ -75,6 +77,7 @@ public final class StorageMaintenance implements AutoCloseable {
               .factory());
 
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
+  private volatile boolean isGapHeldByPeers;
   private long nextScrubHeight;
 
   /** The tip at the start of the current pass, so that a growing ledger cannot prolong it. */
@@ -95,7 +98,8 @@ public final class StorageMaintenance implements AutoCloseable {
     this.retention = retention;
     peers = new StoragePeers(send, new HistoryServer(storage, retention.isPresent()));
     scrubber = new Scrubber(storage, new RepairFetcher(storage, scheme, peers, nodeId));
-    pruner = new HistoryPruner(storage, peers, nodeId);
+    holders = new HistoryHolders(storage, peers, nodeId);
+    pruner = new HistoryPruner(storage, holders);
     verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
     lastScrubHeight = storage.getStore().getManifest().tip().height();
     // A random start covers the whole ledger even on a node that restarts often.
@@ -110,6 +114,7 @@ public final class StorageMaintenance implements AutoCloseable {
         () -> runTask(() -> scrubber.scrubSegment(tipHeight)),
         REPAIR_INTERVAL.toMillis(),
         TimeUnit.MILLISECONDS);
+    scheduleTask(Duration.ZERO, GAP_QUERY_INTERVAL, this::queryGapHolders);
     scheduleTask(REPAIR_INTERVAL, scrubber::repairReportedBlocks);
     scheduleTask(SEGMENT_SCRUB_INTERVAL, this::maintainNextSegment);
     scheduleTask(INDEX_SCRUB_INTERVAL, storage.getRocksDatabase()::verifyChecksums);
@@ -137,6 +142,25 @@ public final class StorageMaintenance implements AutoCloseable {
             LedgerArchive::getFirstHeldIndex)
         .description("The ledger index from which every entry is held")
         .register(registry);
+  }
+
+  /**
+   * Returns whether the history that this node has yet to backfill could be lost with one more
+   * node's disk. A node with a retention period is no archive, so nothing waits for it.
+   * Thread-safe.
+   */
+  public boolean isBackfillUrgent() {
+    return retention.isEmpty()
+        && !isGapHeldByPeers
+        && storage.getStore().getManifest().gap().isPresent();
+  }
+
+  /** Holders with over two-thirds include an honest one after the loss of any third. */
+  void queryGapHolders() {
+    long lastHeight = storage.getStore().getManifest().getLastMissing().height();
+    if (isBackfillUrgent()) {
+      isGapHeldByPeers = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight;
+    }
   }
 
   void maintainNextSegment() throws IOException {

@@ -5,9 +5,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +30,15 @@ record BackfillTask(
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_RETRY_DOUBLINGS = 8;
 
+  /** Bounds the stay with a peer that delivers, since it may do so slowly. */
+  private static final int REQUESTS_PER_DRAW = 16;
+
   @Override
   public void run() {
     RateLimiter logLimiter = RateLimiter.create(0.1);
     int failureCount = 0;
+    int requestCount = 0;
+    String peerId = drawPeerId();
     Duration delay = Duration.ZERO;
     while (!backfill.isComplete()) {
       if (Uninterruptibles.awaitUninterruptibly(stopSignal, delay)) {
@@ -44,7 +51,10 @@ record BackfillTask(
             backfill.getEndHeight(),
             failureCount);
       }
-      Optional<Duration> workTime = fetchSegment();
+      Optional<Duration> workTime = fetchSegment(peerId);
+      if (workTime.isEmpty() || ++requestCount % REQUESTS_PER_DRAW == 0) {
+        peerId = drawPeerId();
+      }
       failureCount = workTime.isPresent() ? 0 : failureCount + 1;
       delay =
           workTime.isPresent()
@@ -54,9 +64,14 @@ record BackfillTask(
     LOG.info("the history is complete up to height {}", backfill.getEndHeight());
   }
 
+  /** Only a bootstrap peer may hold the history, or admit this node as a guest. */
+  private String drawPeerId() {
+    List<String> peerIds = peers.drawPeerIds(1, Set.of());
+    return peerIds.get(ThreadLocalRandom.current().nextInt(peerIds.size()));
+  }
+
   /** Returns the time that executing the segment took, or empty if the peer delivered none. */
-  private Optional<Duration> fetchSegment() {
-    String peerId = peers.drawPeerIds(1, Set.of()).getLast();
+  private Optional<Duration> fetchSegment(String peerId) {
     Optional<ChainSegment> segment =
         client
             .sendRequest(

@@ -54,7 +54,7 @@ public final class LedgerSync implements AutoCloseable {
     List<Digest> proveConsistency(long oldSize, long newSize);
   }
 
-  /** {@code send} sends a frame to one peer, from any thread. */
+  /** {@code sendRequest} and {@code sendResponse} send a frame to one peer, from any thread. */
   public LedgerSync(
       StateMachine ledger,
       LedgerStore store,
@@ -62,11 +62,12 @@ public final class LedgerSync implements AutoCloseable {
       String nodeId,
       List<String> bootstrapPeerIds,
       Settings settings,
-      BiConsumer<String, Encodable> send) {
+      BiConsumer<String, Encodable> sendRequest,
+      BiConsumer<String, Encodable> sendResponse) {
     this.ledger = ledger;
     this.settings = settings;
-    client = new SyncClient(send, new PendingRequests<>(settings.requestTimeout));
-    server = new SyncServer(store, prover, send);
+    client = new SyncClient(sendRequest, new PendingRequests<>(settings.requestTimeout));
+    server = new SyncServer(store, prover, sendResponse);
     peers = new PeerChooser(ledger, nodeId, bootstrapPeerIds);
   }
 
@@ -78,6 +79,14 @@ public final class LedgerSync implements AutoCloseable {
           server.submitRequest(peerId, message.requestId(), request);
       case SyncMessage.Response response ->
           client.requests().completeRequest(peerId, message.requestId(), response);
+    }
+  }
+
+  /** Like {@link #onFrame}, for a sender without a known key, which is not served. */
+  public void onUnverifiedFrame(String peerId, byte[] payload) {
+    SyncMessage message = ByteReader.decode(payload, SyncMessage::read);
+    if (message.body() instanceof SyncMessage.Response response) {
+      client.requests().completeRequest(peerId, message.requestId(), response);
     }
   }
 

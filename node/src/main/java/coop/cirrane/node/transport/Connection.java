@@ -131,6 +131,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         writeHello(dialedPeer.keyHash == null);
       } else {
         refuse("TLS key hash must be " + dialedPeer.keyHash + ", got " + keyHash);
+        thread.runTask(() -> transport.onKeyMismatch(dialedPeer));
       }
     }
   }

@@ -32,7 +32,7 @@ final class Dialer {
 
   private final ReplicaThread thread;
   private final Consumer<Peer> dial;
-  private List<Peer> peersByWeight = List.of();
+  private List<Peer> peersByWeight = new ArrayList<>();
   private boolean isScheduled;
 
   Dialer(ReplicaThread thread, Consumer<Peer> dial) {
@@ -52,6 +52,13 @@ final class Dialer {
       }
     }
     peersByWeight = sorted;
+    scheduleDials(0);
+  }
+
+  /** Adds a peer without weight. */
+  void addPeer(Peer peer) {
+    peersByWeight.removeIf(listed -> listed.isRemoved);
+    peersByWeight.add(peer);
     scheduleDials(0);
   }
 
@@ -77,7 +84,7 @@ final class Dialer {
     List<Peer> duePeers = new ArrayList<>();
     boolean hasWaitingPeer = false;
     for (Peer peer : peersByWeight) {
-      if (peer.connection == null && !peer.isDialing) {
+      if (peer.connection == null && !peer.isDialing && !peer.isRemoved) {
         hasWaitingPeer = true;
         if (nowNs - peer.nextDialTimeNs >= 0) {
           duePeers.add(peer);

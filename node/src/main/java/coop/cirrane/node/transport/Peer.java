@@ -26,6 +26,12 @@ final class Peer {
 
   @Nullable Connection connection;
 
+  /** Whoever answers at this node's address with another key, while the node is not connected. */
+  @Nullable Peer unverifiedSource;
+
+  /** If this peer is an {@link #unverifiedSource}, the node at whose address it answers. */
+  @Nullable Peer expectedNode;
+
   /** A connection that lost to another one, and still delivers the frames that were in flight. */
   private @Nullable Connection drainingConnection;
 

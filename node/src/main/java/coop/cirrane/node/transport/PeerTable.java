@@ -57,6 +57,22 @@ final class PeerTable {
     peersById.computeIfAbsent(peerId, id -> new Peer(id, null, totals)).address = address;
   }
 
+  Peer addUnverifiedSource(Peer node) {
+    Peer source = new Peer("unverified:" + node.id, null, totals);
+    source.address = node.address;
+    source.expectedNode = node;
+    node.unverifiedSource = source;
+    peersById.put(source.id, source);
+    return source;
+  }
+
+  void removeUnverifiedSource(Peer node) {
+    if (node.unverifiedSource != null) {
+      remove(node.unverifiedSource.id);
+      node.unverifiedSource = null;
+    }
+  }
+
   /** Returns the peer behind an accepted connection, or null if its key is no longer known. */
   @Nullable Peer admit(Digest keyHash, boolean isBootstrap) {
     Peer node = nodesByKeyHash.get(keyHash);
@@ -113,6 +129,7 @@ final class PeerTable {
       remove(toGuestId(node.tlsKeyHash(), false));
     }
     if (!node.address().equals(peer.address)) {
+      removeUnverifiedSource(peer);
       peer.address = node.address();
       peer.failedDialCount = 0;
       peer.nextDialTimeNs = System.nanoTime();
@@ -127,6 +144,7 @@ final class PeerTable {
   private void remove(String peerId) {
     Peer peer = peersById.remove(peerId);
     if (peer != null) {
+      removeUnverifiedSource(peer);
       peer.isRemoved = true;
       // The frames that end its last epoch may still wait for the end of this task.
       peer.flush();

@@ -2,6 +2,7 @@ package coop.cirrane.node.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.Limits;
@@ -74,8 +75,10 @@ public final class PeerTransport implements AutoCloseable {
   private final DuplicateGuard duplicateGuard;
   private final InboundScheduler inboundScheduler;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<Integer, Handler> responseHandlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
   private volatile Consumer<String> disconnectListener = _ -> {};
+  private volatile Consumer<String> keyChangeListener = _ -> {};
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
   /** Accepted connections without a hello, oldest first. */
@@ -125,6 +128,14 @@ public final class PeerTransport implements AutoCloseable {
         channel);
   }
 
+  /**
+   * Sets the handler of the frames of {@code channel} that come from a node's address, but not from
+   * its key. It must accept only responses to {@link #sendRequest}, and verify them. Thread-safe.
+   */
+  public void registerResponseChannel(int channel, Handler handler) {
+    responseHandlers.put(channel, handler);
+  }
+
   /** Starts to accept connections. It must not be called on the replica thread. */
   public void listen(InetSocketAddress address) throws IOException {
     sockets.listen(address, channel -> initializeChannel(channel, null));
@@ -162,6 +173,26 @@ public final class PeerTransport implements AutoCloseable {
     } else {
       List<String> recipients = List.copyOf(peerIds);
       thread.execute(() -> enqueue(recipients, frame));
+    }
+  }
+
+  /**
+   * Like {@link #send}, for a request whose response proves itself. It also reaches a node that has
+   * rotated its key in an epoch that this node has yet to fetch.
+   */
+  public void sendRequest(String peerId, int channel, Encodable payload) {
+    Frame frame = new Frame(channel, payload);
+    Runnable send =
+        () -> {
+          Peer peer = peers.find(peerId);
+          if (peer != null) {
+            enqueue(List.of(requireNonNullElse(peer.unverifiedSource, peer).id), frame);
+          }
+        };
+    if (thread.isCurrent()) {
+      send.run();
+    } else {
+      thread.execute(send);
     }
   }
 
@@ -232,6 +263,25 @@ public final class PeerTransport implements AutoCloseable {
     return peers.admit(keyHash, isBootstrap);
   }
 
+  void onKeyMismatch(Peer node) {
+    if (node.isRemoved || node.connection != null) {
+      return;
+    }
+    if (node.unverifiedSource == null) {
+      dialer.addPeer(peers.addUnverifiedSource(node));
+    } else if (node.unverifiedSource.connection != null) {
+      keyChangeListener.accept(node.id);
+    }
+  }
+
+  /**
+   * {@code listener} gets, on the replica thread and after each dial, the ID of a node whose
+   * address answers with another key.
+   */
+  public void setKeyChangeListener(Consumer<String> listener) {
+    keyChangeListener = listener;
+  }
+
   void onEstablished(Connection connection, Peer peer) {
     unauthenticatedConnections.remove(connection);
     metrics.handshakeCount.increment();
@@ -252,6 +302,7 @@ public final class PeerTransport implements AutoCloseable {
       peers.addConnected(peer, 1);
       LOG.debug("connected to peer {}", peer.id);
     }
+    peers.removeUnverifiedSource(peer);
     peer.attach(connection);
     peer.updateReadInterest();
   }
@@ -300,13 +351,13 @@ public final class PeerTransport implements AutoCloseable {
         payload.channel() == Frame.CONTROL_CHANNEL
             ? (_, bytes) ->
                 duplicateGuard.onMessage(peer, ByteReader.decode(bytes, ControlMessage::read))
-            : handlers.get(payload.channel());
+            : (peer.expectedNode == null ? handlers : responseHandlers).get(payload.channel());
     if (handler == null) {
       reportInvalidInput(peer.id, "unknown channel " + payload.channel());
       return;
     }
     try {
-      handler.onFrame(peer.id, payload.bytes());
+      handler.onFrame(requireNonNullElse(peer.expectedNode, peer).id, payload.bytes());
     } catch (DecodingException e) {
       reportInvalidInput(
           peer.id, "malformed frame on channel " + payload.channel() + ": " + e.getMessage());

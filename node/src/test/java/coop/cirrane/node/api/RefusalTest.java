@@ -77,6 +77,7 @@ class RefusalTest {
             real.fetchReceiptFromPeers(),
             real.ballotHealth(),
             real.isSignerConnected(),
+            () -> false,
             real.peerHealth());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =

@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,8 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.TestNetwork;
@@ -323,6 +326,30 @@ class StorageMaintenanceTest {
     }
     startNode();
     return HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow();
+  }
+
+  @Test
+  void aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds() throws Exception {
+    var _ = startBackfillingNode();
+    Snapshot snapshot = storage.getLatestEpoch().snapshot();
+    Set<String> holderIds = new HashSet<>();
+    hasRetention = peerId -> !holderIds.contains(peerId);
+    long heldWeight = 0;
+    for (NodeInfo node : snapshot.nodes().subList(1, snapshot.nodeCount())) {
+      holderIds.add(node.nodeId());
+      heldWeight += node.weight();
+      maintenance.queryGapHolders();
+      assertEquals(3 * heldWeight <= 2 * snapshot.totalWeight(), maintenance.isBackfillUrgent());
+    }
+    assertFalse(maintenance.isBackfillUrgent());
+
+    stopNode();
+    HistoryBackfill backfill = startBackfillingNode();
+    holderIds.clear();
+    maintenance.queryGapHolders();
+    assertTrue(maintenance.isBackfillUrgent());
+    sample.backfillTo(backfill, sample.getHeight());
+    assertFalse(maintenance.isBackfillUrgent());
   }
 
   @ParameterizedTest

@@ -75,6 +75,7 @@ class LedgerSyncTest {
   private @TempDir Path directory;
   private LedgerStorage storage;
   private LedgerSync sync;
+  private List<String> bootstrapPeerIds = PEER_IDS;
 
   enum Fault {
     FALSE_ROW,
@@ -154,6 +155,7 @@ class LedgerSyncTest {
                 peerId,
                 List.of(),
                 SETTINGS,
+                send,
                 send)));
   }
 
@@ -179,8 +181,9 @@ class LedgerSyncTest {
                 storage.getStore(),
                 storage.getArchive()::proveConsistency,
                 OWN_ID,
-                PEER_IDS,
+                bootstrapPeerIds,
                 SETTINGS,
+                send,
                 send));
     endpoints.put(OWN_ID, sync);
   }
@@ -194,6 +197,21 @@ class LedgerSyncTest {
         ledger.commit(ledger.execute(ledger.getFinalizedState(), block), segment.findHead(block));
       }
     }
+  }
+
+  @Test
+  void backfillsFromABootstrapPeerOutsideTheSnapshot() throws Exception {
+    extendChain(100);
+    bootstrapPeerIds = List.of("bootstrap:old");
+    startPeer("bootstrap:old", chainStore, Optional::of);
+    for (NodeInfo node : Iterables.skip(chain.getState().epoch().snapshot().nodes(), 1)) {
+      startPeer(node.nodeId(), new InMemoryLedgerStore(), Optional::of);
+    }
+    restartNode();
+    assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
+
+    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
   }
 
   @Test

@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -117,8 +119,34 @@ class PeerTransportTest {
           node.send("n1", new byte[1]);
           return node.getMetric("invalid.inputs") >= 5;
         });
-    assertEquals(0, node.getMetric("handshakes") + impostor.getMetric("handshakes"));
+    assertEquals(
+        0, node.transport.getConnectedPeerCount() + impostor.transport.getConnectedPeerCount());
     assertTrue(node.received.isEmpty() && impostor.received.isEmpty());
+  }
+
+  @Test
+  void exchangesOnlyRequestsAndResponsesWithAnUnknownKey() throws IOException {
+    Endpoint node = fixture.start(0);
+    Endpoint rotated = fixture.start(1, TlsKey.generate(), LEDGER_ID, fixture.nodes);
+    Set<String> responderIds = ConcurrentHashMap.newKeySet();
+    Set<Byte> requestBytes = ConcurrentHashMap.newKeySet();
+    node.transport.registerResponseChannel(
+        TransportFixture.CHANNEL, (peerId, _) -> responderIds.add(peerId));
+    rotated.handler =
+        (peerId, payload) -> {
+          requestBytes.add(payload[0]);
+          rotated.send(peerId, payload);
+        };
+    waitUntil(
+        "a response arrives",
+        () -> {
+          node.send("n1", new byte[] {1});
+          node.transport.sendRequest("n1", TransportFixture.CHANNEL, writer -> writer.writeByte(2));
+          return !responderIds.isEmpty();
+        });
+    assertEquals(Set.of("n1"), responderIds);
+    assertEquals(Set.of((byte) 2), requestBytes);
+    assertTrue(node.received.isEmpty());
   }
 
   @Test
