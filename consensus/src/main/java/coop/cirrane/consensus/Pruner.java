@@ -75,8 +75,8 @@ final class Pruner {
       return Optional.empty();
     }
     journalFloor = floor;
-    return Optional.of(
-        new SigningRequest.RaiseFloor(
-            floor, ownBallots.takeReleasedBatches(floor, replica.getFinalizedState())));
+    SigningRequest request = ownBallots.raiseFloor(floor, replica.getFinalizedState());
+    ownBallots.storeChoices(replica.host());
+    return Optional.of(request);
   }
 }

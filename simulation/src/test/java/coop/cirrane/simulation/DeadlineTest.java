@@ -76,4 +76,23 @@ class DeadlineTest extends ClusterTest {
     assertOutcome(Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, Duration.ofSeconds(8)));
     assertEquals(0, cluster.getInvariants().countOpenProposals());
   }
+
+  @ParameterizedTest(name = "isDeferred={0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeCastsItsChoiceOnceItsFastClockIsCorrected(boolean isDeferred) {
+    Choice[] choices = {Choice.BLANK, Choice.YES, Choice.YES, Choice.BLANK};
+    start(createOptions(1, 4).setVotePattern((index, _) -> choices[index]));
+    rotateLeaderUntil(leader -> leader.getIndex() != 0);
+    SimulatedNode node = cluster.getNode(0);
+    choices[0] = isDeferred ? Choice.BLANK : Choice.YES;
+    node.setClockOffsetMs(Duration.ofHours(2).toMillis());
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(2);
+    choices[0] = Choice.YES;
+    node.reevaluateBallots();
+    advanceSeconds(2);
+    node.setClockOffsetMs(0);
+
+    assertOutcome(Outcome.PASSED, proposal);
+  }
 }

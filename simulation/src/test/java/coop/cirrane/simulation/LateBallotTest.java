@@ -1,7 +1,10 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
@@ -15,6 +18,8 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dissent that arrives after the outcome stays on the record. */
 class LateBallotTest extends ClusterTest {
@@ -30,9 +35,13 @@ class LateBallotTest extends ClusterTest {
   }
 
   private void castNo(SignedProposal proposal) {
+    castChoice(proposal, Choice.NO);
+  }
+
+  private void castChoice(SignedProposal proposal, Choice choice) {
     Entry.Decision decision = getDecision(proposal);
     SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
-    cluster.getInvariants().onPolicyChoice(node, proposal, Choice.NO);
+    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
     node.execute(
         replica ->
             replica.castBallots(
@@ -42,7 +51,7 @@ class LateBallotTest extends ClusterTest {
                         decision.openingHash(),
                         decision.position(),
                         proposal.proposal().deadlineMs(),
-                        Choice.NO))));
+                        choice))));
   }
 
   private List<LateBallots.Item> listLateItems() {
@@ -147,5 +156,113 @@ class LateBallotTest extends ClusterTest {
     advanceSeconds(3);
 
     assertEquals(height, getCommittedHeight());
+  }
+
+  /** Drops the ballot sets and late records of the dissenter. */
+  private void dropDissenterBallots() {
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                sender.getIndex() != DISSENTER_INDEX
+                    || !(message instanceof Message.Ballots
+                        || message instanceof Message.LateVote));
+  }
+
+  private void restartDissenter() {
+    cluster.getNode(DISSENTER_INDEX).crash();
+    cluster.getNetwork().heal();
+    cluster.getNode(DISSENTER_INDEX).start();
+    cluster.runUntilReady(TIMEOUT);
+    advanceSeconds(3);
+  }
+
+  /** Lets every node raise the floor of its journal. */
+  private void pruneJournals() {
+    for (int count = 0; count < 3; count++) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(1);
+      assertProposalPasses();
+      advanceSeconds(2);
+    }
+  }
+
+  @Test
+  void aLateChoiceSurvivesARestartAndIsRecordedOnce() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    closeBatches();
+    dropDissenterBallots();
+    castNo(proposal);
+    advanceSeconds(1);
+    restartDissenter();
+    restartDissenter();
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void aSignedLateChoiceBindsTheNextProcess() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    closeBatches();
+    dropDissenterBallots();
+    castNo(proposal);
+    advanceSeconds(1);
+    restartDissenter();
+    castChoice(proposal, Choice.ABSTAIN);
+    advanceSeconds(3);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void aSignedChoiceIsRecordedIfItsBatchClosesWhileTheNodeIsDown() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    dropDissenterBallots();
+    castNo(proposal);
+    advanceSeconds(1);
+    cluster.getNode(DISSENTER_INDEX).crash();
+    closeBatches();
+    cluster.getNetwork().heal();
+    cluster.getNode(DISSENTER_INDEX).start();
+    cluster.runUntilReady(TIMEOUT);
+    advanceSeconds(3);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnrecordedYesBindsTheNodeAfterItsBatchHasClosed(boolean restarts) {
+    start(createOptions(1, 7));
+    dropDissenterBallots();
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    closeBatches();
+    cluster.getNetwork().heal();
+    pruneJournals();
+    if (restarts) {
+      restartDissenter();
+    }
+    castNo(proposal);
+    advanceSeconds(3);
+
+    assertEquals(List.of(), listLateItems());
+  }
+
+  @Test
+  void theJournalDropsARecordedLateChoice() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    closeBatches();
+    castNo(proposal);
+    advanceSeconds(1);
+    assertTrue(hasLateChoice());
+    pruneJournals();
+    assertFalse(hasLateChoice());
+  }
+
+  private boolean hasLateChoice() {
+    return cluster.getNode(DISSENTER_INDEX).getDisk().load().stream()
+        .anyMatch(record -> record.getClass().getSimpleName().equals("LateChoice"));
   }
 }

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +57,11 @@ public final class BallotCaster {
   private final Set<OwnBatch> unsignableBatches = new LinkedHashSet<>();
 
   /**
+   * The batches with an offer whose deadline has passed by the wall clock, but not by block time.
+   */
+  private final Set<OwnBatch> overdueBatches = new LinkedHashSet<>();
+
+  /**
    * The state at the start of the epoch or the process, until its batches have been asked about.
    */
   private @Nullable LedgerState startState;
@@ -81,6 +85,7 @@ public final class BallotCaster {
     signer = new SetSigner(context, tree, ballots, sender);
     lateSender = new LateBallotSender(context, ballots);
     startState = getFinalizedState();
+    ballots.restoreBatches(startState, context.selfIndex);
     backlog = isCasting() ? startState.iterateBatchesNewestFirst() : Collections.emptyIterator();
   }
 
@@ -104,8 +109,8 @@ public final class BallotCaster {
   public void addChoices(List<DeferredChoice> choices) {
     Map<Digest, List<DeferredChoice>> choicesByBatch = new LinkedHashMap<>();
     for (DeferredChoice choice : choices) {
-      if (choice.deadlineMs() >= context.replica.host().getWallTimeMs()
-          && !contradictsJournal(choice)) {
+      if (choice.deadlineMs() >= getFinalizedState().timestampMs()
+          && !ballots.contradictsJournal(choice)) {
         choicesByBatch.computeIfAbsent(choice.openingHash(), _ -> new ArrayList<>()).add(choice);
       }
     }
@@ -116,27 +121,12 @@ public final class BallotCaster {
                 .ifPresentOrElse(
                     batch -> offerChoices(batch, batchChoices),
                     () -> batchChoices.forEach(ballots::addLateChoice)));
+    ballots.storeChoices(context.replica.host());
   }
 
   /** Returns whether memory or the journal holds any choice on the proposal of {@code choice}. */
   public boolean hasChoice(DeferredChoice choice) {
-    OwnBatch own = ballots.findBatch(choice.openingHash(), context.getEpochNumber());
-    return ballots.getLateChoices().containsKey(choice.proposalId())
-        || Stream.concat(
-                recovery.getHistory().findAllChoices(choice.openingHash()).stream(),
-                own == null ? Stream.empty() : Stream.of(own.chosen, own.offered))
-            .anyMatch(
-                choices ->
-                    choice.position() < choices.size()
-                        && choices.get(choice.position()) != Choice.BLANK);
-  }
-
-  private boolean contradictsJournal(DeferredChoice choice) {
-    ChoiceVector signed = recovery.getHistory().findAllChoices(choice.openingHash()).orElse(null);
-    return signed != null
-        && choice.position() < signed.size()
-        && signed.get(choice.position()) != Choice.BLANK
-        && signed.get(choice.position()) != choice.choice();
+    return ballots.hasChoice(choice);
   }
 
   private void offerChoices(Batch batch, List<DeferredChoice> choices) {
@@ -150,6 +140,7 @@ public final class BallotCaster {
         offered.set(position, choice.choice());
         ballots.trackChoice(own, choice);
         own.hasDeferredChoices = true;
+        own.hasOverdueOffers |= isOverdue(choice.deadlineMs());
       }
     }
     own.offered = offered.build();
@@ -230,12 +221,13 @@ public final class BallotCaster {
     }
     own.signed = recorded.fillBlanks(own.signed);
     own.recorded = own.recorded.fillBlanks(recorded);
+    own.everRecorded = own.everRecorded.fillBlanks(recorded);
     own.chosen = recorded.fillBlanks(own.chosen).fillBlanks(recovery.getSignedChoices(batch));
-    if (own.isPolicyAsked) {
-      own.chosen = own.chosen.fillBlanks(own.offered);
-    } else {
+    if (!own.isPolicyAsked) {
       askPolicy(own, batch, state);
     }
+    own.chosen =
+        own.chosen.fillBlanks(own.hasOverdueOffers ? selectTimelyOffers(own, batch) : own.offered);
     if (recovery.getHistory().covers(own.getOpeningView(), own.openingHash)) {
       signer.addBatch(own);
     } else if (own.chosen.fillsBlankOf(recorded)) {
@@ -245,17 +237,16 @@ public final class BallotCaster {
 
   private void askPolicy(OwnBatch own, Batch batch, LedgerState state) {
     own.isPolicyAsked = true;
-    ChoiceVector bound = own.chosen;
-    ChoiceVector cast =
-        bound
-            .fillBlanks(recovery.getHistory().findAllChoices(own.openingHash).orElse(bound))
-            .fillBlanks(own.offered);
+    own.chosen = own.chosen.fillBlanks(ballots.getJournaledChoices(own));
+    ChoiceVector cast = ballots.getKnownChoices(own);
     ChoiceVector excluded = mayHaveForgottenChoices(own) ? fillDecidedPositions(batch, cast) : cast;
     ChoiceVector decided =
         excluded.countBallots() == batch.size()
             ? excluded
             : context.replica.policy().decide(batch, excluded, state);
-    own.chosen = cast.fillBlanks(selectTimelyChoices(own, batch, decided.subtract(excluded)));
+    ChoiceVector newChoices = decided.subtract(excluded);
+    trackNewChoices(own, batch, newChoices);
+    own.offered = cast.fillBlanks(newChoices);
   }
 
   private boolean mayHaveForgottenChoices(OwnBatch own) {
@@ -284,24 +275,44 @@ public final class BallotCaster {
     own.signed = own.signed.fillBlanks(own.recorded);
   }
 
-  /** Drops the choices past their deadline, and tracks dissent in case it misses the batch. */
-  private ChoiceVector selectTimelyChoices(OwnBatch own, Batch batch, ChoiceVector choices) {
-    long wallTimeMs = context.replica.host().getWallTimeMs();
-    ChoiceVector.Builder timely = new ChoiceVector.Builder(batch.size());
+  /** Tracks dissent in case it misses the batch, and notes whether a choice is overdue. */
+  private void trackNewChoices(OwnBatch own, Batch batch, ChoiceVector choices) {
     for (int position = choices.findNextBallot(0);
         position >= 0;
         position = choices.findNextBallot(position + 1)) {
       Choice choice = choices.get(position);
       long deadlineMs = batch.getDeadlineMs(position);
-      if (deadlineMs >= wallTimeMs) {
-        timely.set(position, choice);
-        if (choice != Choice.YES) {
-          ballots.trackChoice(
-              own,
-              new DeferredChoice(
-                  batch.getProposalId(position), own.openingHash, position, deadlineMs, choice));
-        }
+      own.hasOverdueOffers |= isOverdue(deadlineMs);
+      if (choice != Choice.YES) {
+        ballots.trackChoice(
+            own,
+            new DeferredChoice(
+                batch.getProposalId(position), own.openingHash, position, deadlineMs, choice));
       }
+    }
+  }
+
+  private boolean isOverdue(long deadlineMs) {
+    return deadlineMs < context.replica.host().getWallTimeMs();
+  }
+
+  /** The wall clock can be wrong, so it only postpones an offer. Block time discards it. */
+  private ChoiceVector selectTimelyOffers(OwnBatch own, Batch batch) {
+    ChoiceVector offers = own.offered.subtract(own.chosen);
+    var timely = new ChoiceVector.Builder(batch.size());
+    var postponed = new ChoiceVector.Builder(batch.size());
+    for (int position = offers.findNextBallot(0);
+        position >= 0;
+        position = offers.findNextBallot(position + 1)) {
+      long deadlineMs = batch.getDeadlineMs(position);
+      if (deadlineMs >= getFinalizedState().timestampMs()) {
+        (isOverdue(deadlineMs) ? postponed : timely).set(position, offers.get(position));
+      }
+    }
+    own.offered = postponed.build();
+    own.hasOverdueOffers = own.offered.countBallots() > 0;
+    if (own.hasOverdueOffers) {
+      overdueBatches.add(own);
     }
     return timely.build();
   }
@@ -309,18 +320,19 @@ public final class BallotCaster {
   /** Follows every commit of this epoch, that of the boundary block included. */
   public void onCommitted(ExecutedBlock executed) {
     LedgerState finalized = executed.state();
-    executed.closedBatches().forEach(this::removeBatch);
+    executed.closedBatches().forEach(this::closeBatch);
     for (OwnBatch own : List.copyOf(unfinalizedBatches)) {
       if (executed.block().header().closesEpoch() || own.header.view() <= finalized.view()) {
         unfinalizedBatches.remove(own);
         signer.onFinalized(context.getNowMs() - own.openedMs);
         if (finalized.findBatch(own.openingHash).isEmpty()) {
-          ballots.discardTrackedChoices(own); // The policy may have seen forged content.
-          removeBatch(own.openingHash);
+          removeBatch(own);
+          ballots.abandonBatch(own.openingHash); // The policy may have seen forged content.
         }
       }
     }
     lateSender.onCommitted(executed);
+    ballots.storeChoices(context.replica.host());
     if (!isCasting() || executed.block().header().closesEpoch()) {
       return;
     }
@@ -335,14 +347,23 @@ public final class BallotCaster {
     sender.onCommitted(executed);
   }
 
-  private void removeBatch(Digest openingHash) {
+  private void closeBatch(Digest openingHash) {
     OwnBatch own = ballots.findBatch(openingHash, context.getEpochNumber());
     if (own != null) {
-      dueBatches.remove(own);
-      unsignableBatches.remove(own);
-      signer.removeBatch(own);
+      if (!own.isPolicyAsked && ballots.isInherited(own) && !mayHaveForgottenChoices(own)) {
+        context.replica.policy().onBatchMissed(own.proposals, ballots.getKnownChoices(own));
+      }
+      removeBatch(own);
+      ballots.closeBatch(openingHash);
     }
-    ballots.removeBatch(openingHash);
+  }
+
+  private void removeBatch(OwnBatch own) {
+    dueBatches.remove(own);
+    unfinalizedBatches.remove(own);
+    unsignableBatches.remove(own);
+    overdueBatches.remove(own);
+    signer.removeBatch(own);
   }
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
@@ -354,6 +375,10 @@ public final class BallotCaster {
   }
 
   public void runMaintenance() {
+    if (dueBatches.addAll(overdueBatches)) {
+      context.requestAdvance();
+    }
+    overdueBatches.clear();
     signer.reserveBatches();
     resendBallots(context.getTargets());
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Records this node's choices on closed batches, one signed record at a time. */
 final class LateBallotSender {
   private final EpochContext context;
+  private final OwnBallots ballots;
   private final Map<Digest, DeferredChoice> choices;
   private @Nullable LateBallots record;
   private boolean isSigning;
@@ -27,6 +28,7 @@ final class LateBallotSender {
 
   LateBallotSender(EpochContext context, OwnBallots ballots) {
     this.context = context;
+    this.ballots = ballots;
     choices = ballots.getLateChoices();
   }
 
@@ -35,14 +37,14 @@ final class LateBallotSender {
     if (isSigning || record != null || choices.isEmpty() || context.epoch.isVersion1()) {
       return;
     }
-    List<LateBallots.Item> items = new ArrayList<>();
+    List<DeferredChoice> items = new ArrayList<>();
     for (Iterator<DeferredChoice> due = choices.values().iterator();
         due.hasNext() && items.size() < LateBallots.MAX_ITEM_COUNT; ) {
       DeferredChoice choice = due.next();
       if (isExpired(choice)) {
         due.remove();
       } else {
-        items.add(new LateBallots.Item(choice.proposalId(), choice.choice()));
+        items.add(choice);
       }
     }
     if (items.isEmpty()) {
@@ -50,16 +52,21 @@ final class LateBallotSender {
     }
     int sequence = context.replica.getFinalizedState().getLateBallotSequence(context.selfIndex);
     isSigning = true;
+    var request = new SigningRequest.SignLateBallots(context.epoch.id(), sequence, items);
     context.sign(
-        new SigningRequest.SignLateBallots(context.epoch.id(), sequence, items),
+        request,
         result -> {
           isSigning = false;
           record =
-              new LateBallots(context.selfIndex, sequence, items, result.ed25519().orElseThrow());
+              new LateBallots(
+                  context.selfIndex, sequence, request.items(), result.ed25519().orElseThrow());
           resendMs = ReplicaContext.NEVER_MS;
           resendIfDue(context.getTargets());
         },
-        () -> isSigning = false);
+        () -> {
+          isSigning = false; // The signer would refuse the same request again.
+          items.forEach(item -> choices.remove(item.proposalId()));
+        });
   }
 
   void resendIfDue(LeaderTargets targets) {
@@ -86,13 +93,14 @@ final class LateBallotSender {
   }
 
   private boolean isExpired(@Nullable DeferredChoice choice) {
-    return choice == null || choice.deadlineMs() < context.replica.host().getWallTimeMs();
+    return choice == null
+        || choice.deadlineMs() < context.replica.getFinalizedState().timestampMs();
   }
 
   void onCommitted(ExecutedBlock executed) {
     for (LateBallots recorded : executed.block().getBody().lateBallots()) {
       if (recorded.signerIndex() == context.selfIndex) {
-        recorded.items().forEach(item -> choices.remove(item.proposalId()));
+        recorded.items().forEach(item -> ballots.onLateChoiceRecorded(item.proposalId()));
         record = null;
       }
     }

@@ -6,6 +6,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.PackedBatch;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class OwnBatch {
 
   final BlockHeader header;
   final Digest openingHash;
+  final PackedBatch proposals;
 
   /** The delivered and the dissenting choices that no final block holds yet, by position. */
   final Map<Integer, DeferredChoice> unrecordedChoices = new LinkedHashMap<>();
@@ -38,6 +40,12 @@ final class OwnBatch {
    */
   ChoiceVector recorded;
 
+  /** The choices that this process has seen recorded in any epoch. */
+  ChoiceVector everRecorded;
+
+  /** The choices of an earlier process that need a late record if they miss the batch. */
+  ChoiceVector inherited;
+
   long epoch;
 
   /** When this node executed the opening block, while that is not final. */
@@ -45,6 +53,9 @@ final class OwnBatch {
 
   boolean isPolicyAsked;
   boolean hasDeferredChoices;
+
+  /** Whether the wall clock was past the deadline of an offer. */
+  boolean hasOverdueOffers;
 
   /** Whether the journal has been told of the batch in this epoch. */
   boolean isReserved;
@@ -56,6 +67,9 @@ final class OwnBatch {
     chosen = offered;
     signed = offered;
     recorded = offered;
+    everRecorded = offered;
+    inherited = offered;
+    proposals = batch.packed();
     this.epoch = epoch;
   }
 

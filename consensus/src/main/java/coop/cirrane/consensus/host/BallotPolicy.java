@@ -3,6 +3,7 @@ package coop.cirrane.consensus.host;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.PackedBatch;
 
 /** Decides a node's ballots. It runs on the replica thread and must not block. */
 @FunctionalInterface
@@ -18,4 +19,11 @@ public interface BallotPolicy {
    * starts external actions, and delivers deferred choices, only for committed batches.
    */
   ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state);
+
+  /**
+   * Reports a final batch that an earlier process was asked about, and that has closed before this
+   * process could ask again. The positions that are blank in {@code castChoices} can still get a
+   * deferred choice.
+   */
+  default void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {}
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.signing;
 
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
@@ -21,7 +22,6 @@ import coop.cirrane.crypto.Ed25519Signer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The only user of a node's signing keys. It checks the signing rules, and syncs its journal before
@@ -57,9 +57,8 @@ public final class Signer {
           switch (request) {
             case SignVote vote -> signVote(vote);
             case SigningRequest.SignBallots ballots -> signBallots(ballots);
-            case SigningRequest.SignLateBallots late ->
-                signEd25519(
-                    LateBallots.toSignedBytes(late.epochId(), late.sequence(), late.items()));
+            case SigningRequest.SignLateBallots late -> signLateBallots(late);
+            case SigningRequest.StoreChoices store -> storeChoices(store);
             case SignRejoin rejoin ->
                 signEd25519(Rejoin.toSignedBytes(rejoin.epochId(), rejoin.nonce()));
             case SigningRequest.SignStreamKey key ->
@@ -141,8 +140,33 @@ public final class Signer {
             : List.of());
   }
 
+  private SigningResult signLateBallots(SigningRequest.SignLateBallots request) {
+    for (DeferredChoice choice : request.choices()) {
+      Optional<String> refusal = history.check(choice);
+      if (refusal.isPresent()) {
+        return SigningResult.createRefusal(refusal.get());
+      }
+      if (!history.containsLateChoice(choice)) {
+        addRecord(new JournalRecord.LateChoice(choice, false));
+      }
+    }
+    return signEd25519(
+        LateBallots.toSignedBytes(request.epochId(), request.sequence(), request.items()));
+  }
+
+  private SigningResult storeChoices(SigningRequest.StoreChoices request) {
+    for (JournalRecord.ClosedChoice record : request.records()) {
+      if (history.hasFloor()
+          && !(record instanceof JournalRecord.LateChoice late
+              && history.contradicts(late.choice()))) {
+        addRecord(record);
+      }
+    }
+    return DONE;
+  }
+
   private SigningResult raiseFloor(RaiseFloor request) {
-    history.raiseFloor(request.floor(), Set.copyOf(request.releasedOpeningHashes()));
+    history.raiseFloor(request);
     journal.replace(history.toRecords());
     unsyncedRecords.clear();
     return DONE;

@@ -1,9 +1,12 @@
 package coop.cirrane.consensus.signing;
 
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord.Floor;
+import coop.cirrane.consensus.signing.JournalRecord.RetainedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
 import coop.cirrane.consensus.signing.JournalRecord.Stale;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
@@ -13,6 +16,8 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +43,8 @@ public final class SigningHistory {
 
   /** Per batch, the choices of all earlier epochs, with the opening of the first of them. */
   private final Map<Digest, SignedSheet> earlierSheets = new LinkedHashMap<>();
+
+  private final ClosedChoices closedChoices = new ClosedChoices();
 
   public SigningHistory(List<JournalRecord> records) {
     records.forEach(this::add);
@@ -86,9 +93,59 @@ public final class SigningHistory {
     if (!covers(signed.opening(), sheet.openingHash())) {
       return Optional.of("the journal does not cover the batch opened at " + signed.opening());
     }
-    return findAllChoices(sheet.openingHash())
-        .filter(sheet.choices()::conflictsWith)
-        .map(_ -> "the sheet conflicts with an earlier one for batch " + sheet.openingHash());
+    return getBindingChoices(sheet.openingHash(), sheet.choices().size())
+            .conflictsWith(sheet.choices())
+        ? Optional.of("the sheet conflicts with an earlier one for batch " + sheet.openingHash())
+        : Optional.empty();
+  }
+
+  /** Returns why the node must not sign {@code choice} in a late record, if there is a reason. */
+  Optional<String> check(DeferredChoice choice) {
+    if (!hasFloor()) {
+      return Optional.of("a late choice needs a journal");
+    }
+    return contradicts(choice)
+        ? Optional.of("the journal holds another choice on proposal " + choice.proposalId())
+        : Optional.empty();
+  }
+
+  /** Returns whether the journal exists. */
+  boolean hasFloor() {
+    return floor != null;
+  }
+
+  public boolean contradicts(DeferredChoice choice) {
+    Choice earlier = getBindingChoice(choice.openingHash(), choice.position());
+    return earlier != Choice.BLANK && earlier != choice.choice();
+  }
+
+  public boolean containsLateChoice(DeferredChoice choice) {
+    return closedChoices.containsLateChoice(choice);
+  }
+
+  /** Returns the node's choices on a batch, of all epochs and forms. */
+  public ChoiceVector getBindingChoices(Digest openingHash, int batchSize) {
+    ChoiceVector closed = closedChoices.getChoices(openingHash, batchSize);
+    return findAllChoices(openingHash)
+        .map(signed -> signed.resize(batchSize).fillBlanks(closed))
+        .orElse(closed);
+  }
+
+  /** Returns one position of {@link #getBindingChoices}. */
+  public Choice getBindingChoice(Digest openingHash, int position) {
+    return findAllChoices(openingHash)
+        .filter(signed -> position < signed.size() && signed.get(position) != Choice.BLANK)
+        .map(signed -> signed.get(position))
+        .orElseGet(() -> closedChoices.getChoice(openingHash, position));
+  }
+
+  /** Returns whether a choice with this deadline can have been evicted since the start. */
+  public boolean mayHaveEvictedChoice(long deadlineMs) {
+    return closedChoices.mayHaveEvicted(deadlineMs);
+  }
+
+  public int countClosedChoices() {
+    return closedChoices.size();
   }
 
   /**
@@ -180,6 +237,7 @@ public final class SigningHistory {
       case SignedVote vote ->
           votes.computeIfAbsent(vote.epochView(), _ -> new ArrayList<>()).add(vote);
       case SignedSheet signed -> addSheet(signed);
+      case JournalRecord.ClosedChoice closed -> closedChoices.add(closed);
     }
   }
 
@@ -198,23 +256,33 @@ public final class SigningHistory {
     return new SignedSheet(earlier.opening(), new Sheet(earlier.sheet().openingHash(), choices));
   }
 
-  void raiseFloor(EpochView requestedFloor, Set<Digest> releasedOpeningHashes) {
-    EpochView newFloor = floor == null || floor.isBefore(requestedFloor) ? requestedFloor : floor;
+  public void raiseFloor(SigningRequest.RaiseFloor request) {
+    EpochView newFloor = floor == null || floor.isBefore(request.floor()) ? request.floor() : floor;
+    Set<Digest> releasedHashes = new HashSet<>(request.releasedHashes());
     votes.headMap(newFloor).clear();
-    sheets
-        .values()
-        .removeIf(
-            signed ->
-                signed.opening().toWindowStart().isBefore(newFloor)
-                    && (isStale || releasedOpeningHashes.contains(signed.sheet().openingHash())));
+    for (Iterator<SignedSheet> iterator = sheets.values().iterator(); iterator.hasNext(); ) {
+      SignedSheet signed = iterator.next();
+      Digest openingHash = signed.sheet().openingHash();
+      boolean isReleased = releasedHashes.contains(openingHash);
+      if (signed.opening().toWindowStart().isBefore(newFloor) && (isStale || isReleased)) {
+        // A stale journal no longer covers the batch, but the choices that it holds still bind.
+        ChoiceVector choices = findAllChoices(openingHash).orElseThrow();
+        if (!isReleased && choices.countBallots() > 0) {
+          closedChoices.add(
+              new RetainedSheet(new Sheet(openingHash, choices), RetainedSheet.UNKNOWN_EXPIRY_MS));
+        }
+        iterator.remove();
+      }
+    }
     earlierSheets.keySet().retainAll(sheets.keySet());
+    closedChoices.prune(releasedHashes, request.blockTimeMs());
     floor = newFloor;
     isStale = false;
     isVotingForced = false;
   }
 
   void forceVoting(EpochView requestedFloor) {
-    raiseFloor(requestedFloor, Set.of());
+    raiseFloor(new SigningRequest.RaiseFloor(requestedFloor, List.of()));
     isStale = true;
     isVotingForced = true;
   }
@@ -227,6 +295,7 @@ public final class SigningHistory {
       votes.values().forEach(records::addAll);
       records.addAll(earlierSheets.values());
       records.addAll(sheets.values());
+      records.addAll(closedChoices.toRecords());
       if (isStale) {
         records.add(new Stale());
       }

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.signing;
 
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockHeader;
@@ -20,7 +21,7 @@ public sealed interface SigningRequest extends Encodable {
   int MAX_RELEASED_BATCH_COUNT = 1 << 20;
 
   static SigningRequest read(ByteReader reader) {
-    return switch (reader.readTag(8)) {
+    return switch (reader.readTag(9)) {
       case 0 ->
           new SignVote(
               EpochId.read(reader), Statement.read(reader), reader.readOptional(Certificate::read));
@@ -32,15 +33,20 @@ public sealed interface SigningRequest extends Encodable {
       case 2 -> new SignRejoin(EpochId.read(reader), Digest.read(reader));
       case 3 ->
           new RaiseFloor(
-              EpochView.read(reader), reader.readList(MAX_RELEASED_BATCH_COUNT, Digest::read));
+              EpochView.read(reader),
+              reader.readList(MAX_RELEASED_BATCH_COUNT, Digest::read),
+              reader.readLong());
       case 4 -> new MarkStale();
       case 5 -> new ForceVoting(EpochView.read(reader));
       case 7 -> new SignStreamKey(EpochId.read(reader), reader.readEd25519PublicKey());
+      case 8 ->
+          new StoreChoices(
+              reader.readList(StoreChoices.MAX_RECORD_COUNT, JournalRecord.ClosedChoice::read));
       default ->
           new SignLateBallots(
               EpochId.read(reader),
               reader.readCount(Integer.MAX_VALUE),
-              reader.readList(LateBallots.MAX_ITEM_COUNT, LateBallots.Item::read));
+              reader.readList(LateBallots.MAX_ITEM_COUNT, DeferredChoice::read));
     };
   }
 
@@ -81,12 +87,28 @@ public sealed interface SigningRequest extends Encodable {
     }
   }
 
-  /** Signs late ballots. They count for nothing and break no rule, so this needs no journal. */
-  record SignLateBallots(EpochId epochId, int sequence, List<LateBallots.Item> items)
+  /** Journals and signs late ballots, or refuses all of them if one contradicts the journal. */
+  record SignLateBallots(EpochId epochId, int sequence, List<DeferredChoice> choices)
       implements SigningRequest {
+    public List<LateBallots.Item> items() {
+      return choices.stream()
+          .map(choice -> new LateBallots.Item(choice.proposalId(), choice.choice()))
+          .toList();
+    }
+
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(6).write(epochId).writeCount(sequence).writeList(items);
+      writer.writeByte(6).write(epochId).writeCount(sequence).writeList(choices);
+    }
+  }
+
+  /** Journals choices on closed batches, and signs nothing. A missing journal takes none. */
+  record StoreChoices(List<JournalRecord.ClosedChoice> records) implements SigningRequest {
+    public static final int MAX_RECORD_COUNT = 4_096;
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(8).writeList(records);
     }
   }
 
@@ -110,11 +132,20 @@ public sealed interface SigningRequest extends Encodable {
    * Refuses all further signatures before {@code floor}, except ballots on the batches that the
    * journal knows. It drops the votes before the floor, and the released batches among those. This
    * makes a missing or stale journal usable again.
+   *
+   * @param releasedHashes opening hashes of batches, and proposal IDs of recorded late choices
+   * @param blockTimeMs the choices on closed batches that expire before it are dropped; 0 if
+   *     unknown
    */
-  record RaiseFloor(EpochView floor, List<Digest> releasedOpeningHashes) implements SigningRequest {
+  record RaiseFloor(EpochView floor, List<Digest> releasedHashes, long blockTimeMs)
+      implements SigningRequest {
+    public RaiseFloor(EpochView floor, List<Digest> releasedHashes) {
+      this(floor, releasedHashes, 0);
+    }
+
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(3).write(floor).writeList(releasedOpeningHashes);
+      writer.writeByte(3).write(floor).writeList(releasedHashes).writeLong(blockTimeMs);
     }
   }
 

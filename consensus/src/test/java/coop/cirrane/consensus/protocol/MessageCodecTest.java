@@ -3,6 +3,7 @@ package coop.cirrane.consensus.protocol;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.Message.BarrierQuery;
 import coop.cirrane.consensus.protocol.Message.BarrierReply;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -25,6 +26,7 @@ import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
 import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.DecodingException;
@@ -40,9 +42,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
@@ -66,6 +68,8 @@ class MessageCodecTest {
                     values.nextCertificate().statement(),
                     createCertificates(values).stream().findFirst()),
                 new JournalRecord.SignedSheet(createEpochView(values), values.nextSheet()),
+                new JournalRecord.LateChoice(createChoice(values), true),
+                new JournalRecord.RetainedSheet(values.nextSheet(), values.nextCounter()),
                 new JournalRecord.Stale()),
         JournalRecord::read);
   }
@@ -88,9 +92,16 @@ class MessageCodecTest {
                       new SigningRequest.BatchChoices(
                           values.nextHeader(values.nextDigest()), values.nextChoices(9))),
                   true),
-              new SigningRequest.SignLateBallots(epochId, 3, values.nextLateBallots().items()),
+              new SigningRequest.SignLateBallots(epochId, 3, List.of(createChoice(values))),
+              new SigningRequest.StoreChoices(
+                  List.of(
+                      new JournalRecord.LateChoice(createChoice(values), false),
+                      new JournalRecord.RetainedSheet(values.nextSheet(), values.nextCounter()))),
               new SignRejoin(epochId, values.nextDigest()),
-              new RaiseFloor(createEpochView(values), values.nextList(0, 3, values::nextDigest)),
+              new RaiseFloor(
+                  createEpochView(values),
+                  values.nextList(0, 3, values::nextDigest),
+                  values.nextCounter()),
               new SigningRequest.SignStreamKey(epochId, values.nextEd25519Key()),
               new MarkStale(),
               new SigningRequest.ForceVoting(EpochView.FIRST));
@@ -115,7 +126,7 @@ class MessageCodecTest {
       Random random = new Random(seed);
       List<T> values = createValues.apply(new RandomValues(random));
       assertEquals(
-          Set.of(sealedType.getPermittedSubclasses()),
+          streamLeafTypes(sealedType).collect(Collectors.toSet()),
           values.stream().map(Object::getClass).collect(Collectors.toSet()));
       for (T value : values) {
         CodecAssertions.assertRoundTrip(value, read, random);
@@ -188,5 +199,16 @@ class MessageCodecTest {
 
   private static EpochView createEpochView(RandomValues values) {
     return new EpochView(values.nextCounter(), values.nextCounter());
+  }
+
+  private static DeferredChoice createChoice(RandomValues values) {
+    return new DeferredChoice(
+        values.nextDigest(), values.nextDigest(), 7, values.nextCounter(), Choice.NO);
+  }
+
+  private static Stream<Class<?>> streamLeafTypes(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(MessageCodecTest::streamLeafTypes)
+        : Stream.of(type);
   }
 }

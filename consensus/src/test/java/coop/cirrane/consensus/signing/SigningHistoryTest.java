@@ -14,7 +14,6 @@ import coop.cirrane.ledger.TestNetwork;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,7 +68,7 @@ class SigningHistoryTest {
     history.add(createNullifyVote(31));
     history.add(kept);
 
-    history.raiseFloor(new EpochView(0, 32), Set.of());
+    history.raiseFloor(new SigningRequest.RaiseFloor(new EpochView(0, 32), List.of()));
 
     assertEquals(List.of(kept), history.getVotes(0));
   }

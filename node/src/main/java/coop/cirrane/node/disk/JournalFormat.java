@@ -21,7 +21,11 @@ import java.util.regex.Pattern;
  * tail from corruption without a second sync. See journal/signing-journal.md.
  */
 final class JournalFormat {
-  private static final String VERSION_LINE = "cirrane-journal-1\n";
+  private static final String VERSION_LINE = "cirrane-journal-2\n";
+
+  /** Version 1 has no records for closed batches, and is otherwise equal. */
+  private static final String FIRST_VERSION_LINE = "cirrane-journal-1\n";
+
   private static final Pattern LOWERCASE_HEX = Pattern.compile("[0-9a-f]*");
 
   private JournalFormat() {}
@@ -43,7 +47,7 @@ final class JournalFormat {
   /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
   static List<JournalRecord> decodeFile(byte[] content) {
     String text = new String(content, StandardCharsets.ISO_8859_1);
-    if (!text.startsWith(VERSION_LINE)) {
+    if (!text.startsWith(VERSION_LINE) && !text.startsWith(FIRST_VERSION_LINE)) {
       throw new DecodingException("the first line must be " + VERSION_LINE.strip());
     }
     int zeroOffset = text.indexOf(0);

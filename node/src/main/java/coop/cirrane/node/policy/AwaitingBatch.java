@@ -6,7 +6,7 @@ import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.BitSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class AwaitingBatch {
   boolean isListed;
   boolean isRemoved;
 
-  AwaitingBatch(Batch batch) {
+  AwaitingBatch(PackedBatch batch) {
     proposals = batch.proposals();
     openingHash = batch.openingHash();
     height = batch.openingHeader().height();

@@ -3,8 +3,8 @@ package coop.cirrane.node.policy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.RuleSet;
@@ -27,7 +27,7 @@ final class BlankPositions {
   private @Nullable RuleSet rules;
   private @Nullable Verdict[] verdicts = new Verdict[0];
 
-  BlankPositions(Batch batch, ChoiceVector castChoices) {
+  BlankPositions(PackedBatch batch, ChoiceVector castChoices) {
     this.batch = new AwaitingBatch(batch);
     positions.set(0, batch.size());
     for (int position = castChoices.findNextBallot(0);

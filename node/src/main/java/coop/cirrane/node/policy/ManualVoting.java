@@ -207,9 +207,8 @@ public final class ManualVoting {
     Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
     boolean isAwaiting =
         batch.filter(held -> held.getState(choice.position()) != State.NONE).isPresent();
-    long nowMs = thread.getWallTimeMs();
     if (target.decision().isEmpty()) {
-      if (!isAwaiting || choice.deadlineMs() < nowMs) {
+      if (!isAwaiting || choice.deadlineMs() < ledger.getTimeMs()) {
         return Result.NOT_AWAITING;
       }
       return batch.orElseThrow().decidedPositions.get(choice.position())
@@ -217,6 +216,8 @@ public final class ManualVoting {
           : Result.ACCEPTED;
     }
     DecidedProposals.Decision decision = target.decision().get();
+    // On an idle ledger, the block that records a late vote has the time of the wall clocks.
+    long nowMs = Math.max(ledger.getTimeMs(), thread.getWallTimeMs());
     if (!decision.canRecordBallot() || choice.deadlineMs() < nowMs) {
       return Result.DECIDED;
     }

@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.policy.rules.PolicyWatcher;
 import coop.cirrane.node.policy.rules.RuleSet;
@@ -99,18 +100,11 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
 
   @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    var blanks = new BlankPositions(batch, castChoices);
+    var blanks = new BlankPositions(batch.packed(), castChoices);
     LedgerState finalized = replica.finalizedState().get();
     if (blanks.batch.height <= finalized.height()) {
       // After a restart this is a backlog of any size, which the replica thread must not read.
-      ledger.updateTime(finalized);
-      Batch current = finalized.findBatch(batch.openingHash()).orElse(null);
-      blanks.positions.stream()
-          .filter(position -> current == null || current.isDecided(position))
-          .forEach(blanks.batch.decidedPositions::set);
-      if (!blanks.positions.isEmpty()) {
-        thread.execute(() -> deferred.addBatch(blanks));
-      }
+      addFinalBatch(blanks, finalized);
       return castChoices;
     }
     ChoiceVector choices = blanks.applyRules(rules, state, votes);
@@ -118,6 +112,22 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       speculativeBlanks.put(batch.openingHash(), blanks);
     }
     return castChoices.fillBlanks(choices);
+  }
+
+  @Override
+  public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
+    addFinalBatch(new BlankPositions(batch, castChoices), replica.finalizedState().get());
+  }
+
+  private void addFinalBatch(BlankPositions blanks, LedgerState finalized) {
+    ledger.updateTime(finalized);
+    Batch current = finalized.findBatch(blanks.batch.openingHash).orElse(null);
+    blanks.positions.stream()
+        .filter(position -> current == null || current.isDecided(position))
+        .forEach(blanks.batch.decidedPositions::set);
+    if (!blanks.positions.isEmpty()) {
+      thread.execute(() -> deferred.addBatch(blanks));
+    }
   }
 
   @Override

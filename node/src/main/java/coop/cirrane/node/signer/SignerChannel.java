@@ -28,7 +28,7 @@ import javax.net.ssl.TrustManager;
 
 /** Length-prefixed messages between a node and its signer, over TLS 1.3 with both keys pinned. */
 final class SignerChannel implements AutoCloseable {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   static final int MAX_LIST_SIZE = 1 << 20;
 

@@ -18,6 +18,7 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
@@ -178,10 +179,21 @@ final class PolicyFixture implements AutoCloseable {
               proposalReadCount++;
               return proposal;
             });
+    PackedBatch packed =
+        Reflection.newProxy(
+            PackedBatch.class,
+            (_, method, arguments) ->
+                method.getName().equals("proposals")
+                    ? counted
+                    : method.invoke(batch.packed(), arguments));
     return Reflection.newProxy(
         Batch.class,
         (_, method, arguments) ->
-            method.getName().equals("proposals") ? counted : method.invoke(batch, arguments));
+            switch (method.getName()) {
+              case "proposals" -> counted;
+              case "packed" -> packed;
+              default -> method.invoke(batch, arguments);
+            });
   }
 
   Digest commitBatch(List<SignedProposal> proposals) {

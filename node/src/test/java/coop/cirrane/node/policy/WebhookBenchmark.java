@@ -56,9 +56,12 @@ class WebhookBenchmark {
     try (var votes = new ManualVoteStore(directory)) {
       printCost(
           "read and evaluate",
-          () -> new BlankPositions(batch, blank).applyRules(rules, chain.getState(), votes).size());
+          () ->
+              new BlankPositions(batch.packed(), blank)
+                  .applyRules(rules, chain.getState(), votes)
+                  .size());
     }
-    var awaiting = new AwaitingBatch(batch);
+    var awaiting = new AwaitingBatch(batch.packed());
     awaiting.unconditionalPositions.set(0, BATCH_SIZE);
     var writer =
         new WebhookRequestWriter(

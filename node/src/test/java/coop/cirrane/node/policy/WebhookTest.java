@@ -13,12 +13,14 @@ import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -605,6 +607,7 @@ class WebhookTest {
   @Test
   @Tag("known-issue")
   void knownIssueRestartForgetsTheQuestionOnADecidedProposal() throws Exception {
+    fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
     fixture.passWithoutThisNode(proposal);
@@ -614,5 +617,22 @@ class WebhookTest {
     serveRequests(40_000);
     Choice choice = fixture.getBallot(proposal);
     assertThrows(AssertionError.class, () -> assertEquals(Choice.YES, choice));
+  }
+
+  @Test
+  void aBatchThatClosesDuringTheReplayGoesToTheWebhook() throws Exception {
+    fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), 200, Map.of());
+    Digest openingHash =
+        fixture.chain.getState().findOpenPosition(proposal.id()).orElseThrow().openingHash();
+    PackedBatch batch = fixture.chain.getState().findBatch(openingHash).orElseThrow().packed();
+    fixture.passWithoutThisNode(proposal);
+    fixture.chain.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.restart();
+    fixture.engine.onBatchMissed(batch, ChoiceVector.createBlank(1));
+    serveRequests(5_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
 }
