@@ -23,13 +23,19 @@ final class ValueCells {
           "([A-Z]{3}\\h)?[^\\p{L}\\p{N}]*\\p{N}[^\\p{L}]*([eE][+-]?[0-9]+|\\h[A-Z]{3})?");
 
   private static final Pattern SPREADSHEET_ARTIFACT =
-      Pattern.compile("=.*|#[A-Z/0]+[!?]?", Pattern.DOTALL);
+      Pattern.compile("=.*|#[A-Z/0]+[!?]?|Err:[0-9]+", Pattern.DOTALL);
 
-  /** A number with a letter for a digit or with a unit, or a placeholder for a number. */
+  /** A number with a letter for a digit, or a placeholder for a number. */
   private static final Pattern NEAR_NUMBER =
       Pattern.compile(
-          "(?=.*[0-9])[+-]?[0-9OoIl.,]+|[+-]?[0-9]+([.,][0-9]+)?\\h?[\\p{L}\\p{Sc}/]+"
+          "(?=.*[0-9])[+-]?[0-9OoIl.,]+"
               + "|[^\\p{L}\\p{N}]+|(?i:t\\.?b\\.?[acd]\\.?|n[./]?a\\.?|nan|null|todo|-?inf(inity)?)");
+
+  /** A number, perhaps after a currency, and a unit such as m3, EUR / kWh or ct per kWh. */
+  private static final Pattern NUMBER_WITH_UNIT =
+      Pattern.compile(
+          "([A-Z]{3}\\h)?[^\\p{L}\\p{N}]*+[0-9][0-9.,'\u2019\\h]*+((?!per\\h)[^0-9\\h/]++[23]?\\h?)?"
+              + "((/|per\\h)\\h?[^0-9\\h/]++[23]?\\h?){0,4}");
 
   private final boolean mayHaveDecimalCommas;
   private final Set<String> typesWithNumbers = new HashSet<>();
@@ -81,7 +87,7 @@ final class ValueCells {
         "value \"%s\" is text, but other rows of its type hold numbers; write a plain number, or put text in double quotes",
         cell);
     checkArgument(
-        !NEAR_NUMBER.matcher(cell).matches(),
+        !NEAR_NUMBER.matcher(cell).matches() && !NUMBER_WITH_UNIT.matcher(cell).matches(),
         "value \"%s\" looks like a mistyped number, a number with a unit or a placeholder; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     return Json.MAPPER.getNodeFactory().textNode(cell).toString();

@@ -1,8 +1,10 @@
 package coop.cirrane.cli.table;
 
+import com.google.common.base.CharMatcher;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,6 +58,18 @@ record TableChecks(Path file, TableSchema schema, Header header) {
       throw createError(
           row.lineNumber(),
           "the row is above the header, but fills every required column; move it below the header, or remove it");
+    }
+  }
+
+  /** Two ditto marks quote everything between them, which would hide a row. */
+  void checkNoLoneQuote(long lineNumber, String untrimmedCell) {
+    if (CharMatcher.anyOf("\r\n").matchesAnyOf(untrimmedCell)
+        && untrimmedCell.indexOf(header.delimiter()) >= 0
+        && CharMatcher.anyOf("\r\n" + header.delimiter())
+            .matches(untrimmedCell.charAt(CharMatcher.isNot(' ').indexIn(untrimmedCell)))) {
+      throw createError(
+          lineNumber,
+          "a lone double quote on an earlier line joins several rows into one cell; remove the ditto marks");
     }
   }
 
@@ -122,14 +136,18 @@ record TableChecks(Path file, TableSchema schema, Header header) {
                     getCell(row, nextIndex),
                     holdsNumbers
                         ? "separate the columns with semicolons"
-                        : "put a word in the next cell"));
+                        : "start the next cell with a word"));
       }
     }
   }
 
-  private static boolean mayBeSplit(Row<List<String>> row, int index) {
+  /** Free text accepts any unit after the digits, so no later check would refuse it. */
+  private boolean mayBeSplit(Row<List<String>> row, int index) {
+    Matcher remainder = NUMBER_REMAINDER.matcher(getCell(row, index + 1));
+    boolean isFreeText =
+        header.isNotesColumn(index + 1) || header.indexOf("rationale") == index + 1;
     return INTEGER_PART.matcher(getCell(row, index)).matches()
-        && NUMBER_REMAINDER.matcher(getCell(row, index + 1)).matches();
+        && (isFreeText ? remainder.lookingAt() : remainder.matches());
   }
 
   private boolean isKnown(int index) {

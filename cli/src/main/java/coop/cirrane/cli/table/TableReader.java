@@ -142,6 +142,9 @@ public final class TableReader {
     try (CSVParser parser = createFormat(header.delimiter()).get().parse(new StringReader(text))) {
       for (CSVRecord row : parser) {
         lineNumber = parser.getCurrentLineNumber();
+        for (String cell : row) {
+          checks.checkNoLoneQuote(lineNumber, cell);
+        }
         List<String> cells = row.stream().map(CharMatcher.whitespace()::trimFrom).toList();
         if (lineNumber < header.lineNumber()) {
           checks.checkTitleRow(new Row<>(lineNumber, cells));

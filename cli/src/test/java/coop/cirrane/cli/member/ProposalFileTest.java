@@ -83,6 +83,10 @@ class ProposalFileTest {
           type,key,value/W,a,1/W,a,2 => line 3: line 2 of the same proposal already sets
           type,key,value,deadline/W,a,1,1d/W,b,2,2d => line 3: deadline differs from line 2
           type,key,value,expected_version/T,a,2,1 => line 2: value "2" and the next cell "1"
+          type,key,value,rationale/T,a,1,500 MW => line 2: value "1" and the next cell "500 MW"
+          type,key,value,notes/T,a,0,15 ct per kWh => line 2: value "0" and the next cell
+          type,key,value,notes/T,a,1.5,"/T,b,2.5," => a lone double quote
+          type,key,value,notes,comment/T,a,1.5,",x/T,b,2.5,",y => a lone double quote
           type,key,value/T,a,- => line 2: value "-"
           """)
   void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
@@ -133,6 +137,40 @@ class ProposalFileTest {
         """;
     assertEquals(
         List.of("1.250", "0", "\"TBD\"", "\"summer\""),
+        signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "€0.15/kWh",
+        "$15/MWh",
+        "0.15 EUR / kWh",
+        "EUR 0.15 per kWh",
+        "1 500 kWh",
+        "1,500.00 kWh",
+        "-20 °C",
+        "15 m³",
+        "15 m3/h",
+        "Err:502"
+      })
+  void refusesANumberWithAUnitAsTheOnlyValue(String cell) throws IOException {
+    signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\n")
+        .assertBadInput("line 2: value");
+  }
+
+  @Test
+  void readsTextWithDigitsAndANoteOfSeveralLines() throws IOException {
+    String table =
+        """
+        type,key,value,notes
+        dispatch_rule,a,2027 winter plan,"first, second
+        third, fourth"
+        dispatch_rule,b,2027-Q1,
+        dispatch_rule,c,zone 3,
+        """;
+    assertEquals(
+        List.of("\"2027 winter plan\"", "\"2027-Q1\"", "\"zone 3\""),
         signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
   }
 
