@@ -85,7 +85,11 @@ final class HttpPoster implements AutoCloseable {
   record Response(int status, long retryAfterMs, byte[] body) {}
 
   private record Exchange(
-      byte[] body, Optional<String> token, int timeoutMs, CompletableFuture<Response> response) {}
+      byte[] body,
+      boolean isIdempotent,
+      Optional<String> token,
+      int timeoutMs,
+      CompletableFuture<Response> response) {}
 
   HttpPoster(EventLoop loop, URI url, Optional<Path> caFile) {
     this.loop = loop;
@@ -96,9 +100,13 @@ final class HttpPoster implements AutoCloseable {
     port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
   }
 
-  /** The timeout covers the name lookup, the connection and the whole response. Thread-safe. */
-  CompletableFuture<Response> post(byte[] body, Optional<String> token, int timeoutMs) {
-    var exchange = new Exchange(body, token, timeoutMs, new CompletableFuture<>());
+  /**
+   * The timeout covers the name lookup, the connection and the whole response. The request is sent
+   * at most once unless {@code isIdempotent}. Thread-safe.
+   */
+  CompletableFuture<Response> post(
+      byte[] body, boolean isIdempotent, Optional<String> token, int timeoutMs) {
+    var exchange = new Exchange(body, isIdempotent, token, timeoutMs, new CompletableFuture<>());
     loop.execute(
         () -> {
           var timeout =
@@ -311,7 +319,7 @@ final class HttpPoster implements AutoCloseable {
       running = null;
       idleConnections.remove(this);
       channel.close();
-      if (exchange != null && isReused) {
+      if (exchange != null && isReused && exchange.isIdempotent()) {
         resolveAndConnect(exchange);
       } else if (exchange != null) {
         exchange.response().completeExceptionally(cause);

@@ -63,15 +63,17 @@ final class WebhookClient {
     this.endpoint = endpoint;
   }
 
-  CompletableFuture<Votes> requestVotes(byte[] body) {
+  CompletableFuture<Votes> requestVotes(WebhookRequest request) {
     Optional<String> token;
     try {
       token = readToken();
     } catch (IOException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
+    // The webhook hands each promised answer to one poll, so a repeated poll would hide its loss.
+    boolean isIdempotent = !request.questions().isEmpty();
     return poster
-        .post(body, token, endpoint.timeoutMs())
+        .post(request.body(), isIdempotent, token, endpoint.timeoutMs())
         .thenApply(
             response -> {
               checkRetryAfter(response);

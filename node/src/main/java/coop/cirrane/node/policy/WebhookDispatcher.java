@@ -163,6 +163,9 @@ final class WebhookDispatcher {
     long nowMs = thread.getElapsedMs();
     if (!isPolling && pending.hasPromises() && window.allowsRequest(Kind.POLL, nowMs)) {
       sendPoll();
+    } else if (!isPolling && window.allowsRequest(Kind.PROBE, nowMs)) {
+      writer.startRequest(0);
+      sendRequest(Kind.PROBE, null);
     }
     while (queue.hasNew() && canSend(Kind.FIRST_ATTEMPT, nowMs)) {
       writer.startRequest(0);
@@ -295,14 +298,14 @@ final class WebhookDispatcher {
 
   private void sendRequest(Kind kind, @Nullable Group group) {
     var call = new Call(writer.finishRequest(), kind, group, thread.getElapsedMs());
-    if (kind != Kind.POLL && call.request.questions().isEmpty()) {
+    if (kind != Kind.POLL && kind != Kind.PROBE && call.request.questions().isEmpty()) {
       return;
     }
     window.countRequest(kind, 1);
     runningByteCount += call.request.body().length;
     var _ =
         client
-            .requestVotes(call.request.body())
+            .requestVotes(call.request)
             .whenComplete((votes, failure) -> thread.execute(() -> onEnd(call, votes, failure)));
   }
 
@@ -312,6 +315,9 @@ final class WebhookDispatcher {
     }
     window.countRequest(call.kind, -1);
     runningByteCount -= call.request.body().length;
+    if (call.kind == Kind.PROBE) {
+      window.onProbeEnd(call.startMs, votes == null);
+    }
     if (votes != null) {
       onResponse(call, votes);
     } else {
@@ -333,6 +339,9 @@ final class WebhookDispatcher {
   private void onResponse(Call call, Votes votes) {
     votes.answers().forEach(pending::addAnswer);
     castChoices();
+    if (call.kind == Kind.PROBE) {
+      return;
+    }
     error = null;
     window.onSuccess(thread.getElapsedMs());
     failed.onSuccess(question -> repeatQuestion(question, 0));
@@ -376,8 +385,8 @@ final class WebhookDispatcher {
       if (isUnreachable) {
         window.markDown(call.startMs);
       }
-      window.onRetryFailure(nowMs);
-    } else if (window.onFailure(call.startMs, nowMs)) {
+      window.onRetryFailure(nowMs, call.group != null && call.group.delayMs() > 0);
+    } else if (call.kind != Kind.PROBE && window.onFailure(call.startMs, nowMs)) {
       LOG.warn(
           "A webhook request for {} proposals failed, and is retried: {}", questions.size(), error);
     }
@@ -389,7 +398,7 @@ final class WebhookDispatcher {
           call.group == null ? failed.createGroup(questions) : call.group.withQuestions(questions),
           nowMs);
     }
-    if (call.kind == Kind.POLL) { // The lost response may have held any of the answers.
+    if (call.request.questions().isEmpty()) { // The lost response may have held any of the answers.
       pending.dropPromises(
           question -> {
             if (pending.withdrawQuestion(question)) {

@@ -18,12 +18,20 @@ final class WebhookWindow {
   private static final double RETRY_DELAY_FACTOR = Math.pow(2, 0.25);
   private static final double MAX_RETRY_DELAY_MS = 16_000;
 
+  /** From a failed retry to the probe, unless a request succeeds in between. */
+  static final long PROBE_DELAY_MS = 5_000;
+
+  /** The same for a proposal that has failed alone before, while the webhook is not down. */
+  private static final long REPEATED_FAILURE_PROBE_DELAY_MS = 90_000;
+
   /** What a request holds. */
   enum Kind {
     FIRST_ATTEMPT,
     /** Questions of a failed request. */
     RETRY,
-    POLL
+    POLL,
+    /** Nothing, so that no proposal can explain its failure. */
+    PROBE
   }
 
   private final int maxSize;
@@ -34,6 +42,7 @@ final class WebhookWindow {
   private long lastDecreaseMs = Long.MIN_VALUE;
   private long nextFirstAttemptMs = Long.MIN_VALUE;
   private long nextRetryMs = Long.MIN_VALUE;
+  private long nextProbeMs = Long.MAX_VALUE;
   private long pausedUntilMs = Long.MIN_VALUE;
   private long delayMs = MIN_DELAY_MS;
   private double retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -55,6 +64,7 @@ final class WebhookWindow {
           case RETRY ->
               nowMs >= nextRetryMs && runningCount < (isDown() ? 1 : Math.max(1, maxSize / 4));
           case POLL -> true; // A failed poll ends all promises, so no other follows it.
+          case PROBE -> runningCount == 0 && nowMs >= nextProbeMs;
         };
   }
 
@@ -74,6 +84,7 @@ final class WebhookWindow {
     lastSuccessMs = nowMs;
     nextFirstAttemptMs = Long.MIN_VALUE;
     nextRetryMs = Long.MIN_VALUE;
+    nextProbeMs = Long.MAX_VALUE;
     delayMs = MIN_DELAY_MS;
     retryDelayMs = MIN_RETRY_DELAY_MS;
     downSinceMs = OptionalLong.empty();
@@ -101,10 +112,21 @@ final class WebhookWindow {
     downSinceMs = OptionalLong.of(downSinceMs.orElse(startMs));
   }
 
-  void onRetryFailure(long nowMs) {
+  /** {@code isRepeated} is true if the request's one proposal has failed alone before. */
+  void onRetryFailure(long nowMs, boolean isRepeated) {
+    long probeDelayMs = isRepeated && !isDown() ? REPEATED_FAILURE_PROBE_DELAY_MS : PROBE_DELAY_MS;
+    nextProbeMs = Math.min(nextProbeMs, nowMs + probeDelayMs);
     if (isDown()) {
       nextRetryMs = nowMs + (long) retryDelayMs;
       retryDelayMs = Math.min(RETRY_DELAY_FACTOR * retryDelayMs, MAX_RETRY_DELAY_MS);
+    }
+  }
+
+  /** A probe's success ends no outage, since a webhook can answer it and fail every proposal. */
+  void onProbeEnd(long startMs, boolean hasFailed) {
+    nextProbeMs = Long.MAX_VALUE;
+    if (hasFailed && lastSuccessMs <= startMs) {
+      markDown(startMs - PROBE_DELAY_MS);
     }
   }
 

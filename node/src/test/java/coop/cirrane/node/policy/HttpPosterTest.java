@@ -71,7 +71,7 @@ class HttpPosterTest {
   }
 
   private CompletableFuture<HttpPoster.Response> post() {
-    return poster.post(new byte[] {'$'}, Optional.empty(), 60_000);
+    return poster.post(new byte[] {'$'}, true, Optional.empty(), 60_000);
   }
 
   private static void answerRequest(Socket socket, String response) throws IOException {

@@ -290,6 +290,10 @@ final class PolicyFixture implements AutoCloseable {
     }
   }
 
+  boolean hasTask() {
+    return !tasks.isEmpty();
+  }
+
   void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       runNextTask();

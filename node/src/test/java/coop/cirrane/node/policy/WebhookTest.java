@@ -22,6 +22,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.TestSupport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -591,8 +592,7 @@ class WebhookTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueWebhookThatFailsEveryRequestCountsAsHealthy() throws Exception {
+  void webhookThatFailsEveryRequestStaysDown() throws Exception {
     fixture.commitProposal();
     for (int count = 0; count < 120; count++) {
       while (fixture.engine.countWebhookRequests() > 0) {
@@ -600,8 +600,55 @@ class WebhookTest {
       }
       fixture.advanceTime(1_000);
     }
-    boolean isDown = fixture.engine.getStatus().toHealth().webhookDown();
-    assertThrows(AssertionError.class, () -> assertTrue(isDown));
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 12", "false, 120"})
+  void errorStatusIsAnOutageWhileTheProposerIsQuarantined(boolean hasNewProposal, int durationS)
+      throws Exception {
+    fixture.commitBatch(List.of(fixture.createProposal(0, "null"), fixture.createProposal(1, "1")));
+    serveRequests(20_000);
+    assertFalse(fixture.engine.getStatus().toHealth().webhookDown());
+    if (hasNewProposal) {
+      fixture.commitBatch(List.of(fixture.createProposal(0, "1")));
+    }
+    for (int count = 0; count < 2 * durationS; count++) {
+      while (fixture.engine.countWebhookRequests() > 0) {
+        respond(takeRequest(), 502, Map.of());
+      }
+      fixture.advanceTime(500);
+    }
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @Test
+  void answeredProbeDoesNotHideThatEveryProposalFails() throws Exception {
+    fixture.commitBatch(List.of(fixture.createProposal(0, "null")));
+    serveRequests(30_000);
+    assertTrue(fixture.engine.getStatus().toHealth().webhookDown());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollOnAReusedConnectionThatClosesRepeatsThePromisedProposals(boolean sendsHeaders)
+      throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    HttpExchange poll = takeRequest().exchange();
+    fixture.passWithoutThisNode(proposal);
+    if (sendsHeaders) {
+      poll.sendResponseHeaders(200, 100);
+      poll.getResponseBody().flush();
+    }
+    poll.close();
+    TestSupport.waitUntil(
+        "the poll has failed or is repeated", () -> fixture.hasTask() || !requests.isEmpty());
+    assertEquals(0, requests.size(), "the poll was repeated, which hides its lost answers");
+    fixture.runNextTask();
+    fixture.advanceTime(1_000);
+    answerAll(takeRequest(), "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
   @Test
