@@ -39,7 +39,7 @@ Requests for certified blocks go first. They used to go by view, and a leader ch
 A block that the node has written to disk in order to vote stays until a commit passes it, because a notarization that the
 node has not seen may depend on that copy. A faulty leader can therefore leave 16 MiB of valid blocks per window that it
 leads, until the next commit. Notarized blocks also accumulate while no finalization forms. Both need a cluster that
-changes views without committing.
+changes views without committing, and [end after 8 windows](stalled-views.md).
 
 ## Decoded bodies
 

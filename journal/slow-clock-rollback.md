@@ -19,6 +19,9 @@ leave the audit, since it can sign no vote there any more.
 **Tests.** `JournalAuditTest.aBlockTimeAfterTheStartTimeDoesNotEndTheAudit` and `theAuditContinuesInAnEpochThatAnEarlierProcessMayHaveEntered`
 failed without the fix. Three older tests had required that a block's time ends the audit, and now require the nonce.
 
+The simulator had never given a restored node a wrong clock. `RestoredClockTest` does, and on the unfixed code it reports
+`CONFLICTING_SIGNATURES`, or `FORK` when that node is exempt from the signing check. Thirty random runs with clock steps did not find it.
+
 The planted fault that carries tallies across an epoch now makes the audit stop the nodes first. Its test therefore disables that
 comparison too, and expects the same violation as before.
 

@@ -103,6 +103,7 @@ final class Committer {
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
 
+    shared.blockClock.onCommitted();
     shared.recovery.onCommitted(executed, head);
     replica.listener().onCommitted(executed, head);
     if (block.header().closesEpoch()) {

@@ -132,7 +132,9 @@ final class EpochInstance {
     parts = new PartReceiver(context, certificates, tree, relay, detector, this::onAssembledBlock);
     disseminator = new Disseminator(context, relay, parts);
     streamer = new BlockStreamer(context, disseminator);
-    voter = new Voter(context, certificates, tree, pacemaker, parts::createSignatureCheck);
+    voter =
+        new Voter(
+            context, certificates, tree, pacemaker, shared.blockClock, parts::createSignatureCheck);
     collector =
         new VoteCollector(
             context,
@@ -160,6 +162,7 @@ final class EpochInstance {
             tree,
             voter,
             pacemaker,
+            shared.blockClock,
             mempool,
             ballotPool,
             streamer,

@@ -157,6 +157,10 @@ public final class Replica {
     getLoop().getShared().chainSync.onLaterEpochClaimed(peerId);
   }
 
+  public long getWallTimeMs() {
+    return replica.host().getWallTimeMs();
+  }
+
   public ReplicaStatus getStatus() {
     return getLoop().getInstance().getStatus();
   }

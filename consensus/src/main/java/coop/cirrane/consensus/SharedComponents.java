@@ -6,6 +6,7 @@ import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.consensus.pacing.ViewTimeout;
 import coop.cirrane.consensus.read.ReadBarriers;
@@ -26,6 +27,7 @@ final class SharedComponents {
   final ReadBarriers barriers;
   final BlockServer blockServer;
   final StepDelays delays;
+  final BlockClock blockClock;
   final ClockProbe clockProbe;
   final ViewTimeout viewTimeout;
   final ForkDetector forkDetector;
@@ -47,7 +49,8 @@ final class SharedComponents {
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());
 
     viewTimeout = new ViewTimeout(replica.config().viewTimeoutMs());
-    clockProbe = new ClockProbe(replica, viewTimeout, delays);
+    blockClock = new BlockClock(replica);
+    clockProbe = new ClockProbe(replica, viewTimeout, delays, blockClock);
     forkDetector = new ForkDetector(replica, this::reportFork);
     chainSync = new ChainSync(replica, forkDetector);
   }

@@ -3,8 +3,11 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -21,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The block times that voters accept, and how a node with a wrong clock finds out. */
 class ClockRuleTest extends ClusterTest {
   private final List<String> events = new ArrayList<>();
+  private Choice choice = Choice.BLANK;
 
   /** Node 0 signs a block whose time is {@code offsetMs} from the true time. */
   private Block proposeWithOffset(long offsetMs) {
@@ -77,6 +81,116 @@ class ClockRuleTest extends ClusterTest {
     advanceSeconds(3);
     assertEquals(Optional.empty(), skewed.getStatus().findClockFault());
     assertProposalPasses();
+  }
+
+  private void setAllClocks(long offsetMs) {
+    cluster.getNodes().forEach(node -> node.setClockOffsetMs(offsetMs));
+  }
+
+  @Test
+  void aShortForwardStepOfAllClocksEntersNoBlock() {
+    start(createOptions(1, 4).setVotePattern((_, _) -> choice));
+    SignedProposal open = submitProposal();
+    advanceSeconds(1);
+    setAllClocks(Duration.ofDays(40).toMillis());
+    advanceSeconds(20);
+    assertEquals(Optional.empty(), client.findOutcome(open));
+    cluster.getNodes().forEach(node -> assertTrue(node.getStatus().findClockFault().isPresent()));
+
+    setAllClocks(0);
+    choice = Choice.YES;
+    assertProposalPasses();
+    assertTrue(getLedgerTimeMs() <= cluster.getWallTimeMs());
+  }
+
+  @Test
+  void aLastingForwardStepOfAllClocksIsAcceptedAfterASixtiethOfItsSize() {
+    start(createOptions(1, 4).setVotePattern((_, _) -> choice));
+    SignedProposal open = submitProposal();
+    advanceSeconds(1);
+    setAllClocks(Duration.ofHours(1).toMillis());
+    advanceSeconds(55);
+    assertEquals(Optional.empty(), client.findOutcome(open));
+    assertOutcome(Outcome.EXPIRED, open);
+  }
+
+  @Test
+  void peersConfirmTheCorrectionOfASlowClock() {
+    start(createOptions(1, 4));
+    SimulatedNode slow = cluster.getNode(3);
+    slow.crash();
+    slow.setClockOffsetMs(-Duration.ofDays(40).toMillis());
+    slow.start();
+    advanceSeconds(5);
+    cluster.getNode(2).crash();
+    slow.setClockOffsetMs(0);
+    assertProposalPasses();
+  }
+
+  @Test
+  void clocksThatReturnFromABackwardStepNeedNoConfirmation() {
+    start(createOptions(1, 4));
+    setAllClocks(-Duration.ofDays(40).toMillis());
+    advanceSeconds(5);
+    setAllClocks(0);
+    assertProposalPasses();
+  }
+
+  @Test
+  void clocksThatStartBeforeTheLastBlockNeedNoConfirmation() {
+    start(createOptions(1, 4));
+    assertProposalPasses();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    setAllClocks(-Duration.ofDays(40).toMillis());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5);
+    setAllClocks(0);
+    assertProposalPasses();
+  }
+
+  /** A process that starts during a step cannot notice it. */
+  @Test
+  void aLedgerWhoseTimeIsAheadKeepsDeciding() {
+    long leadMs = Duration.ofDays(40).toMillis();
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    setAllClocks(leadMs);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+    Duration lifetime = LIFETIME.plusMillis(leadMs);
+    assertOutcome(Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, lifetime));
+    setAllClocks(0);
+    advanceSeconds(20);
+
+    // These exceed the burst of ballot sets, whose budget refills in block time.
+    for (int count = 0; count < 400; count++) {
+      assertOutcome(Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, lifetime));
+    }
+    assertTrue(getLedgerTimeMs() < cluster.getWallTimeMs() + leadMs - 20_000);
+  }
+
+  private long getLedgerTimeMs() {
+    return cluster.getInvariants().getBlocks().getLast().header().timestampMs();
+  }
+
+  /** The node with the wrong clock signs only nullify votes, so windows end without a commit. */
+  @Test
+  void aStallStoresTheProposalsABoundedNumberOfTimes() {
+    start(createOptions(1, 4));
+    cluster.getNode(3).crash();
+    cluster.getNode(2).setClockOffsetMs(60_000);
+    SimulatedNode node = cluster.getNode(0);
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", Duration.ofHours(1));
+    node.execute(replica -> replica.submitProposal(proposal));
+    advanceSeconds(180);
+    long inputCount = node.getDisk().countStoredInputs();
+    assertTrue(inputCount > 0);
+    advanceSeconds(300);
+    assertEquals(inputCount, node.getDisk().countStoredInputs());
+
+    cluster.getNode(2).setClockOffsetMs(0);
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMinutes(2)));
   }
 
   @Test

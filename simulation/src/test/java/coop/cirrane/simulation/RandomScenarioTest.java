@@ -34,6 +34,18 @@ class RandomScenarioTest {
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
   }
 
+  static LongStream listClockSeeds() {
+    return LongStream.range(0, Long.getLong("cirrane.clockSeedCount", 30));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listClockSeeds")
+  void clockStepsBreakNoInvariant(long seed) {
+    RandomScenario scenario = new RandomScenario(seed);
+    scenario.enableClockSteps();
+    assertDoesNotThrow(scenario::run, scenario.describeFaults());
+  }
+
   /** In this run, the lagging node and a withholding one sign the last finalization. */
   @Test
   void aNodeFetchesBlocksFromPeersOutsideTheirCertificate() {

@@ -41,7 +41,7 @@ final class ProposalFactory {
   private final Genesis genesis;
   private final Set<String> knownTypes = new TreeSet<>();
   private final @Nullable ClientSession session;
-  private final long nowMs = System.currentTimeMillis();
+  private long deadlineStartMs = System.currentTimeMillis();
 
   /** {@code addedTypes} are accepted although the genesis lacks them. */
   ProposalFactory(
@@ -56,6 +56,10 @@ final class ProposalFactory {
     genesis.types().forEach(type -> knownTypes.add(type.name()));
     knownTypes.add(ProposalType.CHARTER_CHANGE);
     knownTypes.addAll(addedTypes);
+  }
+
+  void setDeadlineStartMs(long deadlineStartMs) {
+    this.deadlineStartMs = deadlineStartMs;
   }
 
   /** Returns the type that {@code text} names. Spreadsheets capitalize cells. */
@@ -161,7 +165,7 @@ final class ProposalFactory {
             .toList(),
         draft.rationale(),
         draft.effectiveMs(),
-        nowMs + draft.deadline().toMillis(),
+        deadlineStartMs + draft.deadline().toMillis(),
         NONCES.nextLong());
   }
 

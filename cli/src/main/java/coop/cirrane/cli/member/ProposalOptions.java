@@ -75,6 +75,13 @@ final class ProposalOptions {
   private Duration deadline;
 
   @Option(
+      names = "--deadline-from",
+      paramLabel = "TIME",
+      description =
+          "Count deadlines from this time, if `status` says that the ledger's time is ahead.")
+  private @Nullable String deadlineStart;
+
+  @Option(
       names = "--file",
       paramLabel = "FILE",
       description =
@@ -99,6 +106,9 @@ final class ProposalOptions {
   }
 
   List<Row<Proposal>> createProposals(ProposalFactory factory, Output output) throws IOException {
+    if (deadlineStart != null) {
+      factory.setDeadlineStartMs(Times.parseStartMs("--deadline-from", deadlineStart));
+    }
     ProposalDraft defaults =
         new ProposalDraft(
             List.of(),

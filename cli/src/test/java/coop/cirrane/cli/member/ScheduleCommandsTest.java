@@ -88,6 +88,14 @@ class ScheduleCommandsTest {
   }
 
   @Test
+  void countsTheDeadlineFromAGivenTime() throws IOException {
+    List<String> rows = List.of("deadline,0.24,,");
+    proposeRows(rows, "--dry-run", "--atomic").assertExitCode(0);
+    proposeRows(rows, "--dry-run", "--atomic", "--deadline-from", "2020-01-01")
+        .assertBadInput("deadline_ms 1577840400000");
+  }
+
+  @Test
   void tellsTheProposerAndTheHistoryOfACancelledValue() throws IOException {
     List<String> rows = List.of("cancel,0.24," + JULY + ",", "cancel,0.22," + APRIL + ",");
     assertEquals(

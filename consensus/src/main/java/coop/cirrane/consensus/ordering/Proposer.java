@@ -6,12 +6,14 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.TailBlocks;
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
@@ -36,6 +38,7 @@ public final class Proposer {
   private final BlockTree tree;
   private final Voter voter;
   private final Pacemaker pacemaker;
+  private final BlockClock clock;
   private final BlockPacer pacer;
   private final Mempool mempool;
   private final BallotPool ballotPool;
@@ -59,6 +62,7 @@ public final class Proposer {
       BlockTree tree,
       Voter voter,
       Pacemaker pacemaker,
+      BlockClock clock,
       Mempool mempool,
       BallotPool ballotPool,
       BlockStreamer streamer,
@@ -68,6 +72,7 @@ public final class Proposer {
     this.tree = tree;
     this.voter = voter;
     this.pacemaker = pacemaker;
+    this.clock = clock;
     pacer = new BlockPacer(context, certificates, ballotPool);
     this.mempool = mempool;
     this.ballotPool = ballotPool;
@@ -120,7 +125,7 @@ public final class Proposer {
 
   private void stageInputs(LedgerState parent, long view) {
     streamer.startView(view);
-    if (isWokenUp) {
+    if (isWokenUp && BlockBudget.allowsInputs(certificates)) {
       mempool.proposals.stageProposals(parent);
     }
   }
@@ -189,7 +194,7 @@ public final class Proposer {
       scheduleWakeUp(Math.clamp(blockIntervalMs / 4, 1, allowedMs - nowMs));
       return;
     }
-    long timestampMs = context.replica.getBlockTimeMs(parent);
+    long timestampMs = clock.getProposalTimeMs(parent);
     boolean isRequired =
         parent.hasQueuedWork()
             || parent.hasDueExpiry(timestampMs)
@@ -228,18 +233,11 @@ public final class Proposer {
                 pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
     // The next leader lacks the ballots that were sent before the handoff began.
     boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
-    boolean hasContent =
-        ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
-    hasContent |= mempool.takeOtherItems(builder);
-    hasContent |= ballotPool.takeSets(builder, parent);
     // Waiting for the next block would delay the batch by more than opening it now advances it.
-    if (!builder.isBoundary()
-        && nowMs + blockIntervalMs / 2 >= batchDueMs
-        && mempool.proposals.takeProposals(builder, parent, timestampMs)) {
-      hasContent = true;
-      lastBatchMs = nowMs;
-    }
-    hasContent |= ballotPool.takeLateBallots(builder, parent);
+    boolean isBatchDue = nowMs + blockIntervalMs / 2 >= batchDueMs;
+    boolean hasContent =
+        BlockBudget.allowsInputs(certificates)
+            && takeInputs(builder, parent, timestampMs, nowMs, isLastBlock, isBatchDue);
     if (!hasContent && !isRequired) {
       pacer.onWait();
       scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.
@@ -254,6 +252,27 @@ public final class Proposer {
             view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
     }
+  }
+
+  /** Returns whether the inputs that {@code builder} has taken need a block. */
+  private boolean takeInputs(
+      BlockBuilder builder,
+      LedgerState parent,
+      long timestampMs,
+      long nowMs,
+      boolean isLastBlock,
+      boolean isBatchDue) {
+    boolean hasContent =
+        ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
+    hasContent |= mempool.takeOtherItems(builder);
+    hasContent |= ballotPool.takeSets(builder, parent);
+    if (!builder.isBoundary()
+        && isBatchDue
+        && mempool.proposals.takeProposals(builder, parent, timestampMs)) {
+      hasContent = true;
+      lastBatchMs = nowMs;
+    }
+    return ballotPool.takeLateBallots(builder, parent) || hasContent;
   }
 
   /** A notarized block that gets no finalization becomes final through a child. */

@@ -7,6 +7,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -16,6 +17,7 @@ import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.vote.Certificate;
@@ -58,6 +60,7 @@ public final class Voter {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
+  private final BlockClock clock;
   private final Function<Block, Supplier<Boolean>> createSignatureCheck;
   private final VoteRoutes routes;
   private final OwnVotes votes = new OwnVotes();
@@ -77,9 +80,11 @@ public final class Voter {
       CertificateStore certificates,
       BlockTree tree,
       Pacemaker pacemaker,
+      BlockClock clock,
       Function<Block, Supplier<Boolean>> createSignatureCheck) {
     this.createSignatureCheck = createSignatureCheck;
     this.pacemaker = pacemaker;
+    this.clock = clock;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -133,7 +138,9 @@ public final class Voter {
       if (pending.getExecuted() != null
           && !pending.isInvalid()
           && VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
-          && hasPlausibleTime(pending.header())) {
+          && hasPlausibleTime(pending.header())
+          && (BlockBudget.allowsInputs(certificates)
+              || pending.block().getBody().countInputs() == 0)) {
         storeAndVerify(pending);
         if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
           signVote(
@@ -191,8 +198,7 @@ public final class Voter {
         parent != null
             ? parent.header().timestampMs()
             : context.replica.getFinalizedState().timestampMs();
-    long maxTimeMs =
-        Math.max(parentTimeMs, context.replica.host().getWallTimeMs() + Tuning.MAX_CLOCK_SKEW_MS);
+    long maxTimeMs = Math.max(parentTimeMs, clock.getMaxTimeMs());
     long minTimeMs =
         requireNonNull(arrivalTimesMs.get(header.view()))
             - Tuning.MAX_CLOCK_SKEW_MS

@@ -25,7 +25,8 @@ public final class ClockProbe {
    *
    * @param offsetMs how far this node's clock is at least ahead of the peer's; negative if behind
    */
-  private record Sample(int weight, long offsetMs, long roundTripMs, int busyPercent) {}
+  private record Sample(
+      int weight, long peerTimeMs, long offsetMs, long roundTripMs, int busyPercent) {}
 
   /** Leading about doubles the work of the replica thread. */
   private static final int MAX_BUSY_PERCENT = 40;
@@ -33,15 +34,19 @@ public final class ClockProbe {
   private final ReplicaContext replica;
   private final ViewTimeout timeout;
   private final StepDelays delays;
+  private final BlockClock clock;
   private final Map<Integer, Sample> samplesByNode = new HashMap<>();
   private long epochNumber = -1;
   private long nonce;
   private long sentMs = ReplicaContext.NEVER_MS;
   private long dueMs;
   private long offsetMs;
+  private boolean hasUnacceptedStep;
   private long overloadedMs = ReplicaContext.NEVER_MS;
 
-  public ClockProbe(ReplicaContext replica, ViewTimeout timeout, StepDelays delays) {
+  public ClockProbe(
+      ReplicaContext replica, ViewTimeout timeout, StepDelays delays, BlockClock clock) {
+    this.clock = clock;
     this.delays = delays;
     this.timeout = timeout;
     this.replica = replica;
@@ -75,6 +80,7 @@ public final class ClockProbe {
 
   /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
   public void tick(EpochContext context, boolean isUrgent) {
+    checkClockStep();
     if (context.getNowMs() - sentMs < Tuning.CLOCK_PROBE_ROUND_MS) {
       return;
     }
@@ -84,7 +90,11 @@ public final class ClockProbe {
     }
     cancelRound();
     if (context.selfIndex >= 0
-        && (isUrgent || isClockWrong() || isLinkSlow() || context.getNowMs() >= dueMs)) {
+        && (isUrgent
+            || hasUnacceptedStep
+            || isClockWrong()
+            || isLinkSlow()
+            || context.getNowMs() >= dueMs)) {
       dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * Math.ceilDiv(context.getNodeCount(), 64));
       epochNumber = context.getEpochNumber();
       nonce = context.nextRandomLong();
@@ -93,6 +103,18 @@ public final class ClockProbe {
           context.schedule.streamHeavyNodes().filter(index -> index != context.selfIndex),
           new Message.ClockQuery(epochNumber, nonce));
     }
+  }
+
+  private void checkClockStep() {
+    long stepMs = clock.getUnacceptedStepMs();
+    if (stepMs > Tuning.MAX_CLOCK_SKEW_MS && !hasUnacceptedStep) {
+      replica
+          .listener()
+          .onEvent(
+              "this node's clock has stepped %s ms forward; it votes for the new time once a third of the weight has it, or after a restart"
+                  .formatted(stepMs));
+    }
+    hasUnacceptedStep = stepMs > Tuning.MAX_CLOCK_SKEW_MS;
   }
 
   private long sumAnsweredWeight() {
@@ -109,7 +131,7 @@ public final class ClockProbe {
     replica.send(
         peerId,
         new Message.ClockReply(
-            query.epoch(), query.nonce(), replica.host().getWallTimeMs(), delays.getBusyPercent()));
+            query.epoch(), query.nonce(), clock.getSteadyTimeMs(), delays.getBusyPercent()));
   }
 
   public void onReply(EpochContext context, int senderIndex, Message.ClockReply reply) {
@@ -126,6 +148,7 @@ public final class ClockProbe {
         senderIndex,
         new Sample(
             context.getWeight(senderIndex),
+            peerTimeMs,
             Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
             elapsedMs,
             Math.clamp(reply.busyPercent(), 0, 100)));
@@ -133,6 +156,7 @@ public final class ClockProbe {
 
   private void evaluateRound(long totalWeight) {
     boolean wasClockWrong = isClockWrong();
+    clock.confirmTime(findSupportedValue(Sample::peerTimeMs, totalWeight));
     offsetMs =
         findSupportedValue(Sample::offsetMs, totalWeight)
             - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);

@@ -31,12 +31,24 @@ public final class BlockBudget {
 
   static final long MAX_UNEXECUTED_BYTES = 32 << 20;
 
+  /** The windows after the last finalization in which blocks may hold inputs. */
+  private static final int MAX_UNFINALIZED_WINDOW_COUNT = 8;
+
   private final CertificateStore certificates;
   private final BlockTree tree;
 
   public BlockBudget(CertificateStore certificates, BlockTree tree) {
     this.certificates = certificates;
     this.tree = tree;
+  }
+
+  /**
+   * Returns whether this node proposes and votes for blocks with inputs. It must keep each block
+   * that it has voted for until a commit, so a long stall has to end with an empty block.
+   */
+  public static boolean allowsInputs(CertificateStore certificates) {
+    return certificates.getCurrentWindow() - Views.getWindow(certificates.getFinalizedView() + 1)
+        <= MAX_UNFINALIZED_WINDOW_COUNT;
   }
 
   /** Returns whether the tree has space for {@code block}, which it does not hold. */

@@ -43,7 +43,7 @@ final class KeySearch {
   }
 
   /** {@code types} are sorted by name. */
-  KeyList findPage(List<ProposalType> types, Optional<String> cursor) {
+  KeyList findPage(List<ProposalType> types, Optional<String> cursor, PresentTime present) {
     List<String> start =
         Splitter.on(CURSOR_SEPARATOR).limit(2).splitToList(cursor.orElse(CURSOR_SEPARATOR));
     checkArgument(start.size() == 2, "from must be a next_cursor of this route");
@@ -53,13 +53,13 @@ final class KeySearch {
             type,
             prefix,
             type.equals(start.getFirst()) ? start.getLast() : "",
-            (key, latest) -> visitKey(type, key, latest));
+            (key, latest) -> visitKey(type, key, latest, present));
       }
     }
     return new KeyList(items, nextCursor);
   }
 
-  private boolean visitKey(String type, String key, KeyValue latest) {
+  private boolean visitKey(String type, String key, KeyValue latest, PresentTime present) {
     if (items.size() == pageSize
         || valueLength >= ApiLimits.MAX_PAGE_VALUE_BYTES
         || cost >= MAX_COST) {
@@ -69,7 +69,7 @@ final class KeySearch {
     cost += 1 + latest.value().length() / 1_024;
     if (key.toLowerCase(Locale.ROOT).contains(lowercasePart)) {
       Optional<KeyValue> inForce =
-          archive.findValueInForce(type, key, latest, Long.MAX_VALUE, System.currentTimeMillis());
+          archive.findValueInForce(type, key, latest, Long.MAX_VALUE, present.getTimeMs(latest));
       boolean isLatestInForce = inForce.equals(Optional.of(latest));
       items.add(
           new KeyList.Item(

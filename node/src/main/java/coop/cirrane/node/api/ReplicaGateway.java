@@ -64,12 +64,26 @@ public final class ReplicaGateway {
 
   /** Reads the finalized state on the replica thread. The caller decides on a barrier. */
   public <T> T readState(Function<LedgerState, T> read) {
+    return readReplica(_ -> read.apply(node.ledger().getFinalizedState()));
+  }
+
+  private <T> T readReplica(Function<Replica, T> read) {
     readPermit.acquireUninterruptibly();
     try {
-      return call(_ -> read.apply(node.ledger().getFinalizedState())).join();
+      return call(read).join();
     } finally {
       readPermit.release();
     }
+  }
+
+  /** The ledger's time is current only after a barrier. */
+  public PresentTime readPresentTime() {
+    return readReplica(
+        replica ->
+            new PresentTime(
+                replica.getWallTimeMs(),
+                node.ledger().getFinalizedState().timestampMs(),
+                replica.getStatus().findClockFault()));
   }
 
   /**

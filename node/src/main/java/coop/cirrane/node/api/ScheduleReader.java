@@ -15,11 +15,12 @@ public final class ScheduleReader {
   private static final int MAX_COST = 500;
 
   private final LedgerArchive archive;
-  private final long nowMs = System.currentTimeMillis();
+  private final PresentTime present;
   private int cost;
   private long valueLength;
 
-  public ScheduleReader(LedgerArchive archive) {
+  public ScheduleReader(LedgerArchive archive, PresentTime present) {
+    this.present = present;
     this.archive = archive;
   }
 
@@ -30,14 +31,14 @@ public final class ScheduleReader {
   /** Past the bound, the result has only the highest version. */
   public KeySchedule readSchedule(String type, String key) {
     KeyValue latest = archive.findLatestValue(type, key).orElse(null);
-    if (latest == null || latest.effectiveMs().orElse(0) <= nowMs) {
+    if (latest == null || latest.effectiveMs().orElse(0) <= present.getTimeMs(latest)) {
       return KeySchedule.EMPTY;
     }
     if (latest.version() == 1 || !hasCapacity()) {
       valueLength += latest.value().length();
       return new KeySchedule(List.of(latest.toScheduledVersion()), latest.version() == 1);
     }
-    KeySchedule schedule = archive.readSchedule(type, key, latest, nowMs);
+    KeySchedule schedule = archive.readSchedule(type, key, latest, present.getTimeMs(latest));
     cost += 1 + schedule.versions().size();
     schedule.versions().forEach(version -> valueLength += version.value().length());
     return schedule;

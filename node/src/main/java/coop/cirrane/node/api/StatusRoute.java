@@ -95,6 +95,7 @@ final class StatusRoute {
     BallotHealth ballots = node.ballotHealth().get();
     return new ClusterStatus(
         explainOwnFaults(status)
+            + gateway.readPresentTime().explainLedgerLead()
             + ballots.explain()
             + progress
             + describePeerFaults(absences)

@@ -42,12 +42,14 @@ final class ValueRoutes {
     long knownEpoch = request.getKnownEpoch();
     gateway.awaitBarrier();
     gateway.readState(LedgerState::epoch).getType(type);
+    PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
-        request, () -> ApiResponse.createJson(readValue(type, key, atMs, knownEpoch)));
+        request, () -> ApiResponse.createJson(readValue(type, key, atMs, present, knownEpoch)));
   }
 
   /** {@code atMs} is {@link Long#MAX_VALUE} for the present. */
-  private ValueResponse readValue(String type, String key, long atMs, long knownEpoch) {
+  private ValueResponse readValue(
+      String type, String key, long atMs, PresentTime present, long knownEpoch) {
     KeyValue latest =
         archive
             .findLatestValue(type, key)
@@ -56,7 +58,7 @@ final class ValueRoutes {
                     new ApiException(
                         ErrorCode.NOT_FOUND,
                         "no passed " + type + " proposal has set the key \"" + key + "\""));
-    long timeMs = atMs == Long.MAX_VALUE ? System.currentTimeMillis() : atMs;
+    long timeMs = atMs == Long.MAX_VALUE ? present.getTimeMs(latest) : atMs;
     KeyValue value =
         archive
             .findValueInForce(type, key, latest, atMs, timeMs)
@@ -85,8 +87,10 @@ final class ValueRoutes {
     Epoch epoch = gateway.readState(LedgerState::epoch);
     List<ProposalType> types =
         request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
+    PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
-        request, () -> ApiResponse.createJson(search.findPage(types, request.findText("from"))));
+        request,
+        () -> ApiResponse.createJson(search.findPage(types, request.findText("from"), present)));
   }
 
   private ApiResponse getHistory(ApiRequest request) throws InterruptedException {
@@ -96,11 +100,17 @@ final class ValueRoutes {
     int pageSize = request.getPageSize();
     gateway.awaitBarrier();
     gateway.readState(LedgerState::epoch).getType(type);
+    PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
-        () ->
-            ApiResponse.createJson(
-                archive.readHistory(type, key, endIndex, pageSize, System.currentTimeMillis())));
+        () -> {
+          long nowMs =
+              archive
+                  .findLatestValue(type, key)
+                  .map(present::getTimeMs)
+                  .orElse(present.ledgerTimeMs());
+          return ApiResponse.createJson(archive.readHistory(type, key, endIndex, pageSize, nowMs));
+        });
   }
 
   private ApiResponse getSchedules(ApiRequest request) throws InterruptedException {
@@ -117,10 +127,10 @@ final class ValueRoutes {
       var _ = checkKey("key", key.key());
     }
     gateway.awaitBarrier();
+    ScheduleReader reader = new ScheduleReader(archive, gateway.readPresentTime());
     return gateway.runQuery(
         request,
         () -> {
-          ScheduleReader reader = new ScheduleReader(archive);
           List<KeySchedule> schedules = new ArrayList<>();
           for (int index = 0; index < keys.length && reader.hasCapacity(); index++) {
             schedules.add(reader.readSchedule(keys[index].type(), keys[index].key()));

@@ -52,6 +52,7 @@ public record BallotRoutes(
     awaitPolicy();
     ManualVoting voting = engine.getManualVoting();
     ManualVoting.Page page = voting.selectPage(after, offset, limit).join();
+    ScheduleReader schedules = new ScheduleReader(archive, gateway.readPresentTime());
     return gateway.runQuery(
         request,
         () -> {
@@ -65,7 +66,6 @@ public record BallotRoutes(
           Optional.ofNullable(status.webhookError())
               .ifPresent(error -> response.put("webhook_error", error));
           listing.next().ifPresent(cursor -> response.put("next_cursor", cursor.toString()));
-          ScheduleReader schedules = new ScheduleReader(archive);
           listing.ballots().forEach(ballot -> addCancelledValues(ballot, schedules));
           response.putArray("ballots").addAll(listing.ballots());
           return ApiResponse.createJson(response);

@@ -35,11 +35,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
 /**
@@ -67,6 +69,7 @@ public final class ApiCluster implements AutoCloseable {
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final AtomicLong nextNonce = new AtomicLong();
+  private final AtomicLongArray clockOffsetsMs = new AtomicLongArray(WEIGHTS.length);
   private final Genesis genesis;
 
   public ApiCluster(Path directory) throws IOException {
@@ -114,12 +117,19 @@ public final class ApiCluster implements AutoCloseable {
   /** Returns when all of them are ready. */
   public void startNodes(int... indexes) throws IOException {
     for (int index : indexes) {
-      nodesByIndex.put(index, CirraneNode.start(configs.get(index)));
+      nodesByIndex.put(
+          index,
+          CirraneNode.start(
+              configs.get(index), () -> Instant.now().plusMillis(clockOffsetsMs.get(index))));
     }
     for (int index : indexes) {
       TestSupport.waitUntil(
           "node " + index + " is ready", () -> get(index, "/v1/ready").statusCode() == 200);
     }
+  }
+
+  public void setClockOffset(int index, Duration offset) {
+    clockOffsetsMs.set(index, offset.toMillis());
   }
 
   public void stopNode(int index) {

@@ -51,6 +51,10 @@ public final class SimulatedDisk implements SigningJournal {
     return blocks.containsKey(blockHash);
   }
 
+  public long countStoredInputs() {
+    return blocks.values().stream().mapToLong(each -> each.block().getBody().countInputs()).sum();
+  }
+
   public int getStoredBlockCount() {
     return blocks.size();
   }

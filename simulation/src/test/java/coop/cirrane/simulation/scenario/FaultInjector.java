@@ -45,6 +45,7 @@ final class FaultInjector {
   private final List<Fault> faults = new ArrayList<>();
   private boolean isBoundaryFaultArmed;
   private boolean isRepaired;
+  private boolean stepsClocks;
 
   /** Only {@code unreliableDiskNodes} lose synced data; they count toward the faulty third. */
   FaultInjector(
@@ -72,7 +73,37 @@ final class FaultInjector {
         });
   }
 
+  /** Adds clock steps of up to 49 days, and gives each rolled-back node a slow clock. */
+  void enableClockSteps() {
+    stepsClocks = true;
+  }
+
+  private long drawClockErrorMs() {
+    return random.nextLong(1L << random.nextInt(12, 33));
+  }
+
+  /** The clock is corrected within 8 s. Only a backward step can reach most of the nodes. */
+  private void stepClocks() {
+    boolean isForward = random.nextBoolean();
+    long offsetMs = isForward ? drawClockErrorMs() : -drawClockErrorMs();
+    for (SimulatedNode node : drawSide()) {
+      if (!isForward || node.getIndex() == 0) {
+        setClockTemporarily(node, offsetMs);
+      }
+    }
+  }
+
+  private void setClockTemporarily(SimulatedNode node, long offsetMs) {
+    node.setClockOffsetMs(offsetMs);
+    cluster.getEvents().schedule(random.nextInt(8_000), () -> node.setClockOffsetMs(0));
+  }
+
   void injectFault() {
+    // Without a block of the right time, a common correction looks like a wrong step, and pauses
+    // commits.
+    if (stepsClocks && !cluster.getInvariants().getBlocks().isEmpty() && random.nextInt(3) == 0) {
+      stepClocks();
+    }
     SimulatedNode node = drawNode();
     switch (faults.get(random.nextInt(faults.size()))) {
       case LOSSY_LINKS ->
@@ -142,6 +173,9 @@ final class FaultInjector {
       images.put(node, node.getDisk().copy());
     } else if (random.nextBoolean()) {
       interrupt(node, _ -> node.rollBackDisk(image));
+      if (stepsClocks) {
+        setClockTemporarily(node, -drawClockErrorMs());
+      }
     } else {
       interrupt(node, random.nextBoolean() ? SimulatedNode::wipeDisk : SimulatedNode::loseJournal);
     }

@@ -72,6 +72,7 @@ public final class RandomScenario {
   private final boolean checksReceipts;
   private boolean areVotesUnanimous;
   private boolean isUpgrade;
+  private boolean stepsClocks;
   private LongSupplier getWallTimeMs = () -> 0;
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
@@ -157,6 +158,13 @@ public final class RandomScenario {
     isTimely = false;
     options.startAtVersion1();
     description.append(", upgrade");
+  }
+
+  /** Adds wrong and stepping clocks to the faults, also on restored nodes. */
+  public void enableClockSteps() {
+    stepsClocks = true;
+    isTimely = false;
+    description.append(", clock steps");
   }
 
   public boolean isTimely() {
@@ -263,6 +271,9 @@ public final class RandomScenario {
     FaultInjector faults =
         new FaultInjector(
             cluster, random.split(), unreliableDiskIndexes.stream().map(cluster::getNode).toList());
+    if (stepsClocks) {
+      faults.enableClockSteps();
+    }
     int requestsPerFault = random.nextInt(3, 25);
     int stepCount = random.nextInt(60, 240);
     // Some upgrades are spread over the run, and others take a few steps.
