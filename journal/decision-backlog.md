@@ -8,8 +8,8 @@ nodes ran out of memory. With 60 proposals of 150 `add_node` changes, nothing wa
 **Fix.** `BallotLimits.getExtraWork` charges changes, pairings and snapshot rebuilds. Signers split their sets by it, and a leader refuses
 the ballots, aggregates included, that would decide too much.
 
-**Tests.** `BallotLoadTest.aBacklogIsSpreadOverBlocksByTheWorkOfItsDecisions` and `DecisionWorkTest`; `LegacyTermsTest` for the first start.
+**Tests.** `BallotLoadTest.aBacklogIsSpreadOverBlocksByTheWorkOfItsDecisions` and `Version3RulesTest`; `LegacyTermsTest` for the first start.
 
 **Cost.** Such a backlog takes more sets and blocks; throughput was not measured. The stored terms of a batch gain the numbers of changes,
-so the first start reads the opening block of each open batch again. A faulty leader can still build the large block: refusing it needs a
-new rules version.
+so the first start reads the opening block of each open batch again. From rules version 3 on, such a block is invalid; before it, a faulty
+leader can still build one.

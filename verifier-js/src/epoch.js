@@ -10,7 +10,7 @@ import { applyChanges, hashSnapshot, sumWeights, validateSnapshot } from "./snap
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
-const LATEST_RULES_VERSION = 2;
+const LATEST_RULES_VERSION = 3;
 
 /**
  * Decompressing a key costs a square root, so the epochs of one chain share the results.

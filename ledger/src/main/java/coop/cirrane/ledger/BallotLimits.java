@@ -20,8 +20,8 @@ public final class BallotLimits {
   public static final int PROPOSAL_BYTES_PER_LOAD = 512;
 
   /**
-   * The sum of {@link #getExtraWork} over the proposals that one block's ballots decide. It binds
-   * only honest leaders.
+   * The sum of {@link #getExtraWork} over the proposals that one block's ballots decide. Before
+   * rules version 3 it binds only honest leaders.
    */
   public static final int MAX_EXTRA_WORK_PER_BLOCK = 16_384;
 
@@ -54,7 +54,7 @@ public final class BallotLimits {
     int work = changeCount - 1;
     for (int index = 0; index < types.size(); index++) {
       String type = types.get(index);
-      work += ProposalType.isGovernance(type, RulesVersion.SECOND) ? GOVERNANCE_WORK : 0;
+      work += ProposalType.isGovernance(type, RulesVersion.THIRD) ? GOVERNANCE_WORK : 0;
       work += type.equals(ProposalType.MEMBERSHIP_CHANGE) ? GOVERNANCE_WORK * changeCount : 0;
     }
     return Math.min(work, MAX_EXTRA_WORK_PER_PROPOSAL);

@@ -277,10 +277,10 @@ class GovernanceTest {
   @Test
   void activatesOnlyAHigherRulesVersion() {
     assertContains(
-        "must be above 2",
-        approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":2}")).reason());
-    approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":3}"));
-    assertEquals(3, chain.getState().copyPendingChanges().getSnapshot().rulesVersion());
+        "must be above 3",
+        approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":3}")).reason());
+    approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":4}"));
+    assertEquals(4, chain.getState().copyPendingChanges().getSnapshot().rulesVersion());
   }
 
   @ParameterizedTest

@@ -114,6 +114,15 @@ public final class TestNetwork {
             Snapshot.createVersion1(0, snapshot.members(), snapshot.nodes())));
   }
 
+  /** Returns a network with the same keys whose genesis has {@code rulesVersion}, 2 or later. */
+  public TestNetwork withRulesVersion(int rulesVersion) {
+    Snapshot base = genesis.snapshot();
+    Snapshot snapshot = new Snapshot(rulesVersion, 0, base.members(), base.nodes(), base.charter());
+    return new TestNetwork(
+        scheme,
+        new Genesis(genesis.name(), genesis.commitQuorumPercent(), genesis.types(), snapshot));
+  }
+
   /** Returns a network with the same keys whose genesis has {@code quotas}. */
   public TestNetwork withQuotas(Quotas quotas) {
     Snapshot snapshot =

@@ -8,8 +8,13 @@ public final class RulesVersion {
   /** The first version whose snapshots hold a {@link Charter}. */
   public static final int SECOND = 2;
 
+  /**
+   * Bounds the work of a block's decisions, and ties an open proposal to the holders of its IDs.
+   */
+  public static final int THIRD = 3;
+
   /** The highest version that this software implements. New ledgers start with it. */
-  public static final int LATEST = SECOND;
+  public static final int LATEST = THIRD;
 
   /** The highest version that a snapshot can name. */
   public static final int MAX = 127;

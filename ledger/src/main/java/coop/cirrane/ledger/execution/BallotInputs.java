@@ -10,6 +10,7 @@ import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BallotLimits;
@@ -110,7 +111,9 @@ final class BallotInputs {
 
   /** Lifts the limits that an honest leader observes, but that make no block invalid. */
   void liftLeaderLimits() {
-    maxWork = Long.MAX_VALUE;
+    if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
+      maxWork = Long.MAX_VALUE;
+    }
   }
 
   /** Adds the record, or returns why the block cannot hold it. */

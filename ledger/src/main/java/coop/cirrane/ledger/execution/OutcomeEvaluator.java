@@ -54,7 +54,11 @@ final class OutcomeEvaluator {
     this.expiryTimeMs = expiryTimeMs;
     pendingChanges = parent.copyPendingChanges();
     applier =
-        new ProposalApplier(overlay, pendingChanges, parent.epoch().isVersion1() ? 0 : timestampMs);
+        new ProposalApplier(
+            overlay,
+            pendingChanges,
+            new AdmissionEpochs(overlay, parent.epoch()),
+            parent.epoch().isVersion1() ? 0 : timestampMs);
     for (ProposalType type : parent.epoch().types()) {
       requiredWeightsByType.put(type.name(), parent.epoch().getRequiredWeight(type));
     }
@@ -139,7 +143,8 @@ final class OutcomeEvaluator {
       Digest ballotsHash) {
     ProposalApplier.Result application =
         outcome == Outcome.PASSED
-            ? applier.applyProposal(signed.proposal(), appender.getNextIndex())
+            ? applier.applyProposal(
+                signed.proposal(), update.batch.header().epoch(), appender.getNextIndex())
             : ProposalApplier.Result.NONE;
     Tally tally = update.getTally();
     Entry entry =

@@ -20,7 +20,8 @@ import java.util.OptionalLong;
  *
  * @param changedMs the time that value rows get; 0 under rules version 1, whose rows have none
  */
-record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long changedMs) {
+record ProposalApplier(
+    Overlay overlay, PendingChanges pendingChanges, AdmissionEpochs admissions, long changedMs) {
   /**
    * See {@link Entry.Decision} and {@link DecidedProposal}.
    *
@@ -33,7 +34,7 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
 
   private record Slot(byte[] key, Digest keyHash, KeyVersion previous, ByteBuffer value) {}
 
-  Result applyProposal(Proposal proposal, long ledgerIndex) {
+  Result applyProposal(Proposal proposal, long openingEpoch, long ledgerIndex) {
     Slot[] slots = new Slot[proposal.changeCount()];
     slots[0] =
         findSlot(
@@ -49,10 +50,16 @@ record ProposalApplier(Overlay overlay, PendingChanges pendingChanges, long chan
                 ByteBuffer.wrap(change.value().getBytes(StandardCharsets.UTF_8)));
       }
       Optional<String> refusal =
-          pendingChanges.applyChanges(changes, index -> slots[index].previous.version());
+          admissions
+              .checkSubjects(changes, openingEpoch)
+              .or(
+                  () ->
+                      pendingChanges.applyChanges(
+                          changes, index -> slots[index].previous.version()));
       if (refusal.isPresent()) {
         return new Result(refusal.get(), 0, List.of(), -1);
       }
+      admissions.recordAdmissions(changes);
     }
     OptionalLong effectiveMs = proposal.effectiveMs();
     for (Slot slot : slots) {

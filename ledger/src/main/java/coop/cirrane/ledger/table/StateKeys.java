@@ -31,6 +31,8 @@ public final class StateKeys {
   private static final byte REJOIN = 0x17;
   private static final byte SNAPSHOT = 0x18;
   private static final byte FAR_OPENED_LIST = 0x19;
+  private static final byte NODE_ADMISSION = 0x1a;
+  private static final byte MEMBER_ADMISSION = 0x1b;
   private static final byte SIGNER_BUDGETS = 0x1d;
   private static final byte LATE_BALLOT_COUNT = 0x1e;
   private static final byte BUDGETS = 0x1f;
@@ -82,6 +84,14 @@ public final class StateKeys {
   /** Releases before 0.3.0 stored a batch's terms here, without the numbers of changes. */
   public static byte[] forLegacyTerms(long height) {
     return createKey(LEGACY_TERMS, height);
+  }
+
+  public static byte[] forNodeAdmission(String nodeId) {
+    return startKey(NODE_ADMISSION, nodeId).toBytes();
+  }
+
+  public static byte[] forMemberAdmission(String memberId) {
+    return startKey(MEMBER_ADMISSION, memberId).toBytes();
   }
 
   public static byte[] forBudgets() {

@@ -124,13 +124,13 @@ class CharterStatusTest {
           () ->
               getJson("/v1/version", VersionStatus.class)
                   .readiness()
-                  .equals(List.of(new VersionStatus.Readiness(2, 90))));
+                  .equals(List.of(new VersionStatus.Readiness(3, 90))));
       SignedProposal upgrade =
           cluster.createProposal(
               cluster.getMemberKey(1),
               ProposalType.CHARTER_CHANGE,
               "rules_version",
-              "{\"rules_version\":3}",
+              "{\"rules_version\":4}",
               600_000);
       var _ = cluster.post(0, "/v1/proposals", upgrade);
       IntStream.range(0, 4).forEach(index -> castYesPastThePolicy(cluster.getNode(index), upgrade));
@@ -147,7 +147,7 @@ class CharterStatusTest {
       assertTrue(
           assertInstanceOf(UnsupportedRulesException.class, failure)
               .getMessage()
-              .contains("rules_version 3"));
+              .contains("rules_version 4"));
     }
   }
 
@@ -156,7 +156,8 @@ class CharterStatusTest {
     Release current = new Release("0.2.0", 2);
     VersionStatus status =
         VersionStatus.create(
-            Epoch.createFirst(TestNetwork.createModelled(10, 11, 12, 13, 14).genesis()),
+            Epoch.createFirst(
+                TestNetwork.createModelled(10, 11, 12, 13, 14).withRulesVersion(2).genesis()),
             current,
             Map.of(
                 "node-0000", current,

@@ -119,7 +119,7 @@ class PolicyEngineTest {
         fixture.commitProposal(new KeyChange(PolicyFixture.TYPE, "key", "1"), upgrade);
     assertEquals(Map.of(), fixture.ballots);
     assertEquals(
-        "would be yes, but this software does not implement rules_version 3",
+        "would be yes, but this software does not implement rules_version 4",
         fixture.listAwaiting().getLast().path("reason").asText());
     assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(single, Choice.YES));
     assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(atomic, Choice.YES));
@@ -168,7 +168,7 @@ class PolicyEngineTest {
             "null",
             "{\"threshold_percent\":85}",
             "{\"budget_bytes\":3000000,\"refill_bytes_per_day\":268435456}",
-            "{\"rules_version\":2}"),
+            "{\"rules_version\":3}"),
         ballot.findValuesAsText("current_value"));
     assertEquals(List.of("0", "0", "0", "1", "0"), ballot.findValuesAsText("current_version"));
   }

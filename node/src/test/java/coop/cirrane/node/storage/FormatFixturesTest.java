@@ -2,6 +2,7 @@ package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.core.epoch.RulesVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ class FormatFixturesTest {
   private static final boolean IS_UPDATING = Boolean.getBoolean("cirrane.updateVectors");
 
   @TempDir private Path directory;
-  private final SampleLedger sample = SampleLedger.createNative();
+  private final SampleLedger sample = SampleLedger.createNative(RulesVersion.SECOND);
 
   @Test
   void testVectorsAreReproducible() throws IOException {

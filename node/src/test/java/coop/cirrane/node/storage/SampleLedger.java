@@ -80,8 +80,8 @@ public final class SampleLedger {
     return new SampleLedger(TestNetwork.createModelled(WEIGHTS));
   }
 
-  public static SampleLedger createNative() {
-    return new SampleLedger(TestNetwork.createNative(WEIGHTS));
+  public static SampleLedger createNative(int rulesVersion) {
+    return new SampleLedger(TestNetwork.createNative(WEIGHTS).withRulesVersion(rulesVersion));
   }
 
   public TestChain chain() {

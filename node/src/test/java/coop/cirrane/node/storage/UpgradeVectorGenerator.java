@@ -91,7 +91,7 @@ final class UpgradeVectorGenerator {
         getReceipt(carried),
         tree -> tree.set("ballots", Json.MAPPER.valueToTree(List.of(oldBallots))));
 
-    chain.installRelease(RulesVersion.SECOND + 1);
+    chain.installRelease(RulesVersion.THIRD);
     changeCharter("rules_version", "{\"rules_version\":3}");
     addCase(
         "epoch_chain",
@@ -99,6 +99,11 @@ final class UpgradeVectorGenerator {
         true,
         "the head names a snapshot of version 3, and is itself of version 2",
         getEpochChain());
+    chain.commitEmptyBlock();
+    addCase("epoch_chain", "version-3", true, "the head is of version 3", getEpochChain());
+
+    chain.installRelease(RulesVersion.THIRD + 1);
+    changeCharter("rules_version", "{\"rules_version\":4}");
     chain.commitEmptyBlock();
     addFile("later-version.json", getEpochChain());
   }

@@ -1,0 +1,194 @@
+package coop.cirrane.ledger;
+
+import static coop.cirrane.core.epoch.ProposalType.DISPATCH_RULE;
+import static coop.cirrane.core.epoch.ProposalType.MEMBERSHIP_CHANGE;
+import static coop.cirrane.core.epoch.ProposalType.NODE_BAN;
+import static coop.cirrane.core.epoch.ProposalType.WEIGHT_CHANGE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What rules version 3 changes, each beside the behavior that version 2 keeps. */
+class Version3RulesTest {
+  private static final String NODE_ID = TestNetwork.getNodeId(4);
+
+  private TestChain chain = createChain(RulesVersion.THIRD);
+  private int proposalCount;
+
+  private static TestChain createChain(int rulesVersion) {
+    return new TestChain(
+        TestNetwork.createModelled(20, 20, 20, 20, 20).withRulesVersion(rulesVersion));
+  }
+
+  private SignedProposal createProposal(KeyChange... changes) {
+    return chain
+        .network()
+        .createProposal(
+            List.of(changes),
+            "r" + proposalCount++,
+            OptionalLong.empty(),
+            chain.getTimeMs() + 60_000);
+  }
+
+  private static Outcome getOutcome(ExecutedBlock block) {
+    return ((Entry.Decision) block.entries().getFirst().content()).outcome();
+  }
+
+  private void passChanges(KeyChange... changes) {
+    assertEquals(Outcome.PASSED, getOutcome(chain.approveProposals(createProposal(changes))));
+    chain.commitEmptyBlock();
+  }
+
+  /** Opens nine proposals of 2,048 changes, which the yes of node 3 would pass. */
+  private List<Digest> openBacklog() {
+    KeyChange[] changes =
+        IntStream.range(0, 2_048)
+            .mapToObj(index -> new KeyChange(DISPATCH_RULE, "k" + index, "1"))
+            .toArray(KeyChange[]::new);
+    List<Digest> hashes =
+        IntStream.range(0, 9).mapToObj(_ -> chain.openBatch(createProposal(changes))).toList();
+    hashes.forEach(hash -> chain.vote(hash, "y", 0, 1, 2));
+    return hashes;
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {2, 3})
+  void aLeaderRefusesOnlyTheBallotsThatWouldDecideTooMuch(int rulesVersion) {
+    chain = createChain(rulesVersion);
+    List<Digest> hashes = openBacklog();
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    for (Digest hash : hashes.subList(0, 8)) {
+      assertTrue(builder.addBallots(hash, chain.signSheet(hash, "y", 3)));
+    }
+    Digest last = hashes.getLast();
+    assertFalse(builder.addBallots(last, chain.signSheet(last, "y", 3, 4)));
+    assertFalse(builder.addBallots(last, chain.signSheet(last, "n", 3, 4)));
+    assertFalse(builder.addBallotSet(chain.signSet(3, Map.of(last, "y"))));
+    assertTrue(builder.addBallotSet(chain.signSet(4, Map.of(hashes.getFirst(), "y", last, "n"))));
+    assertEquals(8, chain.commit(builder.build()).entries().size());
+    assertEquals(Outcome.PASSED, getOutcome(chain.recordSets(chain.signSet(3, Map.of(last, "y")))));
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {2, 3})
+  void aFollowerRefusesTooMuchWorkFromVersion3On(int rulesVersion) {
+    chain = createChain(rulesVersion);
+    List<BallotSet> sets =
+        openBacklog().stream().map(hash -> chain.signSet(3, Map.of(hash, "y"))).toList();
+    BlockHeader empty = chain.startBlock(chain.getState()).build().block().header();
+    Block block =
+        Block.create(
+            new BlockBody(
+                0, List.of(), List.of(), List.of(), List.of(), List.of(), sets, List.of()),
+            bodyHash ->
+                new BlockHeader(
+                    empty.epoch(),
+                    empty.snapshotHash(),
+                    empty.view(),
+                    empty.height(),
+                    chain.getState().view(),
+                    chain.getState().blockHash(),
+                    0,
+                    empty.timestampMs(),
+                    bodyHash,
+                    0,
+                    empty.batchRoot(),
+                    empty.ledgerSize(),
+                    empty.ledgerRoot(),
+                    Digest.ZERO,
+                    Digest.ZERO,
+                    Digest.ZERO));
+
+    String message =
+        String.valueOf(
+            assertThrows(
+                    InvalidBlockException.class,
+                    () -> chain.ledger().execute(chain.getState(), block))
+                .getMessage());
+
+    // Version 2 executes the body, and only then finds that the header does not match.
+    assertTrue(
+        message.contains(rulesVersion == 3 ? "MAX_EXTRA_WORK_PER_BLOCK" : "expected "), message);
+  }
+
+  static List<KeyChange> listNodeChanges() {
+    return List.of(
+        new KeyChange(NODE_BAN, NODE_ID, "\"offense\""),
+        new KeyChange(WEIGHT_CHANGE, NODE_ID, "21"),
+        new KeyChange(MEMBERSHIP_CHANGE, NODE_ID, "{\"action\":\"remove_node\"}"),
+        new KeyChange(
+            MEMBERSHIP_CHANGE,
+            NODE_ID,
+            "{\"action\":\"update_node\",\"node\":{\"region\":\"east\"}}"));
+  }
+
+  private Outcome approveAfterReplacement(KeyChange change) {
+    Digest openingHash = chain.openBatch(createProposal(change));
+    String addition =
+        TestNetwork.formatNodeAddition(
+            chain.network().createNode("successor", TestNetwork.getMemberId(7), 10, "west"));
+    passChanges(
+        new KeyChange(NODE_BAN, NODE_ID, "\"replaced\""),
+        new KeyChange(MEMBERSHIP_CHANGE, NODE_ID, addition));
+    chain.restart();
+    return getOutcome(chain.approveBatch(openingHash));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listNodeChanges")
+  void anOpenChangeDoesNotApplyToTheNextNodeWithItsId(KeyChange change) {
+    assertEquals(Outcome.SUPERSEDED, approveAfterReplacement(change));
+    passChanges(change);
+
+    chain = createChain(RulesVersion.SECOND);
+    assertEquals(Outcome.PASSED, approveAfterReplacement(change));
+  }
+
+  @Test
+  void anOpenBanStillAppliesAfterAKeyRotation() {
+    Digest openingHash = chain.openBatch(createProposal(listNodeChanges().getFirst()));
+    passChanges(
+        new KeyChange(
+            MEMBERSHIP_CHANGE,
+            NODE_ID,
+            "{\"action\":\"update_node\",\"node\":{\"ed25519_key\":\"%s\"}}"
+                .formatted(chain.network().getEd25519Signer("next").getPublicKey())));
+    assertEquals(Outcome.PASSED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  @Test
+  void anOpenChangeDoesNotApplyToTheNextMemberWithItsId() {
+    String memberId = TestNetwork.getMemberId(7);
+    KeyChange removal =
+        new KeyChange(MEMBERSHIP_CHANGE, memberId, "{\"action\":\"remove_member\"}");
+    Digest openingHash = chain.openBatch(createProposal(removal));
+    passChanges(removal);
+    passChanges(
+        new KeyChange(
+            MEMBERSHIP_CHANGE,
+            memberId,
+            "{\"action\":\"add_member\",\"key\":\"%s\"}"
+                .formatted(chain.network().getEd25519Signer("next").getPublicKey())));
+    assertEquals(Outcome.SUPERSEDED, getOutcome(chain.approveBatch(openingHash)));
+  }
+}
