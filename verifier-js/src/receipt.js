@@ -73,7 +73,7 @@ export function verifyReceipt(genesis, receipt) {
     isJustified,
     `the ballots and the deadline do not justify the outcome ${entry.outcome}; required_weight is ${requiredWeight}`,
   );
-  const lateChoiceByNodeId = verifyLateBallots(getEpoch, receipt);
+  const lateChoiceByNode = verifyLateBallots(getEpoch, receipt);
 
   return {
     kind: /** @type {const} */ ("receipt"),
@@ -92,7 +92,7 @@ export function verifyReceipt(genesis, receipt) {
     ...describeDecision(receipt),
     ...describeHead(head),
     votes: epoch.snapshot.nodes.map(({ node_id, member_id, weight }, index) => {
-      const late_choice = (column[index] === BLANK && lateChoiceByNodeId.get(node_id)) || null;
+      const late_choice = (column[index] === BLANK && lateChoiceByNode.get(`${node_id} ${member_id}`)) || null;
       return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]], late_choice };
     }),
   };
@@ -165,14 +165,14 @@ function verifyBallot(path, epoch, ballot, { entry, opening_header }) {
 }
 
 /**
- * Returns the name of each signer's first late choice, by node ID.
+ * Returns the name of each signer's first late choice, by node ID and member ID. A node of another member can take an ID.
  *
  * @param {(epochNumber: number) => Epoch} getEpoch
  * @param {Receipt} receipt
  */
 function verifyLateBallots(getEpoch, receipt) {
   /** @type {Map<string, string>} */
-  const choiceByNodeId = new Map();
+  const choiceByNode = new Map();
   receipt.late_ballots?.forEach((late, index) => {
     const path = `late_ballots[${index}]`;
     checkProof(late.epoch >= receipt.entry.epoch, `${path} is of an epoch before the outcome`);
@@ -187,7 +187,10 @@ function verifyLateBallots(getEpoch, receipt) {
       const result = verifyBallot(path, epoch, late.ballot, receipt);
       [choiceName, signers] = [CHOICE_NAMES[result.choice], result.signers];
     }
-    for (const { node_id } of signers) choiceByNodeId.set(node_id, choiceByNodeId.get(node_id) ?? choiceName);
+    for (const { node_id, member_id } of signers) {
+      const key = `${node_id} ${member_id}`;
+      choiceByNode.set(key, choiceByNode.get(key) ?? choiceName);
+    }
   });
-  return choiceByNodeId;
+  return choiceByNode;
 }

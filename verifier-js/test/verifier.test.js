@@ -28,6 +28,12 @@ test("gives no verdict on a later rules version", () => {
   assert.throws(() => verifyProof(upgradeGenesis, readVector("upgrade/later-version.json")), UnsupportedRulesError);
 });
 
+test("does not show a late ballot for the previous holder of a node ID", () => {
+  const upgradeGenesis = parseGenesis(readVector("upgrade/genesis.json"));
+  const result = verifyProof(upgradeGenesis, readVector("upgrade/reused-node-id.json"));
+  assert.deepEqual("votes" in result && result.votes.map((vote) => vote.late_choice), [null, null, "yes", null]);
+});
+
 test("reproduces the intermediate encodings", () => {
   const expected = readJsonVector("encodings.json");
   const receipt = readJsonVector("valid/receipt-unanimous.json");

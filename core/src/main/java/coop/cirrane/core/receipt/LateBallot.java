@@ -40,14 +40,28 @@ public record LateBallot(long epoch, @Nullable BallotProof ballot, @Nullable Lat
       LongFunction<Epoch> getEpoch) {
     ChoiceVector.Builder choices = new ChoiceVector.Builder(counted);
     for (LateBallot late : ballots) {
-      Snapshot signingSnapshot = getEpoch.apply(late.epoch).snapshot();
       Choice choice = late.getChoice(decision);
-      late.streamSigners()
-          .map(signerIndex -> snapshot.indexOf(signingSnapshot.getNode(signerIndex).nodeId()))
-          .filter(nodeIndex -> nodeIndex >= 0)
+      late.streamSignersIn(snapshot, getEpoch.apply(late.epoch).snapshot())
           .forEach(nodeIndex -> choices.set(nodeIndex, choice));
     }
     return choices.build();
+  }
+
+  /**
+   * Returns the signers' indexes in {@code snapshot}. It omits a node of another member that has
+   * taken one of the IDs since.
+   */
+  public IntStream streamSignersIn(Snapshot snapshot, Snapshot signingSnapshot) {
+    return streamSigners()
+        .mapToObj(signingSnapshot::getNode)
+        .mapToInt(
+            signer -> {
+              int index = snapshot.indexOf(signer.nodeId());
+              return index >= 0 && snapshot.getNode(index).memberId().equals(signer.memberId())
+                  ? index
+                  : -1;
+            })
+        .filter(index -> index >= 0);
   }
 
   /** Returns whether this is a validly signed ballot on {@code decision}. */

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import com.google.common.collect.Iterables;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
@@ -14,6 +15,7 @@ import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,9 +57,23 @@ final class LateBallotReader {
     readLateRecords();
   }
 
-  /** Returns the late ballots in chain order: per epoch and form, each signer's first. */
+  /**
+   * Returns in chain order the first late ballot of each node of the entry's snapshot, so at most
+   * one per node, however many epochs repeat it.
+   */
   List<LateBallot> listLateBallots() {
-    return ballotsByHeight.values().stream().flatMap(List::stream).toList();
+    Snapshot snapshot = getEpoch.apply(entry.epoch()).snapshot();
+    BitSet listedNodes = new BitSet();
+    List<LateBallot> firstBallots = new ArrayList<>();
+    for (LateBallot late : Iterables.concat(ballotsByHeight.values())) {
+      int listedCount = listedNodes.cardinality();
+      late.streamSignersIn(snapshot, getEpoch.apply(late.epoch()).snapshot())
+          .forEach(listedNodes::set);
+      if (listedNodes.cardinality() > listedCount) {
+        firstBallots.add(late);
+      }
+    }
+    return firstBallots;
   }
 
   ChoiceVector getCountedChoices() {

@@ -180,6 +180,50 @@ class BallotArchiveTest {
     }
   }
 
+  @Test
+  void ignoresTheLateBallotOfAnotherMembersNodeWithTheSameId() throws IOException {
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      chain.vote(chain.openBatch(proposal), "y", 0, 1, 2, 3);
+      String nodeId = TestNetwork.getNodeId(6);
+      passChange(chain, ProposalType.NODE_BAN, nodeId, "\"transfer\"");
+      passChange(
+          chain,
+          ProposalType.MEMBERSHIP_CHANGE,
+          nodeId,
+          TestNetwork.formatNodeAddition(
+              network.createNode(nodeId, TestNetwork.getMemberId(0), 1, "east")));
+      recordLateChoice(chain, 5, proposal.id(), Choice.NO);
+      recordLateChoice(chain, 6, proposal.id(), Choice.NO);
+    }
+    try (LedgerStorage storage = openStorage(network)) {
+      assertEquals("yyyy-n-", storage.getArchive().readRecordedChoices(0).toString());
+    }
+  }
+
+  /** A receipt file holds at most 2,048 late ballots, and a snapshot at most 2,048 nodes. */
+  @Test
+  void listsOneLateBallotOfANodeThatRepeatsItInEachEpoch() throws IOException {
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      chain.vote(chain.openBatch(proposal), "y", 0, 1, 2, 3);
+      for (int weight = 6; weight < 10; weight++) {
+        recordLateChoice(chain, 6, proposal.id(), Choice.NO);
+        passChange(chain, ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(5), "" + weight);
+      }
+    }
+    try (LedgerStorage storage = openStorage(network)) {
+      assertEquals(1, storage.getArchive().readLateBallots(0).size());
+    }
+  }
+
+  private static void passChange(TestChain chain, String type, String key, String value) {
+    chain.approveProposals(chain.createProposal(type, key, value));
+    assertTrue(chain.commitEmptyBlock().block().header().closesEpoch());
+  }
+
   private void recordLateChoice(TestChain chain, int nodeIndex, Digest proposalId, Choice choice) {
     LedgerState state = chain.getState();
     LateBallots record =

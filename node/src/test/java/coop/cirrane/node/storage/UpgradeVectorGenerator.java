@@ -5,15 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.TestChain;
@@ -24,8 +28,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Produces test-vectors/upgrade/: a ledger that goes from rules version 1 to 2 and on to 3. */
@@ -102,10 +108,43 @@ final class UpgradeVectorGenerator {
     chain.commitEmptyBlock();
     addCase("epoch_chain", "version-3", true, "the head is of version 3", getEpochChain());
 
+    addReusedIdCase();
+
     chain.installRelease(RulesVersion.THIRD + 1);
     changeCharter("rules_version", "{\"rules_version\":4}");
     chain.commitEmptyBlock();
     addFile("later-version.json", getEpochChain());
+  }
+
+  private void addReusedIdCase() {
+    SignedProposal proposal = chain.createProposal(RULE, "reused", "1");
+    chain.vote(chain.openBatch(proposal), "n", 0);
+    TestNetwork network = chain.network();
+    String nodeId = TestNetwork.getNodeId(3);
+    String addition =
+        TestNetwork.formatNodeAddition(
+            network.createNode(nodeId, TestNetwork.getMemberId(7), 25, "east"));
+    chain.approveProposals(
+        network.createProposal(
+            List.of(
+                new KeyChange(ProposalType.NODE_BAN, nodeId, "\"transfer\""),
+                new KeyChange(ProposalType.MEMBERSHIP_CHANGE, nodeId, addition)),
+            "",
+            OptionalLong.empty(),
+            chain.getTimeMs() + 60_000));
+    chain.commitEmptyBlock();
+    chain.commitEmptyBlock();
+    Epoch epoch = chain.getState().epoch();
+    List<LateBallot> lateBallots =
+        IntStream.of(2, 3)
+            .mapToObj(index -> network.signLateBallots(epoch, index, 0, proposal.id(), Choice.YES))
+            .map(record -> new LateBallot(epoch.number(), null, record))
+            .toList();
+    addFile(
+        "reused-node-id.json",
+        Json.MAPPER
+            .<ObjectNode>valueToTree(getReceipt(proposal))
+            .set("late_ballots", Json.MAPPER.valueToTree(lateBallots)));
   }
 
   private void addChainCases(EpochChain proof) {
