@@ -21,6 +21,7 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
@@ -33,6 +34,7 @@ import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What ballots cost stays bounded, whatever nodes send and however many proposals are open. */
 class BallotLoadTest extends ClusterTest {
@@ -262,9 +265,43 @@ class BallotLoadTest extends ClusterTest {
     }
   }
 
+  /** Each has 2,048 changes and 128 KiB. Together they exceed the 12 MiB of a frame. */
   @Test
-  void theRecentPartOfABacklogIsSpreadOverBlocksToo() {
-    start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
+  void aBacklogOfTheLargestProposalsIsDecidedAcrossABoundary() {
+    start(new ClusterOptions(1, List.of(22, 22, 22, 31)).setRulesVersion(RulesVersion.THIRD));
+    SimulatedNode absent = cluster.getNode(3);
+    absent.crash();
+    List<KeyChange> changes =
+        IntStream.range(0, Limits.MAX_CHANGES_PER_PROPOSAL)
+            .mapToObj(
+                index -> new KeyChange(ProposalType.TARIFF_PARAMETER, "k" + index, "1".repeat(31)))
+            .toList();
+    int baseByteCount =
+        client.createProposal(0, changes, "r".repeat(128), LIFETIME).proposal().encode().length;
+    String rationale = "r".repeat(128 + Limits.MAX_PROPOSAL_BYTES - baseByteCount);
+    List<SignedProposal> proposals = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      SignedProposal proposal = client.createProposal(0, changes, rationale, LIFETIME);
+      proposals.add(proposal);
+      cluster.getNode(0).execute(replica -> replica.submitProposal(proposal));
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    advanceSeconds(2);
+    assertEquals(Limits.MAX_PROPOSAL_BYTES, proposals.getFirst().proposal().encode().length);
+    assertEquals(proposals.size(), cluster.getInvariants().countOpenProposals());
+
+    client.submitWeightChange(cluster.getNode(0), 23, LIFETIME);
+    absent.start();
+
+    proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+    assertEquals(1, getEntry(proposals.getFirst()).epoch());
+  }
+
+  /** With the leaders of version 3, no block follows the last batch until the node returns. */
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {2, 3})
+  void theRecentPartOfABacklogIsSpreadOverBlocksToo(int rulesVersion) {
+    start(new ClusterOptions(1, List.of(25, 25, 25, 25)).setRulesVersion(rulesVersion));
     SimulatedNode absent = getFollowers().getFirst();
     SimulatedNode entry = getFollowers().getLast();
     absent.pause();

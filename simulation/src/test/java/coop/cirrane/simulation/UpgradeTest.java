@@ -182,7 +182,7 @@ class UpgradeTest extends ClusterTest {
 
   @Test
   void aNodeWithoutAnActivatedVersionStopsAndReturnsAfterItsUpgrade() {
-    start(createOptions(1, 7));
+    start(createOptions(1, 7).setRulesVersion(RulesVersion.LATEST));
     int nextVersion = RulesVersion.LATEST + 1;
     SimulatedNode leftBehind = cluster.getNode(6);
     for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {

@@ -80,9 +80,12 @@ final class BallotTuning {
     return choices;
   }
 
-  /** A ballot on a proposal with extra work counts that much more, at any age. */
-  static int countBacklogBallots(Batch batch, SparseChoices choices, LedgerState tip) {
-    long ageMs = tip.timestampMs() - batch.openingHeader().timestampMs();
+  /**
+   * A ballot on a proposal with extra work counts that much more, at any age. The age runs until
+   * the next block, since the tip of an idle chain is as old as the batches.
+   */
+  static int countBacklogBallots(Batch batch, SparseChoices choices, long nextBlockTimeMs) {
+    long ageMs = nextBlockTimeMs - batch.openingHeader().timestampMs();
     return sumExtraWork(batch, choices)
         + (ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
             ? batch.countOpenBallots(choices)

@@ -95,7 +95,8 @@ final class SetJudge {
             areBallotsNew
                 ? choices.countBallots()
                 : batch.countNewBallots(pooled.signerIndex, set.leaves().get(index));
-        pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, choices, state);
+        pooled.backlogBallotCount +=
+            BallotTuning.countBacklogBallots(batch, choices, context.replica.getBlockTimeMs(state));
       }
       int byteCount = choices.getByteCount();
       int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);

@@ -227,7 +227,12 @@ final class SetSigner {
         }
         choicesByBatch.put(own, choices);
         backlogBallotCount +=
-            batch.map(known -> BallotTuning.countBacklogBallots(known, sparse, tip)).orElse(0);
+            batch
+                .map(
+                    known ->
+                        BallotTuning.countBacklogBallots(
+                            known, sparse, context.replica.getBlockTimeMs(tip)))
+                .orElse(0);
         if (unsigned.fillsBlankOf(choices)) {
           break; // The next set takes the rest of this batch.
         }

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
@@ -22,6 +23,12 @@ public final class ClusterOptions {
   CostModel costs = CostModel.FREE;
   VotePattern votePattern = VotePattern.UNANIMOUS;
   boolean startsAtVersion1;
+
+  /**
+   * It enters the ledger ID, so it is part of the seed from which a scripted test has its leaders.
+   */
+  int rulesVersion = RulesVersion.SECOND;
+
   boolean hasCancellingKeys;
   Optional<Consumer<String>> traceSink = Optional.empty();
 
@@ -43,6 +50,12 @@ public final class ClusterOptions {
 
   public ClusterOptions setConfig(ReplicaConfig config) {
     this.config = config;
+    return this;
+  }
+
+  /** Gives the genesis {@code version}, 2 or later. */
+  public ClusterOptions setRulesVersion(int version) {
+    rulesVersion = version;
     return this;
   }
 

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -84,7 +85,8 @@ public final class SimulatedCluster {
             types,
             options.startsAtVersion1
                 ? Snapshot.createVersion1(0, members, nodeInfos)
-                : new Snapshot(0, members, nodeInfos));
+                : new Snapshot(
+                    options.rulesVersion, 0, members, nodeInfos, Optional.of(Charter.DEFAULT)));
     invariants = new Invariants(this);
     nodes.stream()
         .filter(node -> !node.isHonest())
