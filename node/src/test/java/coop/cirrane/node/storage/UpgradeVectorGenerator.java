@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.core.api.ReceiptFile;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
@@ -140,11 +141,7 @@ final class UpgradeVectorGenerator {
             .mapToObj(index -> network.signLateBallots(epoch, index, 0, proposal.id(), Choice.YES))
             .map(record -> new LateBallot(epoch.number(), null, record))
             .toList();
-    addFile(
-        "reused-node-id.json",
-        Json.MAPPER
-            .<ObjectNode>valueToTree(getReceipt(proposal))
-            .set("late_ballots", Json.MAPPER.valueToTree(lateBallots)));
+    addFile("reused-node-id.json", new ReceiptFile(getReceipt(proposal), lateBallots).toJson());
   }
 
   private void addChainCases(EpochChain proof) {
