@@ -47,6 +47,11 @@ record SteppingHost(
   }
 
   @Override
+  public boolean isConnected(String peerId) {
+    return host.isConnected(peerId);
+  }
+
+  @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     host.offload(work, result -> runStep.accept(() -> onResult.accept(result)));
   }

@@ -167,6 +167,11 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
+  public boolean isConnected(String peerId) {
+    return transport.isConnected(peerId);
+  }
+
+  @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     workers.execute(
         () -> {

@@ -62,7 +62,8 @@ public final class BallotRelay {
     if (usesRelays
         && relays != null
         && !context.isLeader(targets.currentWindow())
-        && !context.isIgnored(relays.firstIndex())) {
+        && !context.isIgnored(relays.firstIndex())
+        && (context.isConnected(relays.firstIndex()) || context.isConnected(relays.backupIndex()))) {
       sendMessages(IntStream.of(relays.firstIndex(), relays.backupIndex()), true, sets);
     } else {
       sendMessages(targets.streamLeadersAfter(-1, context.schedule), false, sets);

@@ -203,6 +203,7 @@ public final class Disseminator {
   private Gateway selectGateway(Slot slot) {
     Gateway gateway = gateways.get(slot);
     if (gateway == null
+        || !context.isConnected(gateway.nodeIndex)
         || gateway.unacknowledgedSinceMs
             < context.getNowMs() - context.replica.config().viewTimeoutMs() / 2) {
       gateway = new Gateway(drawGateway(context.schedule.getZones().get(slot.zoneIndex())));
@@ -211,19 +212,25 @@ public final class Disseminator {
     return gateway;
   }
 
-  /** Prefers a node that is no gateway yet. Returns this node only if the zone has no other. */
+  /**
+   * Prefers a node that is no gateway yet. Returns this node only if no other of the zone is
+   * connected.
+   */
   private int drawGateway(Schedule.Zone zone) {
     for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT; draw++) {
       int nodeIndex = zone.roleSampler().sample(context.nextRandomLong());
       if (nodeIndex != context.selfIndex
           && !context.isIgnored(nodeIndex)
+          && context.isConnected(nodeIndex)
           && !RelayGroups.isExempt(context, nodeIndex)
           && gateways.values().stream().noneMatch(other -> other.nodeIndex == nodeIndex)) {
         return nodeIndex;
       }
     }
     int[] others =
-        Arrays.stream(zone.nodesByWeight()).filter(index -> index != context.selfIndex).toArray();
+        Arrays.stream(zone.nodesByWeight())
+            .filter(index -> index != context.selfIndex && context.isConnected(index))
+            .toArray();
     return others.length == 0
         ? context.selfIndex
         : others[Math.floorMod(context.nextRandomLong(), others.length)];

@@ -30,6 +30,7 @@ final class RelayGroups {
 
   private record Group(int[] nodesByWeight, WeightedSampler sampler) {}
 
+  private final EpochContext context;
   private final Schedule schedule;
   private final List<Group> otherZoneGroups = new ArrayList<>();
   private final List<Group> groups;
@@ -38,6 +39,7 @@ final class RelayGroups {
 
   /** Requires that this node is in the snapshot. */
   RelayGroups(EpochContext context) {
+    this.context = context;
     schedule = context.schedule;
     seed = schedule.createGenerator(Schedule.Purpose.RELAYS, Views.BASE_VIEW).nextLong();
     Schedule.Zone ownZone = schedule.getZone(context.selfIndex);
@@ -85,9 +87,21 @@ final class RelayGroups {
         .mapToInt(group -> getRelay(group, view, PRIMARY_PATH));
   }
 
-  /** Returns the relay of each group of this node's zone. */
+  /**
+   * Returns the relay of each group of this node's zone. For a group without a connected relay, it
+   * returns the connected members.
+   */
   IntStream streamRelays(long view, int path) {
-    return groups.stream().mapToInt(group -> getRelay(group, view, path));
+    return groups.stream()
+        .flatMapToInt(
+            group -> {
+              int relayIndex = getRelay(group, view, path);
+              int otherPath = path == PRIMARY_PATH ? BACKUP_PATH : PRIMARY_PATH;
+              return context.isConnected(relayIndex)
+                      || context.isConnected(getRelay(group, view, otherPath))
+                  ? IntStream.of(relayIndex)
+                  : Arrays.stream(group.nodesByWeight()).filter(context::isConnected);
+            });
   }
 
   private int getOwnRelay(long view, int path) {

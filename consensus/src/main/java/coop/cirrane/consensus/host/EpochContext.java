@@ -141,6 +141,10 @@ public final class EpochContext {
     return ignoredNodes.get(nodeIndex);
   }
 
+  public boolean isConnected(int nodeIndex) {
+    return nodeIndex == selfIndex || replica.host().isConnected(getNodeId(nodeIndex));
+  }
+
   public void log(String description) {
     replica.listener().onEvent("epoch " + epoch.number() + ": " + description);
   }
@@ -162,7 +166,8 @@ public final class EpochContext {
       }
       // An ignored peer's answer would be dropped. After a fork, all peers may be ignored.
       if (!getNodeId(peer).equals(replica.identity().nodeId())
-          && (includesIgnored || !isIgnored(peer) || drawCount >= Schedule.MAX_DRAW_COUNT)) {
+          && (((includesIgnored || !isIgnored(peer)) && isConnected(peer))
+              || drawCount >= Schedule.MAX_DRAW_COUNT)) {
         return peer;
       }
     }

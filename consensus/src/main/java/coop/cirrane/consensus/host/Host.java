@@ -34,6 +34,11 @@ public interface Host {
   /** Sends to other nodes, in the order of {@code peerIds}. Messages may be lost. */
   void send(List<String> peerIds, Message message);
 
+  /** Returns false if a message to another node cannot arrive now. True promises nothing. */
+  default boolean isConnected(String peerId) {
+    return true;
+  }
+
   /** Runs {@code work}, which uses no replica state, on a worker thread. */
   <T> void offload(Supplier<T> work, Consumer<T> onResult);
 

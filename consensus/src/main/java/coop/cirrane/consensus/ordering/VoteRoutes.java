@@ -6,11 +6,13 @@ import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Decides who gets a vote, and to whom a node sends a certificate that it has formed. */
 final class VoteRoutes {
   private static final int FIRST_BACKUP_COUNT = 4;
+  private static final int SUBSTITUTE_COUNT = 2;
   private static final int MAX_BACKUP_COUNT = 16;
   private static final int BROADCAST_ATTEMPT = 3;
 
@@ -33,10 +35,16 @@ final class VoteRoutes {
     }
     IntStream.Builder recipients = IntStream.builder();
     // A zone's second collector reaches a quorum with the heavy nodes alone, in far fewer messages.
-    (isHeavyNode || isNullify || attempt > 0
-            ? schedule.streamCollectors(statement)
-            : schedule.streamCollectors(statement, 1))
-        .forEach(recipients);
+    int[] collectors =
+        (isHeavyNode || isNullify || attempt > 0
+                ? schedule.streamCollectors(statement)
+                : schedule.streamCollectors(statement, 1))
+            .toArray();
+    Arrays.stream(collectors).forEach(recipients);
+    if (!Arrays.stream(collectors).allMatch(context::isConnected)) {
+      schedule.streamCollectors(statement).forEach(recipients);
+      streamSubstitutes(statement).forEach(recipients);
+    }
     if (isNullify || attempt > 0) {
       recipients.add(schedule.getLeader(window));
     }
@@ -59,6 +67,10 @@ final class VoteRoutes {
           ? context.streamPeers()
           : IntStream.empty();
     }
+    if (!Arrays.stream(collectors).allMatch(context::isConnected)
+        && streamSubstitutes(statement).anyMatch(this::isSelf)) {
+      return context.streamPeers();
+    }
     Schedule.Zone zone = schedule.getZone(context.selfIndex);
     long window = statement.window();
     return Streams.concat(
@@ -70,6 +82,29 @@ final class VoteRoutes {
                 ? IntStream.empty()
                 : schedule.streamQuorumNodes())
         .filter(nodeIndex -> !isSelf(nodeIndex));
+  }
+
+  /**
+   * Returns the backup collectors that serve at once, because a zone has connected nodes and no
+   * connected collector.
+   */
+  private IntStream streamSubstitutes(Statement statement) {
+    List<Schedule.Zone> servedZones =
+        schedule
+            .streamCollectors(statement)
+            .filter(context::isConnected)
+            .mapToObj(schedule::getZone)
+            .toList();
+    boolean hasUnservedNode =
+        schedule.getZones().stream()
+            .filter(zone -> !servedZones.contains(zone))
+            .flatMapToInt(zone -> Arrays.stream(zone.nodesByWeight()))
+            .anyMatch(context::isConnected);
+    return schedule
+        .streamBackupCollectors(statement, MAX_BACKUP_COUNT)
+        .filter(context::isConnected)
+        .distinct()
+        .limit(hasUnservedNode ? SUBSTITUTE_COUNT : 0);
   }
 
   private boolean isSelf(int nodeIndex) {

@@ -379,6 +379,12 @@ public final class PeerTransport implements AutoCloseable {
     return incarnation;
   }
 
+  /** Returns whether at least {@link #sendRequest} has a connection for {@code peerId}. */
+  public boolean isConnected(String peerId) {
+    Peer peer = peers.find(peerId);
+    return peer != null && requireNonNullElse(peer.unverifiedSource, peer).connection != null;
+  }
+
   /** Returns what each connected peer has announced, by peer ID. */
   public Map<String, Release> getPeerReleases() {
     Map<String, Release> releases = new HashMap<>();

@@ -51,6 +51,7 @@ public final class Network {
   private final Map<String, List<SimulatedNode>> nodesById = new HashMap<>();
   private final List<long[]> lastArrivalsUs = new ArrayList<>();
   private final Map<SimulatedNode, Integer> sendDelaysMs = new HashMap<>();
+  private final Set<SimulatedNode> closedNodes = new HashSet<>();
   private Conditions conditions = Conditions.RELIABLE;
   private Filter filter = (_, _, _) -> true;
 
@@ -93,6 +94,20 @@ public final class Network {
     trace.log("network", () -> "drops outgoing messages of " + side);
     Set<SimulatedNode> members = new HashSet<>(side);
     setFilter((sender, receiver, _) -> !members.contains(sender) || members.contains(receiver));
+  }
+
+  /**
+   * Lets the peers know that a crashed node is down, until it runs again. A crash alone is as
+   * silent as a power loss.
+   */
+  public void closeConnections(SimulatedNode node) {
+    closedNodes.add(node);
+  }
+
+  public boolean isConnected(String nodeId) {
+    return closedNodes.isEmpty()
+        || nodesById.getOrDefault(nodeId, List.of()).stream()
+            .anyMatch(node -> node.isStarted() || !closedNodes.contains(node));
   }
 
   public void heal() {

@@ -254,6 +254,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   @Override
+  public boolean isConnected(String peerId) {
+    return cluster.getNetwork().isConnected(peerId);
+  }
+
+  @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     SimulatedNode peer = chargedPeer;
     if (peer == null) {

@@ -1,0 +1,43 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Most nodes are down, with 32% of the weight. */
+class LightNodesDownTest extends ClusterTest {
+  private static final int NODE_COUNT = 300;
+  private static final int PROPOSAL_COUNT = 40;
+
+  @ParameterizedTest(name = "seed {0}, {1} running nodes")
+  @CsvSource({"1, 8", "2, 8", "3, 20"})
+  void noStepWaitsForADisconnectedCollectorOrRelay(long seed, int runningCount) {
+    List<Integer> weights =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(
+                index ->
+                    index < runningCount
+                        ? 68_000 / runningCount
+                        : 32_000 / (NODE_COUNT - runningCount))
+            .toList();
+    start(new ClusterOptions(seed, weights));
+    for (SimulatedNode node : cluster.getNodes().subList(runningCount, NODE_COUNT)) {
+      node.crash();
+      cluster.getNetwork().closeConnections(node);
+    }
+
+    long startMs = cluster.getWallTimeMs();
+    for (int index = 0; index < PROPOSAL_COUNT; index++) {
+      assertProposalPasses();
+      advanceSeconds(1);
+    }
+    // In simulated time, a decision takes less than one timeout on average.
+    long meanLatencyMs = (cluster.getWallTimeMs() - startMs) / PROPOSAL_COUNT - 1_000;
+    assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
+  }
+}
