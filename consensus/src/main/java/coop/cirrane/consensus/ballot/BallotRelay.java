@@ -63,7 +63,8 @@ public final class BallotRelay {
         && relays != null
         && !context.isLeader(targets.currentWindow())
         && !context.isIgnored(relays.firstIndex())
-        && (context.isConnected(relays.firstIndex()) || context.isConnected(relays.backupIndex()))) {
+        && (context.isConnected(relays.firstIndex())
+            || context.isConnected(relays.backupIndex()))) {
       sendMessages(IntStream.of(relays.firstIndex(), relays.backupIndex()), true, sets);
     } else {
       sendMessages(targets.streamLeadersAfter(-1, context.schedule), false, sets);

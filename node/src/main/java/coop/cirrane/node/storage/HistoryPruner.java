@@ -58,13 +58,15 @@ final class HistoryPruner {
     DiskLedgerStore store = storage.getStore();
     Manifest manifest = store.getManifest();
     long lastHeight = 0;
+    Position dependent = manifest.pruned();
     for (long nextHeight :
         storage.getLog().listFirstHeights().tailSet(manifest.pruned().height() + 1, false)) {
       long height = nextHeight - 1;
+      dependent = findLastDependentBlock(height, dependent.ledgerSize());
       if (height > maxHeight
           || height >= store.getOldestReferencedHeight()
           || store
-              .findArchivedBlock(height)
+              .findArchivedBlock(Math.max(height, dependent.height()))
               .filter(archived -> archived.header().timestampMs() < cutoffMs)
               .isEmpty()) {
         break;
@@ -72,6 +74,26 @@ final class HistoryPruner {
       lastHeight = height;
     }
     return lastHeight;
+  }
+
+  /**
+   * Returns the last block whose entries may refer to the blocks up to {@code height}, and are thus
+   * pruned with them. The search starts at the ledger size {@code fromSize}.
+   */
+  private Position findLastDependentBlock(long height, long fromSize) {
+    DiskLedgerStore store = storage.getStore();
+    Position[] last = {new Position(height, fromSize)};
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forEntries(fromSize),
+            IndexKeys.forEntries(store.getManifest().getContiguous().ledgerSize() + 1),
+            (key, value) -> {
+              EntriesRow row = new EntriesRow(value);
+              last[0] = new Position(row.getHeight(), IndexKeys.readLastLong(key));
+              return row.getHeight() < height || row.getOldestReferencedHeight() <= height;
+            });
+    return last[0];
   }
 
   /** Repeats the query while it advances, since a peer reads a limited amount for each. */
@@ -92,25 +114,15 @@ final class HistoryPruner {
    */
   private void moveEdge(long height) {
     DiskLedgerStore store = storage.getStore();
-    Manifest manifest = store.getManifest();
-    long[] ledgerSize = {manifest.pruned().ledgerSize()};
-    store
-        .getIndex()
-        .scanState(
-            IndexKeys.forEntries(ledgerSize[0]),
-            IndexKeys.forEntries(manifest.getContiguous().ledgerSize() + 1),
-            (key, value) -> {
-              ledgerSize[0] = IndexKeys.readLastLong(key);
-              EntriesRow row = new EntriesRow(value);
-              return row.getHeight() < height || row.getOldestReferencedHeight() <= height;
-            });
+    long ledgerSize =
+        findLastDependentBlock(height, store.getManifest().pruned().ledgerSize()).ledgerSize();
     EntryReader reader = new EntryReader(store);
     List<StateChange> rows = new ArrayList<>();
     rows.add(
-        new StateChange.DeleteRange(IndexKeys.forEntries(0), IndexKeys.forEntries(ledgerSize[0])));
-    for (int level = 0; ledgerSize[0] >>> level > 0; level++) {
+        new StateChange.DeleteRange(IndexKeys.forEntries(0), IndexKeys.forEntries(ledgerSize)));
+    for (int level = 0; ledgerSize >>> level > 0; level++) {
       // The last complete node of a level stays if later proofs have it as a left sibling.
-      long nodeCount = ledgerSize[0] >>> level;
+      long nodeCount = ledgerSize >>> level;
       rows.add(
           new StateChange.DeleteRange(
               IndexKeys.forMerkleNode(level, 0), IndexKeys.forMerkleNode(level, nodeCount & ~1L)));
@@ -120,9 +132,9 @@ final class HistoryPruner {
                 new MerkleNode(level, nodeCount - 1, reader.getNode(level, nodeCount - 1))));
       }
     }
-    store.writeIndex(rows, current -> current.withPruned(new Position(height, ledgerSize[0])));
+    store.writeIndex(rows, current -> current.withPruned(new Position(height, ledgerSize)));
     storage.getDatabase().flush(true);
-    LOG.info("Pruning the blocks up to {} and the entries before {}", height, ledgerSize[0]);
+    LOG.info("Pruning the blocks up to {} and the entries before {}", height, ledgerSize);
   }
 
   /** Deletes each file after its rows, so that a later call finishes an interrupted one. */

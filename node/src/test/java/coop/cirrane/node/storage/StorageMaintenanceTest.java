@@ -11,9 +11,11 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.EntryFilter;
@@ -34,6 +36,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,6 +260,38 @@ class StorageMaintenanceTest {
     assertEquals(
         new StorageMessage.HoldingResponse(0),
         new HistoryServer(storage, false).createResponse(new StorageMessage.HoldingRequest(1)));
+  }
+
+  @Test
+  void keepsRecentEntriesThatWereAddedWhileAnOldProposalWasOpen() throws IOException {
+    TestChain chain = sample.chain();
+    var openBatch =
+        chain.openBatch(
+            chain
+                .network()
+                .createProposal(
+                    TestNetwork.getMemberId(0),
+                    ProposalType.DISPATCH_RULE,
+                    "slow",
+                    "1",
+                    chain.getTimeMs() + 3_600_000,
+                    Proposal.ANY_VERSION));
+    sample.addRandomBatches(new Random(4), 20, 20);
+    long firstRecentIndex = chain.getState().ledgerSize();
+    long cutoffMs = chain.getTimeMs() + 1;
+    sample.addRandomBatches(new Random(5), 2, 5);
+    chain.vote(
+        openBatch,
+        "y",
+        IntStream.range(0, chain.getState().epoch().snapshot().nodeCount()).toArray());
+    sample.addRandomBatches(new Random(6), 20, 5);
+    startNode();
+    sample.copyTo(peerStorage.getLedger(), sample.getHeight());
+    maintenance.getPruner().pruneBefore(cutoffMs);
+
+    long heldIndex = storage.getArchive().getFirstHeldIndex();
+    assertTrue(
+        heldIndex > 0 && heldIndex <= firstRecentIndex, heldIndex + " of " + firstRecentIndex);
   }
 
   @Test
