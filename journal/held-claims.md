@@ -98,8 +98,8 @@ its duration follows. Forwarded leaves go last, since their first holder compare
 to disjoint nodes, the epoch ended about 150 ms later, and all seven nodes were killed 306 ms after the sending. The signer repeats an offense only
 within its epoch, so the ledger never got that entry. The other 31 entries were there, and no other check failed.
 
-By the timing, no holder had written its set yet: the log is written twice a second. That was not confirmed by a test, and the fault is not
-fixed. The check is unchanged.
+By the timing, no holder had written its set yet: the log is written twice a second. That was not confirmed by a test, and the fault was not
+fixed then; kill-erases-double-ballot.md has the fix, which also replaces the rule for syncs above. The check is unchanged.
 
 | Option | Assessment, not tried |
 | --- | --- |

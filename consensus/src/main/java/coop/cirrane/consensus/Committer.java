@@ -2,6 +2,7 @@ package coop.cirrane.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -102,6 +103,7 @@ final class Committer {
     replica.ledger().commit(executed, head);
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
+    shared.chainConflicts.forEach(ChainConflicts::runChecks);
 
     shared.blockClock.onCommitted();
     shared.recovery.onCommitted(executed, head);

@@ -2,6 +2,7 @@ package coop.cirrane.consensus;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteReader;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ final class EarlyMessages {
 
   private final List<Held> messages = new ArrayList<>();
   private final Multiset<String> countsByPeer = HashMultiset.create();
-  private final Multiset<String> byteCountsByPeer = HashMultiset.create();
+  private final PeerByteQuota quota =
+      new PeerByteQuota(RESERVED_BYTES_PER_PEER, MAX_BYTES_PER_PEER, MAX_BYTES);
 
   /** Requires a peer of the current snapshot, which bounds the number of peers. */
   void add(String peerId, Message message) {
@@ -36,11 +38,7 @@ final class EarlyMessages {
     }
     countsByPeer.add(peerId);
     byte[] encoded = message.encode();
-    int peerByteCount = byteCountsByPeer.count(peerId) + encoded.length;
-    if (peerByteCount <= RESERVED_BYTES_PER_PEER
-        || (peerByteCount <= MAX_BYTES_PER_PEER
-            && byteCountsByPeer.size() + encoded.length <= MAX_BYTES)) {
-      byteCountsByPeer.add(peerId, encoded.length);
+    if (quota.tryAcquire(peerId, encoded.length)) {
       messages.add(new Held(peerId, encoded));
     }
   }
@@ -49,7 +47,7 @@ final class EarlyMessages {
     List<Held> drained = List.copyOf(messages);
     messages.clear();
     countsByPeer.clear();
-    byteCountsByPeer.clear();
+    quota.releaseAll();
     drained.forEach(
         held -> deliver.accept(held.peerId(), ByteReader.decode(held.encoded(), Message::read)));
   }

@@ -214,7 +214,6 @@ final class EpochInstance {
 
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
-    claimExchange.restoreClaims();
     recovery.onEpochStarted(context, certificates, tree, submissions::submitRejoin, voter::disable);
     if (recovery.isComplete()) {
       enableSigning(0);
@@ -603,9 +602,13 @@ final class EpochInstance {
     return ballotCaster.getLowestUnreservedView();
   }
 
-  /** Returns false while this node recovers, or waits for the nullification of a window. */
+  /**
+   * Returns false while this node recovers, replays, or waits for the nullification of a window.
+   */
   boolean isFollowingQuorum() {
-    return getPhase() != ReplicaStatus.Phase.RECOVERING && !voter.hasNullifiedCurrentView();
+    return getPhase() != ReplicaStatus.Phase.RECOVERING
+        && !context.isReplaying()
+        && !voter.hasNullifiedCurrentView();
   }
 
   /** Leaves out the nearest windows, whose leaders have no time for pairings and broadcasts. */

@@ -1,28 +1,22 @@
 package coop.cirrane.consensus;
 
-import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Passes each message to the component that handles it, by its kind and its sender's epoch. */
 final class MessageRouter {
-  private static final int MAX_CLOSED_EPOCH_COUNT = 8;
-
-  /** What a closed epoch keeps for the evidence retention period. */
-  private record ClosedEpoch(ClaimExchange claimExchange, long closedMs) {}
-
   private final ReplicaContext replica;
   private final SharedComponents shared;
   private final Committer committer;
   private final EarlyMessages earlyMessages = new EarlyMessages();
-  private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
+  private final ClaimRouter claimRouter;
 
-  MessageRouter(SharedComponents shared, Committer committer) {
+  MessageRouter(SharedComponents shared, Committer committer, ClaimRouter claimRouter) {
+    this.claimRouter = claimRouter;
     this.shared = shared;
     this.committer = committer;
     replica = shared.replica;
@@ -30,8 +24,11 @@ final class MessageRouter {
 
   void routeMessage(EpochInstance instance, String peerId, Message message) {
     shared.chainSync.updateReplaying(instance.context, instance.certificates);
-    if (shared.findFork().isPresent()
-        || (instance.context.isReplaying() && !isUsefulDuringReplay(instance, message))) {
+    if (shared.findFork().isPresent()) {
+      return;
+    }
+    if (instance.context.isReplaying() && !isUsefulDuringReplay(instance, message)) {
+      claimRouter.routeClaims(peerId, message);
       return;
     }
     if (message instanceof Message.HeadAnnouncement announcement) {
@@ -42,6 +39,7 @@ final class MessageRouter {
     EpochContext context = instance.context;
     int senderIndex = context.epoch.snapshot().indexOf(peerId);
     if (senderIndex >= 0 && context.isIgnored(senderIndex)) {
+      claimRouter.routeClaims(peerId, message);
       return;
     }
     long epochNumber = context.getEpochNumber();
@@ -68,7 +66,10 @@ final class MessageRouter {
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {
           routeCurrentMessage(instance, senderIndex, message);
-        } else if (message.epoch() == epochNumber + 1 && senderIndex >= 0) {
+          return;
+        }
+        claimRouter.routeClaims(peerId, message);
+        if (message.epoch() == epochNumber + 1 && senderIndex >= 0) {
           earlyMessages.add(peerId, message);
         } else if (message.epoch() < epochNumber) {
           routeOldMessage(epochNumber, peerId, message);
@@ -77,7 +78,7 @@ final class MessageRouter {
     }
   }
 
-  /** A node that replays final blocks cannot collect, lead or compare claims in time. */
+  /** A node that replays final blocks cannot collect or lead in time. */
   private static boolean isUsefulDuringReplay(EpochInstance instance, Message message) {
     return switch (message) {
       case Message.Vote _,
@@ -138,15 +139,6 @@ final class MessageRouter {
                 shared.forkDetector.onPastCertificate(peerId, message.epoch(), certificate));
     if (message instanceof Message.CertificateRequest) {
       replica.send(peerId, new Message.Certificates(currentEpochNumber, List.of()));
-      return;
-    }
-    ClosedEpoch closed = closedEpochs.get(message.epoch());
-    if (closed != null) {
-      EpochContext context = closed.claimExchange().context;
-      int senderIndex = context.epoch.snapshot().indexOf(peerId);
-      if (senderIndex >= 0 && !context.isIgnored(senderIndex)) {
-        closed.claimExchange().onLateMessage(senderIndex, message);
-      }
     }
   }
 
@@ -156,17 +148,5 @@ final class MessageRouter {
     } else {
       replica.send(peerId, reply);
     }
-  }
-
-  void onEpochClosed(ClaimExchange claimExchange) {
-    long epochNumber = claimExchange.context.getEpochNumber();
-    closedEpochs.put(
-        epochNumber, new ClosedEpoch(claimExchange, shared.retentionClock.getTimeMs()));
-    closedEpochs.headMap(epochNumber - MAX_CLOSED_EPOCH_COUNT, true).clear();
-  }
-
-  void runMaintenance() {
-    closedEpochs.values().removeIf(closed -> shared.retentionClock.hasExpired(closed.closedMs()));
-    closedEpochs.values().forEach(closed -> closed.claimExchange().runMaintenance(false));
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.OwnBallots;
+import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -16,8 +17,11 @@ import coop.cirrane.consensus.sync.BlockServer;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.consensus.sync.ChainSync;
 import coop.cirrane.consensus.sync.ForkDetector;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.ledger.BallotChecks;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The components that outlive an epoch. None of them refers to an {@link EpochInstance}. */
 final class SharedComponents {
@@ -34,15 +38,20 @@ final class SharedComponents {
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();
   final ClaimLog claimLog;
+  final List<ChainConflicts> chainConflicts;
   final OwnBallots ownBallots;
 
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
   SharedComponents(ReplicaContext replica, List<JournalRecord> journalRecords) {
     this.replica = replica;
-    outbox = new Outbox(replica);
+    outbox = new Outbox(replica, this::logEvidence);
     recovery = new Recovery(replica, journalRecords);
-    claimLog = new ClaimLog(replica, retentionClock);
+    claimLog = new ClaimLog(replica, retentionClock, outbox::streamEvidence);
+    chainConflicts =
+        Stream.of(BallotChecks.Kind.values())
+            .map(kind -> new ChainConflicts(replica, kind, claimLog, outbox::addOwnEvidence))
+            .toList();
     ownBallots = new OwnBallots(journalRecords);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
@@ -53,6 +62,10 @@ final class SharedComponents {
     clockProbe = new ClockProbe(replica, viewTimeout, delays, blockClock);
     forkDetector = new ForkDetector(replica, this::reportFork);
     chainSync = new ChainSync(replica, forkDetector);
+  }
+
+  private void logEvidence(Evidence evidence) {
+    claimLog.addEvidence(evidence);
   }
 
   /** Keeps the first fork. The step loop halts the replica when the current step ends. */

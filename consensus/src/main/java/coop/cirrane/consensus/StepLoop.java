@@ -3,7 +3,9 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -30,6 +32,7 @@ final class StepLoop {
   private final SharedComponents shared;
   private final Committer committer;
   private final MessageRouter router;
+  private final ClaimRouter claimRouter;
   private final Pruner pruner;
   private final ClaimExchange.Services claimServices;
   private final List<SignedBlock> storedBlocks;
@@ -51,17 +54,15 @@ final class StepLoop {
                 request -> getShared().recovery.onSigningRequest(request)));
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
-    router = new MessageRouter(shared, committer);
+    claimRouter =
+        new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
+    router = new MessageRouter(shared, committer, claimRouter);
     pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
     claimServices =
         new ClaimExchange.Services(
             shared.retentionClock,
             shared.claimLog,
-            evidence ->
-                shared
-                    .outbox
-                    .addEvidence(evidence)
-                    .ifPresent(rejection -> replica.listener().onEvent(rejection.message())),
+            shared.outbox::addOwnEvidence,
             () -> getInstance().getUpcomingLeaderIds());
     instance = createInstance(EpochInstance.CarriedState.createInitial());
   }
@@ -74,7 +75,6 @@ final class StepLoop {
           maintenanceMs =
               tickMs - replica.host().getRandom().nextLong(Tuning.MAINTENANCE_INTERVAL_MS);
           startInstance();
-          restoreClosedEpochs();
           replica.host().schedule(0, this::tick);
         });
   }
@@ -114,6 +114,7 @@ final class StepLoop {
       if (!isHalted) {
         finishStep();
       }
+      shared.claimLog.flush();
       return result;
     } finally {
       isInStep = false;
@@ -132,7 +133,6 @@ final class StepLoop {
       advanceEpoch();
     }
     if (!instance.context.isOpen()) {
-      router.onEpochClosed(instance.claimExchange);
       instance = createInstance(instance.exportCarriedState());
       startInstance();
     } else if (isAdvanceDue) {
@@ -167,26 +167,27 @@ final class StepLoop {
         message -> router.routeMessage(instance, replica.identity().nodeId(), message));
   }
 
-  /** Goes on comparing the claims that earlier processes held in epochs that have closed. */
-  private void restoreClosedEpochs() {
-    for (long epochNumber : shared.claimLog.listStoredEpochs()) {
-      if (epochNumber < instance.context.getEpochNumber()) {
-        EpochContext context = createContext(replica.ledger().findEpoch(epochNumber).orElseThrow());
-        context.close();
-        long lastView = replica.ledger().findClosingHead(epochNumber).orElseThrow().header().view();
-        ClaimExchange exchange =
-            new ClaimExchange(context, new CertificateStore(lastView), _ -> null, claimServices);
-        exchange.restoreClaims();
-        router.onEpochClosed(exchange);
-      }
-    }
+  /** Returns empty if the ledger has no closed epoch with that number. */
+  private Optional<ClaimExchange> createClosedExchange(long epochNumber) {
+    return replica
+        .ledger()
+        .findClosingHead(epochNumber)
+        .map(
+            head -> {
+              EpochContext context =
+                  createContext(replica.ledger().findEpoch(epochNumber).orElseThrow());
+              context.close();
+              return new ClaimExchange(
+                  context, new CertificateStore(head.header().view()), _ -> null, claimServices);
+            });
   }
 
   /** Hands over the window and writes the held claims, before the process stops. */
   void prepareShutdown() {
     instance.yieldLeadership();
-    instance.claimExchange.logBallots();
-    shared.claimLog.flush();
+    if (!isHalted) {
+      claimRouter.writeCheckpoint();
+    }
   }
 
   private void startInstance() {
@@ -204,6 +205,10 @@ final class StepLoop {
     storedBlocks.removeIf(
         signed -> signed.block().header().epoch() <= instance.context.getEpochNumber());
     instance.startEpoch();
+    shared.claimLog.drainStoredEvidence(
+        instance.context.getEpochNumber(), shared.outbox::addOwnEvidence);
+    claimRouter.onEpochStarted(instance.claimExchange);
+    shared.chainConflicts.forEach(ChainConflicts::runChecks);
     instance.context.runLater(0, () -> router.routeEarlyMessages(instance));
     shared.barriers.onEpochStarted(instance.context);
   }
@@ -249,8 +254,7 @@ final class StepLoop {
       shared.outbox.runMaintenance();
       instance.runMaintenance();
       pruner.prune(instance);
-      router.runMaintenance();
-      shared.claimLog.flush();
+      claimRouter.runMaintenance();
     }
     instance.tick();
   }

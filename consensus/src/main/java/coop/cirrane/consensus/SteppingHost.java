@@ -83,6 +83,11 @@ record SteppingHost(
   }
 
   @Override
+  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
+    host.replacePendingClaims(chunk, () -> runStep.accept(onDurable));
+  }
+
+  @Override
   public void syncLedger(Runnable onDurable) {
     host.syncLedger(() -> runStep.accept(onDurable));
   }

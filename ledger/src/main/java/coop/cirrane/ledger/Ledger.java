@@ -75,6 +75,12 @@ public interface Ledger {
     return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
   }
 
+  /** Returns a final block, if this node holds it. Thread-safe. */
+  Optional<Block> findBlock(long height);
+
+  /** See {@link LedgerStore#findBallotChecks}. Thread-safe. */
+  Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
+
   /**
    * Returns the signed ballots of one node at {@code positions} of a batch, as the stored blocks of
    * one epoch hold them, also after the batch or the epoch has closed. For more than one position

@@ -35,6 +35,9 @@ public interface LedgerStore extends StateReader {
    */
   void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
 
+  /** Returns the lowest stored checks of {@code kind} from {@code fromHeight} on. */
+  Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
+
   /** Returns the height of the first block of an epoch that has started. */
   default long getFirstHeight(long epochNumber) {
     return epochNumber == 0

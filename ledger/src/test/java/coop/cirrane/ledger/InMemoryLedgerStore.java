@@ -38,6 +38,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       PSortedMap<Long, Block> blocks,
       PSortedMap<Long, List<Entry>> entriesByHeight,
       PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch,
+      PSortedMap<Long, List<BallotChecks>> checksByHeight,
       PSortedMap<Long, Head> heads,
       PSortedMap<Long, EpochTransition> transitions)
       implements StateSnapshot {
@@ -47,6 +48,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             TreePMap.empty(),
             TreePMap.empty(),
             HashTreePMap.empty(),
+            TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty());
 
@@ -132,6 +134,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
   @Override
   public synchronized void append(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
+    List<BallotChecks> checks = BallotChecks.listForBlock(block);
     PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch = contents.ballotsByBatch;
     for (AddedBallots added : block.addedBallots()) {
       ballotsByBatch =
@@ -147,6 +150,9 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks.plus(height, block.block()),
             contents.entriesByHeight.plus(height, block.entries()),
             ballotsByBatch,
+            checks.isEmpty()
+                ? contents.checksByHeight
+                : contents.checksByHeight.plus(height, checks),
             head.isPresent() ? contents.heads.plus(height, head.get()) : contents.heads,
             block.block().header().closesEpoch()
                 ? contents.transitions.plus(
@@ -163,6 +169,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks,
             contents.entriesByHeight,
             contents.ballotsByBatch,
+            contents.checksByHeight,
             contents.heads,
             contents.transitions));
   }
@@ -179,6 +186,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks,
             contents.entriesByHeight,
             contents.ballotsByBatch,
+            contents.checksByHeight,
             contents.heads.plus(base.head().header().height(), base.head()),
             transitions));
     sync();
@@ -220,6 +228,15 @@ public final class InMemoryLedgerStore implements LedgerStore {
         return;
       }
     }
+  }
+
+  @Override
+  public synchronized Optional<BallotChecks> findBallotChecks(
+      BallotChecks.Kind kind, long fromHeight) {
+    return contents.checksByHeight.tailMap(fromHeight).values().stream()
+        .flatMap(List::stream)
+        .filter(checks -> checks.kind() == kind)
+        .findFirst();
   }
 
   @Override

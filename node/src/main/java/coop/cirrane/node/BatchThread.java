@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** A thread that passes all queued items to one call, so that they share a sync. */
 final class BatchThread<T> implements AutoCloseable {
   /** A longer queue means that the disk or the signer has stalled, which stops the node. */
-  private static final int MAX_QUEUED_COUNT = 65_536;
+  static final int MAX_QUEUED_COUNT = 65_536;
 
   /** Handles one batch, in submission order. */
   interface Processor<T> {
@@ -19,10 +19,13 @@ final class BatchThread<T> implements AutoCloseable {
   }
 
   private final Thread thread;
+  private final int maxQueuedCount;
   private List<T> queuedItems = new ArrayList<>();
   private boolean isClosed;
 
-  BatchThread(String name, Processor<T> processor, Consumer<Throwable> onFailure) {
+  BatchThread(
+      String name, int maxQueuedCount, Processor<T> processor, Consumer<Throwable> onFailure) {
+    this.maxQueuedCount = maxQueuedCount;
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -41,10 +44,10 @@ final class BatchThread<T> implements AutoCloseable {
 
   synchronized void submit(List<T> items) {
     checkState(
-        queuedItems.size() < MAX_QUEUED_COUNT,
+        queuedItems.size() < maxQueuedCount,
         "thread %s has %s queued requests",
         thread.getName(),
-        MAX_QUEUED_COUNT);
+        maxQueuedCount);
     queuedItems.addAll(items);
     notifyAll();
   }

@@ -35,6 +35,9 @@ import java.util.random.RandomGenerator;
 public final class NodeHost implements Host, AutoCloseable {
   public static final int CONSENSUS_CHANNEL = 0;
 
+  /** A collector writes up to 20,000 votes a second, each on its own. */
+  private static final int MAX_QUEUED_CLAIM_WRITE_COUNT = 1 << 19;
+
   private record SigningTask(SigningRequest request, Consumer<SigningResult> onResult) {}
 
   private sealed interface BlockLogTask {}
@@ -42,6 +45,10 @@ public final class NodeHost implements Host, AutoCloseable {
   private record StoreTask(SignedBlock block, Runnable onDurable) implements BlockLogTask {}
 
   private record PruneTask(EpochView floor) implements BlockLogTask {}
+
+  private interface ClaimTask {
+    void run() throws IOException;
+  }
 
   private final InstantSource clock;
   private final ReplicaThread replicaThread;
@@ -67,7 +74,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private final BatchThread<SigningTask> signerThread;
   private final BatchThread<BlockLogTask> blockLogThread;
-  private final BatchThread<ClaimChunk> claimLogThread;
+  private final BatchThread<ClaimTask> claimLogThread;
   private final BatchThread<Runnable> ledgerSyncThread;
   private final List<SigningTask> unsubmittedSigningTasks = new ArrayList<>();
 
@@ -98,11 +105,13 @@ public final class NodeHost implements Host, AutoCloseable {
     claimLogThread =
         startThread(
             "claim_log",
+            MAX_QUEUED_CLAIM_WRITE_COUNT,
             registry,
-            chunks -> {
-              for (ClaimChunk chunk : chunks) {
-                claimFiles.append(chunk);
+            tasks -> {
+              for (ClaimTask task : tasks) {
+                task.run();
               }
+              claimFiles.sync();
             });
     ledgerSyncThread =
         startThread(
@@ -116,6 +125,11 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private <T> BatchThread<T> startThread(
       String name, MeterRegistry registry, BatchThread.Processor<T> processor) {
+    return startThread(name, BatchThread.MAX_QUEUED_COUNT, registry, processor);
+  }
+
+  private <T> BatchThread<T> startThread(
+      String name, int maxQueuedCount, MeterRegistry registry, BatchThread.Processor<T> processor) {
     Timer timer =
         Timer.builder("cirrane.batch")
             .description("Time of one batch of signing or disk work, its sync included")
@@ -123,6 +137,7 @@ public final class NodeHost implements Host, AutoCloseable {
             .register(registry);
     return new BatchThread<>(
         name,
+        maxQueuedCount,
         batch -> {
           Timer.Sample sample = Timer.start();
           processor.process(batch);
@@ -239,7 +254,17 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public void appendClaims(ClaimChunk chunk) {
-    claimLogThread.submit(List.of(chunk));
+    claimLogThread.submit(List.of(() -> claimFiles.append(chunk)));
+  }
+
+  @Override
+  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
+    claimLogThread.submit(
+        List.of(
+            () -> {
+              claimFiles.replacePending(chunk);
+              replicaThread.execute(onDurable);
+            }));
   }
 
   @Override

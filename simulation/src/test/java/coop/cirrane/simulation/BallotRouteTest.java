@@ -159,24 +159,22 @@ class BallotRouteTest extends ClusterTest {
   }
 
   @Test
-  void holdersForwardNoSetsAsEvidenceWhileAllBallotsAreLate() {
-    int[] forwardedCount = {0};
+  void holdersForwardEachSetAsEvidenceOnceWhileAllBallotsAreLate() {
+    Multiset<List<Object>> forwardedSets = HashMultiset.create();
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> {
-              // A holder that has led has recorded its own set, so its ballots are not late.
-              if (message instanceof Message.Claims claims
-                  && cluster.getInvariants().getBlocks().stream()
-                      .noneMatch(block -> block.header().leaderIndex() == sender.getIndex())) {
-                forwardedCount[0] += claims.sets().size();
+            (sender, receiver, message) -> {
+              if (message instanceof Message.Claims claims) {
+                claims.sets().forEach(set -> forwardedSets.add(List.of(sender, receiver, set)));
               }
               return !(message instanceof Message.Escalation)
                   && !(message instanceof Message.Ballots ballots && !ballots.isForRelay());
             });
     SignedProposal proposal = submitProposal();
     advanceSeconds(5);
-    assertEquals(0, forwardedCount[0]);
+    assertFalse(forwardedSets.isEmpty());
+    assertEquals(forwardedSets.elementSet().size(), forwardedSets.size());
 
     cluster.getNetwork().heal();
     assertOutcome(Outcome.PASSED, proposal);

@@ -175,7 +175,7 @@ public class PlantedFaultTest {
 
   @Test
   void comparingOnlyTheSetsOfBallotMessagesIsCaught() {
-    patch("consensus.evidence.ChainConflicts", "onCommitted", replaceBody(CodeBuilder::return_));
+    patch("consensus.evidence.ChainConflicts", "runChecks", replaceBody(CodeBuilder::return_));
     patch("consensus.evidence.ClaimExchange", "onSets", replaceBody(CodeBuilder::return_));
     assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
   }

@@ -52,10 +52,8 @@ final class BallotClaims {
   /** Divided by weight, for ballots that can count. */
   private static final long SHARED_BUDGET_BYTES = 16 << 20;
 
-  /** Both limits are per maintenance run. This one is in the memory that a receiver needs. */
-  private static final int MAX_FORWARDED_BYTES = 64 << 10;
-
-  private static final int MAX_READ_PART_COUNT = 8;
+  /** Per maintenance run. */
+  private static final int MAX_READ_PART_COUNT = 64;
 
   /** The pause after a read, as a multiple of its time. A read can decode 32 blocks. */
   private static final int READ_PAUSE_FACTOR = 30;
@@ -65,13 +63,17 @@ final class BallotClaims {
     SIGNER_OR_RELAY,
     /** It forwards them again itself, so this node does not. */
     OTHER_HOLDER,
+    /** A final block, whose leaves {@link ChainConflicts} compares with the chain. */
+    FINAL_BLOCK,
     /** An earlier process of this node. */
     CLAIM_LOG
   }
 
-  private record SignerBudgets(BallotBudget countable, BallotBudget other) {
+  /** {@code conflicting} holds one verified set that contradicts a tally, until that is proved. */
+  private record SignerBudgets(
+      BallotBudget conflicting, BallotBudget countable, BallotBudget other) {
     Stream<HeldBallots> streamItems() {
-      return Stream.concat(countable.getItems().stream(), other.getItems().stream());
+      return Stream.of(conflicting, countable, other).flatMap(budget -> budget.getItems().stream());
     }
   }
 
@@ -144,11 +146,19 @@ final class BallotClaims {
       }
     }
     SignerBudgets budgets = budgetsBySigner.computeIfAbsent(signerIndex, this::createBudgets);
+    boolean isConflicting =
+        !budgets.conflicting.isFull()
+            && !isProven(signerIndex)
+            && held.parts.stream().anyMatch(this::contradictsTally)
+            && held.verify(context);
     BallotBudget budget =
-        held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : budgets.other;
+        isConflicting
+            ? budgets.conflicting
+            : held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : budgets.other;
     if (makeRoom(budget, held)) {
       budget.add(held);
       for (Part part : held.parts) {
+        part.isCompared = source == Source.FINAL_BLOCK;
         partsByBatch
             .computeIfAbsent(
                 part.openingHash, _ -> MultimapBuilder.linkedHashKeys().arrayListValues(1).build())
@@ -156,6 +166,13 @@ final class BallotClaims {
       }
       scheduleForwarding(held, source, receivedMs);
     }
+  }
+
+  private boolean contradictsTally(Part part) {
+    return findBatch(part.openingHash)
+        .filter(
+            batch -> batch.getRecordedChoices(part.getSignerIndex()).conflictsWith(part.toVector()))
+        .isPresent();
   }
 
   private boolean isFromForgingSender(HeldBallots held) {
@@ -180,7 +197,9 @@ final class BallotClaims {
             * context.getWeight(signerIndex)
             / context.epoch.snapshot().totalWeight();
     return new SignerBudgets(
-        new BallotBudget(MIN_BUDGET_BYTES + share), new BallotBudget(MIN_BUDGET_BYTES));
+        new BallotBudget(1),
+        new BallotBudget(MIN_BUDGET_BYTES + share),
+        new BallotBudget(MIN_BUDGET_BYTES));
   }
 
   /** Returns whether the part names a real batch, and holds a choice that this node lacks. */
@@ -217,7 +236,9 @@ final class BallotClaims {
   }
 
   private void scheduleForwarding(HeldBallots held, Source source, long receivedMs) {
-    if (source != Source.OTHER_HOLDER && held.forwardDueMs == Long.MAX_VALUE) {
+    if (source != Source.OTHER_HOLDER
+        && source != Source.FINAL_BLOCK
+        && held.forwardDueMs == Long.MAX_VALUE) {
       held.forwardDueMs = receivedMs + Tuning.CLAIM_FORWARD_DELAY_MS;
     }
   }
@@ -252,11 +273,20 @@ final class BallotClaims {
     return claim;
   }
 
+  void addClosedBatch(Digest openingHash) {
+    closedTimesMs.putLast(openingHash, clock.getTimeMs());
+  }
+
+  boolean isEmpty() {
+    return partsByBatch.isEmpty();
+  }
+
   void onCommitted(ExecutedBlock executed) {
     Block block = executed.block();
-    executed
-        .closedBatches()
-        .forEach(openingHash -> closedTimesMs.put(openingHash, clock.getTimeMs()));
+    for (Digest openingHash : executed.closedBatches()) {
+      addClosedBatch(openingHash);
+      log.addRecord(new ClaimRecord.ClosedBatch(context.getEpochNumber(), openingHash));
+    }
     for (BatchBallots ballots : block.getBody().ballots()) {
       if (partsByBatch.containsKey(ballots.openingHash())) {
         for (BallotRecord record : ballots.records()) {
@@ -301,9 +331,15 @@ final class BallotClaims {
 
   /** Compares the new ballots with the chain, drops the expired ones, and logs the others. */
   void runMaintenance() {
-    listHeld().stream()
-        .filter(held -> clock.hasExpired(held.retentionStartMs))
-        .forEach(this::release);
+    for (HeldBallots held : listHeld()) {
+      if (clock.hasExpired(held.retentionStartMs) && held.isUnfinished()) {
+        // The log drops the generation with the first record.
+        held.retentionStartMs = clock.getTimeMs();
+        held.isLogged = false;
+      } else if (clock.hasExpired(held.retentionStartMs)) {
+        release(held);
+      }
+    }
     queueReads(budgetsBySigner.values().stream().map(this::compareWithTallies).toList());
     logBallots();
     budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
@@ -349,14 +385,16 @@ final class BallotClaims {
           unreadParts.remove(part);
           claims.forEach(claim -> compareWithRecord(signerIndex, claim.sheet(), () -> claim));
           host.schedule(
-              Math.min(
-                  Tuning.CLAIM_FORWARD_DELAY_MS,
-                  READ_PAUSE_FACTOR * (context.getNowMs() - startMs)),
+              computeReadPauseMs(context.getNowMs() - startMs),
               () -> {
                 isReading = false;
                 readNextPart();
               });
         });
+  }
+
+  static long computeReadPauseMs(long readMs) {
+    return Math.min(Tuning.CLAIM_FORWARD_DELAY_MS, READ_PAUSE_FACTOR * readMs);
   }
 
   /** Compares all parts with the tallies, before a boundary block resets those. */
@@ -408,9 +446,7 @@ final class BallotClaims {
   private boolean compareWithState(Part part) {
     Digest openingHash = part.openingHash;
     Batch batch = findBatch(openingHash).orElse(null);
-    if (batch == null) {
-      part.isCompared = context.isOpen() && !isKnownBatch(openingHash);
-    } else {
+    if (batch != null) {
       ChoiceVector recorded = batch.getRecordedChoices(part.getSignerIndex());
       part.isCompared = !recorded.conflictsWith(part.toVector());
       if (part.getChoices().isPartOf(recorded)) {
@@ -421,7 +457,7 @@ final class BallotClaims {
   }
 
   /** Returns the ballots to forward now. Signers take turns, each with its countable ones first. */
-  List<BallotSet> takeDueBallots(long forwardIntervalMs) {
+  List<BallotSet> takeDueBallots(int maxByteCount) {
     long nowMs = context.getNowMs();
     // A closed epoch records nothing more, so there is no reason to wait.
     long dueMs = context.isOpen() ? nowMs : nowMs + Tuning.CLAIM_FORWARD_DELAY_MS;
@@ -437,14 +473,15 @@ final class BallotClaims {
     List<BallotSet> taken = new ArrayList<>();
     int byteCount = 0;
     for (HeldBallots held : RoundRobin.interleave(queues)) {
-      if (byteCount >= MAX_FORWARDED_BYTES) {
+      if (byteCount >= maxByteCount) {
         break;
       }
       if (releaseIfForged(held)) {
         continue;
       }
       byteCount += held.byteCount;
-      held.forwardDueMs = dueMs + forwardIntervalMs;
+      held.forwardDueMs = dueMs + Tuning.CLAIM_FORWARD_INTERVAL_MS;
+      held.isForwarded = true;
       taken.add(held.ballots);
     }
     return taken;
@@ -498,6 +535,7 @@ final class BallotClaims {
     }
     SignerBudgets budgets = budgetsBySigner.get(signerIndex);
     if (--held.unrecordedPartCount == 0 && budgets != null) {
+      budgets.conflicting.remove(held);
       budgets.countable.remove(held);
       budgets.other.remove(held);
     }

@@ -1,78 +1,129 @@
 package coop.cirrane.consensus.evidence;
 
-import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
-import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.BallotChecks;
+import coop.cirrane.ledger.BallotChecks.Target;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.SignerBallots;
-import coop.cirrane.ledger.UncountedBallots;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Proves the conflicts among the ballots of final blocks, whichever message or leader brought them
- * there. Execution finds each conflict, so no budget applies, and each offender costs one read.
+ * there. It works through the stored {@link BallotChecks} of one kind, so no budget applies. Its
+ * cursor follows its evidence in the claim log, so a restart repeats work but skips none.
  */
-final class ChainConflicts {
-  private final EpochContext context;
-  private final OffenseReporter reporter;
-  private final BitSet signersInProgress = new BitSet();
+public final class ChainConflicts {
+  private final ReplicaContext replica;
+  private final BallotChecks.Kind kind;
+  private final ClaimLog log;
+  private final Consumer<Evidence> onEvidence;
 
-  ChainConflicts(EpochContext context, OffenseReporter reporter) {
-    this.context = context;
-    this.reporter = reporter;
+  /** The offenders that this instance has proved in epoch {@link #provenEpochNumber}. */
+  private final BitSet provenSigners = new BitSet();
+
+  private long provenEpochNumber = -1;
+  private boolean isRunning;
+
+  public ChainConflicts(
+      ReplicaContext replica, BallotChecks.Kind kind, ClaimLog log, Consumer<Evidence> onEvidence) {
+    this.replica = replica;
+    this.kind = kind;
+    this.log = log;
+    this.onEvidence = onEvidence;
   }
 
-  void onCommitted(ExecutedBlock executed) {
-    for (UncountedBallots.Conflict conflict : executed.uncountedBallots().conflicts()) {
-      int signerIndex = conflict.signerIndex();
-      if (!signersInProgress.get(signerIndex)
-          && !reporter.isProven(OffenseKind.CONFLICTING_BALLOTS, signerIndex)) {
-        signersInProgress.set(signerIndex);
-        // The result is also needed after a boundary block has closed the epoch.
-        context
-            .replica
-            .host()
-            .offload(
-                () -> readClaims(conflict, executed.block().getBody()),
-                claims -> {
-                  signersInProgress.clear(signerIndex);
-                  reportFirstConflict(claims);
-                });
-      }
+  /** Starts on the checks that this node has not made, unless it is working on them. */
+  public void runChecks() {
+    if (!isRunning) {
+      replica.ledger().findBallotChecks(kind, log.getChainCursor(kind)).ifPresent(this::readBlock);
     }
   }
 
-  /** The index omits the block of {@code body} if that adds no ballot at the position. */
-  private List<SignedClaim.OfBallots> readClaims(
-      UncountedBallots.Conflict conflict, BlockBody body) {
-    BitSet positions = new BitSet();
-    positions.set(conflict.position());
-    List<SignedClaim.OfBallots> claims =
-        new ArrayList<>(
-            new SignerBallots(conflict.openingHash(), conflict.signerIndex(), positions)
-                .listClaims(body));
-    claims.addAll(
-        context
-            .replica
-            .ledger()
-            .readBallots(
-                context.getEpochNumber(),
-                conflict.openingHash(),
-                conflict.signerIndex(),
-                positions));
-    return claims;
+  private void readBlock(BallotChecks checks) {
+    isRunning = true;
+    replica
+        .host()
+        .offload(
+            () -> replica.ledger().findBlock(checks.height()),
+            block ->
+                block.ifPresentOrElse(
+                    found -> checkNextTarget(found, new ArrayDeque<>(checks.targets())),
+                    () -> finishBlock(checks.height())));
   }
 
-  /**
-   * All claims have a ballot at one position, so the first conflicts with another if any two do.
-   */
-  private void reportFirstConflict(List<SignedClaim.OfBallots> claims) {
-    claims.stream()
-        .filter(claim -> claim.findOffense(claims.getFirst()).isPresent())
-        .findFirst()
-        .ifPresent(claim -> reporter.reportOffense(claims.getFirst(), claim));
+  private void finishBlock(long height) {
+    log.setChainCursor(kind, height + 1);
+    isRunning = false;
+    runChecks();
+  }
+
+  private void checkNextTarget(Block block, Queue<Target> targets) {
+    if (block.header().epoch() != provenEpochNumber) {
+      provenEpochNumber = block.header().epoch();
+      provenSigners.clear();
+    }
+    Target target = targets.poll();
+    while (target != null && provenSigners.get(target.signerIndex())) {
+      target = targets.poll();
+    }
+    if (target == null) {
+      finishBlock(block.header().height());
+    } else {
+      checkTarget(block, target, () -> checkNextTarget(block, targets));
+    }
+  }
+
+  /** A conflict costs one read per offender. Void leaves have no such bound, so they are paced. */
+  private void checkTarget(Block block, Target target, Runnable onDone) {
+    long startMs = replica.getNowMs();
+    replica
+        .host()
+        .offload(
+            () -> findEvidence(replica.ledger(), block, target),
+            evidence -> {
+              evidence.ifPresent(onEvidence);
+              provenSigners.set(target.signerIndex(), evidence.isPresent());
+              long elapsedMs = evidence.isPresent() ? 0 : replica.getNowMs() - startMs;
+              replica.host().schedule(BallotClaims.computeReadPauseMs(elapsedMs), onDone);
+            });
+  }
+
+  /** The index omits {@code block} if that adds no ballot at the positions. */
+  private static Optional<Evidence> findEvidence(Ledger ledger, Block block, Target target) {
+    BitSet positions = new BitSet();
+    if (target.position() == Target.ANY_POSITION) {
+      positions.set(0, Target.ANY_POSITION);
+    } else {
+      positions.set(target.position());
+    }
+    List<SignedClaim.OfBallots> claims =
+        new SignerBallots(target.openingHash(), target.signerIndex(), positions)
+            .listClaims(block.getBody());
+    BitSet claimedPositions = new BitSet();
+    claims.forEach(
+        claim -> claimedPositions.or(SparseChoices.of(claim.sheet().choices()).listPositions()));
+    claimedPositions.and(positions);
+    long epochNumber = block.header().epoch();
+    List<SignedClaim.OfBallots> rivals = new ArrayList<>(claims);
+    rivals.addAll(
+        ledger.readBallots(
+            epochNumber, target.openingHash(), target.signerIndex(), claimedPositions));
+    return claims.stream()
+        .flatMap(
+            claim ->
+                rivals.stream()
+                    .filter(rival -> claim.findOffense(rival).isPresent())
+                    .<Evidence>map(rival -> Evidence.create(epochNumber, claim, rival)))
+        .findFirst();
   }
 }

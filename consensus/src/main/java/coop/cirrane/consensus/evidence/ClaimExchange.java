@@ -30,11 +30,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +63,14 @@ public final class ClaimExchange {
   /** Some honest node times out alone in most windows, and a broadcast to 600 takes 30 ms. */
   private static final long NULLIFY_BROADCAST_INTERVAL_MS = 2_000;
 
+  /** Both are per maintenance run, in the memory that a receiver needs. The last set may exceed. */
+  private static final int MAX_FORWARDED_BYTES = 64 << 10;
+
+  private static final int MAX_FORWARDED_BYTES_IF_LATE = 4 << 10;
+
   private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
+  private static final int MAX_UNCHECKED_VOTES_PER_SENDER = 64;
+  private static final String INVALID_CLAIM_CAUSE = "invalid signature on a forwarded claim";
 
   /** Each is drawn by weight, so all are faulty in fewer than one of 3^12 epochs. */
   private static final int FIXED_AGGREGATOR_COUNT = 12;
@@ -77,17 +87,24 @@ public final class ClaimExchange {
       Supplier<List<String>> getAggregatorIds) {}
 
   /** A vote of a window that this node, which may be lagging, has not nearly reached. */
-  private record EarlyVote(OfVote vote, boolean isForwarded) {}
+  private record EarlyVote(OfVote vote, Message message) {
+    boolean isForwarded() {
+      return message instanceof Message.Claims;
+    }
+  }
 
   public final EpochContext context;
   public final EquivocationDetector detector;
   private final CertificateStore certificates;
   private final Services services;
   private final BallotClaims ballotClaims;
-  private final ChainConflicts chainConflicts;
   private final RecentSets recentSets;
   private final List<OfVote> claimsToBroadcast = new ArrayList<>();
   private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
+
+  /** Forwarded votes that this node received as an aggregator, beyond its limits on checks. */
+  private final SequencedMap<Integer, Deque<OfVote>> uncheckedVotesBySender = new LinkedHashMap<>();
+
   private final int[] checkedCountsBySender;
   private int checkedClaimCount;
   private int checkedNullifyCount;
@@ -102,7 +119,7 @@ public final class ClaimExchange {
     this.context = context;
     this.certificates = certificates;
     this.services = services;
-    OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), this::onEvidence);
+    OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), services.onEvidence);
     detector = new EquivocationDetector(context, services.clock, reporter, services.log);
     ballotClaims =
         new BallotClaims(
@@ -120,13 +137,12 @@ public final class ClaimExchange {
                                 .getFinalizedState()
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
-    chainConflicts = new ChainConflicts(context, reporter);
     recentSets = new RecentSets(context, ballotClaims);
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
   /** Takes back the claims that earlier processes of this node held in this epoch. */
-  public void restoreClaims() {
+  void restoreClaims() {
     for (ClaimRecord stored : services.log.takeStoredRecords(context.getEpochNumber())) {
       switch (stored) {
         case ClaimRecord.UnverifiedVote vote ->
@@ -149,16 +165,11 @@ public final class ClaimExchange {
                 HeldBallots.UNKNOWN_SENDER,
                 Source.CLAIM_LOG,
                 context.getNowMs());
-        case ClaimRecord.Offense offense -> services.onEvidence.accept(offense.evidence());
+        case ClaimRecord.ClosedBatch batch -> ballotClaims.addClosedBatch(batch.openingHash());
+        case ClaimRecord.Offense _, ClaimRecord.Arrival _, ClaimRecord.ChainCursor _ ->
+            throw new IllegalStateException("not a record of one exchange: " + stored);
       }
     }
-  }
-
-  private void onEvidence(Evidence evidence) {
-    services.log.addRecord(new ClaimRecord.Offense(context.getEpochNumber(), evidence));
-    services.log.requestSync();
-    services.log.flush();
-    services.onEvidence.accept(evidence);
   }
 
   /** Keeps a vote for evidence, and returns whether it is near enough to count. */
@@ -171,7 +182,7 @@ public final class ClaimExchange {
     }
     OfVote vote = new OfVote(statement, context.toAttestation(senderIndex, message.signature()));
     if (isEarly(vote)) {
-      deferVote(senderIndex, new EarlyVote(vote, false));
+      deferVote(senderIndex, new EarlyVote(vote, message));
       return false;
     }
     detector.addVote(senderIndex, vote);
@@ -183,7 +194,7 @@ public final class ClaimExchange {
         earlyVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
     // Later votes can displace these before their window is reached.
     votes.stream()
-        .filter(earlier -> !earlier.isForwarded && !early.isForwarded)
+        .filter(earlier -> !earlier.isForwarded() && !early.isForwarded())
         .filter(earlier -> earlier.vote.statement().conflictsWith(early.vote.statement()))
         .findFirst()
         .ifPresent(earlier -> detector.reportConflict(earlier.vote, early.vote));
@@ -191,6 +202,7 @@ public final class ClaimExchange {
       votes.removeFirst();
     }
     votes.add(early);
+    logArrival(senderIndex, early.message);
   }
 
   private boolean isEarly(OfVote vote) {
@@ -202,7 +214,7 @@ public final class ClaimExchange {
         (senderIndex, votes) -> {
           for (EarlyVote early : votes.stream().filter(held -> !isEarly(held.vote)).toList()) {
             votes.remove(early);
-            if (early.isForwarded) {
+            if (early.isForwarded()) {
               onForwardedVotes(senderIndex, List.of(early.vote));
             } else {
               detector.addVote(senderIndex, early.vote);
@@ -215,7 +227,38 @@ public final class ClaimExchange {
   /** Compares sets on their way to a block, whichever message carried them. */
   public void onSets(int senderIndex, List<SharedSet> sets) {
     long nowMs = context.getNowMs();
+    logArrival(senderIndex, new Message.Ballots(context.getEpochNumber(), false, sets));
     sets.forEach(shared -> recentSets.addSet(shared, senderIndex, nowMs));
+  }
+
+  /** What this node sends to itself is its own, or was written when it arrived. */
+  private void logArrival(int senderIndex, Message message) {
+    if (senderIndex != context.selfIndex) {
+      services.log.addArrival(createArrival(senderIndex, message));
+    }
+  }
+
+  private ClaimRecord.Arrival createArrival(int senderIndex, Message message) {
+    return new ClaimRecord.Arrival(context.getNodeId(senderIndex), message);
+  }
+
+  /** Returns the claims that this node holds and that {@link #logBallots} does not write. */
+  Stream<ClaimRecord.Arrival> streamPendingClaims() {
+    return Stream.concat(
+        recentSets.mapSets(
+            (senderIndex, shared) ->
+                createArrival(
+                    senderIndex,
+                    new Message.Ballots(context.getEpochNumber(), false, List.of(shared)))),
+        earlyVotesBySender.entrySet().stream()
+            .flatMap(
+                entry ->
+                    entry.getValue().stream()
+                        .map(early -> createArrival(entry.getKey(), early.message))));
+  }
+
+  boolean hasBallots() {
+    return !recentSets.isEmpty() || !ballotClaims.isEmpty();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -232,24 +275,62 @@ public final class ClaimExchange {
       ballotClaims.compareWithFinalTallies();
     }
     ballotClaims.onCommitted(executed);
-    chainConflicts.onCommitted(executed);
     for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
       ballotClaims.addBallots(
-          new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.OTHER_HOLDER, context.getNowMs());
+          new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.FINAL_BLOCK, context.getNowMs());
     }
   }
 
-  /** Takes what can be evidence from a message that arrives after the epoch has closed. */
-  public void onLateMessage(int senderIndex, Message message) {
+  static boolean hasClaims(Message message) {
+    return message instanceof Message.Vote
+        || message instanceof Message.Ballots
+        || message instanceof Message.Claims
+        || (message instanceof Message.Escalation escalation
+            && escalation.input().ballotSets().size() == 1);
+  }
+
+  /** Takes the claims of a message. A sender that is ignored can still incriminate itself. */
+  void holdClaims(String peerId, Message message) {
+    int senderIndex = context.epoch.snapshot().indexOf(peerId);
+    if (senderIndex < 0) {
+      return;
+    }
+    IntPredicate isAccepted =
+        signerIndex -> signerIndex == senderIndex || !context.isIgnored(senderIndex);
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.Ballots ballots -> onSets(senderIndex, ballots.sets());
-      case Message.Claims claims -> onClaims(senderIndex, claims);
+      case Message.Ballots ballots ->
+          onSets(
+              senderIndex,
+              ballots.sets().stream()
+                  .filter(shared -> isAccepted.test(shared.set().signerIndex()))
+                  .toList());
+      case Message.Escalation escalation ->
+          holdClaims(
+              peerId,
+              new Message.Ballots(
+                  message.epoch(),
+                  false,
+                  Lists.transform(escalation.input().ballotSets(), SharedSet::new)));
+      case Message.Claims claims ->
+          onClaims(
+              senderIndex,
+              new Message.Claims(
+                  claims.epoch(),
+                  claims.claims().stream()
+                      .filter(claim -> claim.attestation().streamSigners().allMatch(isAccepted))
+                      .toList(),
+                  claims.sets().stream()
+                      .filter(set -> isAccepted.test(set.signerIndex()))
+                      .toList()));
       default -> {}
     }
   }
 
   public void onClaims(int senderIndex, Message.Claims claims) {
+    if (!claims.sets().isEmpty()) {
+      logArrival(senderIndex, new Message.Claims(claims.epoch(), List.of(), claims.sets()));
+    }
     for (BallotSet set : claims.sets()) {
       ballotClaims.addBallots(
           new SharedSet(set),
@@ -268,7 +349,7 @@ public final class ClaimExchange {
         return;
       }
       if (claim instanceof OfVote vote && !onForwardedVote(senderIndex, signers[0], vote)) {
-        context.ignoreNode(senderIndex, "invalid signature on a forwarded claim");
+        context.ignoreNode(senderIndex, INVALID_CLAIM_CAUSE);
         return;
       }
     }
@@ -280,31 +361,71 @@ public final class ClaimExchange {
       return true;
     }
     if (isEarly(vote)) {
-      deferVote(senderIndex, new EarlyVote(vote, true));
+      deferVote(
+          senderIndex,
+          new EarlyVote(vote, new Message.Claims(context.getEpochNumber(), List.of(vote))));
       return true;
     }
     boolean isAggregator = isAggregator();
     boolean isProposal =
         vote.statement().kind() == VoteKind.PROPOSE
             && vote.attestation() instanceof Attestation.Single;
-    boolean isKept =
-        (isAggregator || isProposal)
-            && checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
-            && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT
-            && (vote.statement().kind() != VoteKind.NULLIFY
-                || checkedNullifyCount++ < MAX_CHECKED_NULLIFY_COUNT);
-    if (!isKept && !detector.provesNewOffense(signerIndex, vote)) {
-      return true;
+    boolean isRelevant = isAggregator || isProposal || senderIndex == signerIndex;
+    boolean isNullify = vote.statement().kind() == VoteKind.NULLIFY;
+    if (isRelevant
+        && hasCheckBudget(senderIndex)
+        && (!isNullify || checkedNullifyCount++ < MAX_CHECKED_NULLIFY_COUNT)) {
+      return checkForwardedVote(senderIndex, vote, isAggregator);
     }
+    if (detector.provesNewOffense(signerIndex, vote)) {
+      return checkForwardedVote(senderIndex, vote, false);
+    }
+    if (isAggregator && !isNullify) {
+      Deque<OfVote> votes =
+          uncheckedVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
+      if (votes.size() < MAX_UNCHECKED_VOTES_PER_SENDER) {
+        votes.add(vote);
+      }
+    }
+    return true;
+  }
+
+  private boolean hasCheckBudget(int senderIndex) {
+    return checkedCountsBySender[senderIndex] < MAX_FORWARDED_VOTE_COUNT
+        && checkedClaimCount < MAX_CHECKED_CLAIM_COUNT;
+  }
+
+  /** Holds the vote if it is valid, and returns whether it is. */
+  private boolean checkForwardedVote(int senderIndex, OfVote vote, boolean isBroadcast) {
     checkedCountsBySender[senderIndex]++;
     checkedClaimCount++;
     if (!vote.verify(context.replica.scheme(), context.epoch)) {
       return false;
     }
-    if (detector.addVote(signerIndex, vote) && isAggregator && isKept) {
+    if (detector.addVote(getSignerIndex(vote), vote) && isBroadcast) {
       claimsToBroadcast.add(vote);
     }
     return true;
+  }
+
+  private static int getSignerIndex(OfVote vote) {
+    return vote.attestation().streamSigners().findFirst().orElseThrow();
+  }
+
+  /** Senders take turns. This node may have ceased to be an aggregator meanwhile. */
+  private void checkQueuedVotes() {
+    while (!uncheckedVotesBySender.isEmpty()
+        && hasCheckBudget(uncheckedVotesBySender.firstEntry().getKey())) {
+      Map.Entry<Integer, Deque<OfVote>> queue = uncheckedVotesBySender.pollFirstEntry();
+      int senderIndex = queue.getKey();
+      OfVote vote = queue.getValue().removeFirst();
+      if (detector.isNew(getSignerIndex(vote), vote.statement())
+          && !checkForwardedVote(senderIndex, vote, true)) {
+        context.ignoreNode(senderIndex, INVALID_CLAIM_CAUSE);
+      } else if (!queue.getValue().isEmpty()) {
+        uncheckedVotesBySender.put(senderIndex, queue.getValue());
+      }
+    }
   }
 
   /** Returns verified votes of one node, for its recovery. They fit into one message. */
@@ -324,21 +445,24 @@ public final class ClaimExchange {
         .toList();
   }
 
-  /** Passes the ballots that have arrived since the last maintenance run to the claim log. */
-  public void logBallots() {
-    recentSets.passOnAllSets();
+  void logBallots() {
     ballotClaims.logBallots();
   }
 
   /**
    * {@code areBallotsLate} tells that this node's own ballots are overdue. Honest sets are then
-   * unrecorded in general, and passing them on would add to the cause.
+   * unrecorded in general, so it passes on fewer at a time.
    */
   public void runMaintenance(boolean areBallotsLate) {
     Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
     checkedNullifyCount = 0;
     releaseEarlyVotes();
+    if (context.isOpen() && context.isReplaying()) {
+      // The blocks that remain to be replayed record nearly all of the claims.
+      return;
+    }
+    checkQueuedVotes();
     detector.prune(certificates.getCurrentWindow());
     List<OfVote> votes = takeDueVotes();
     send(streamAggregators().filter(nodeIndex -> nodeIndex != context.selfIndex), votes);
@@ -349,7 +473,8 @@ public final class ClaimExchange {
     recentSets.runMaintenance(areBallotsLate);
     ballotClaims.runMaintenance();
     List<BallotSet> dueBallots =
-        areBallotsLate ? List.of() : ballotClaims.takeDueBallots(Tuning.CLAIM_FORWARD_INTERVAL_MS);
+        ballotClaims.takeDueBallots(
+            areBallotsLate ? MAX_FORWARDED_BYTES_IF_LATE : MAX_FORWARDED_BYTES);
     for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
       // A fixed aggregator serves a closed epoch only for the retention period.
       context.send(
@@ -357,9 +482,6 @@ public final class ClaimExchange {
               context.isOpen() ? IntStream.empty() : streamAggregators(),
               IntStream.range(0, FIXED_AGGREGATOR_COUNT).map(context.schedule::getLeader)),
           new Message.Claims(context.getEpochNumber(), List.of(), chunk));
-    }
-    if (!votes.isEmpty() || !dueBallots.isEmpty()) {
-      services.log.requestSync();
     }
   }
 

@@ -2,41 +2,85 @@ package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.host.ClaimChunk;
+import coop.cirrane.consensus.host.ClaimChunk.Target;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.ledger.BallotChecks;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Writes the held claims to the disk, so that a restart of their holder hides no offense. The host
- * keeps two generations, and each lasts at least the retention period. Nothing waits for a write.
+ * Writes the claims to the disk in the step that reads them, so that a restart of their holder
+ * hides no offense. Nothing waits for a write.
+ *
+ * <p>Held claims go to two generations, each of which lasts at least the retention period. Blocks
+ * record nearly all ballots within seconds, so arrivals go to a file of their own, which a
+ * checkpoint replaces with those that are still pending.
  */
 public final class ClaimLog {
   private static final int FORMAT_VERSION = 1;
+  private static final long CHECKPOINT_INTERVAL_MS = 2_000;
 
   private final ReplicaContext replica;
   private final RetentionClock clock;
+  private final Supplier<Stream<Evidence>> streamUnrecordedEvidence;
   private final ListMultimap<Long, ClaimRecord> storedRecords =
       MultimapBuilder.treeKeys().arrayListValues().build();
+  private final List<ClaimRecord.Arrival> storedArrivals = new ArrayList<>();
+  private final List<Evidence> storedEvidence = new ArrayList<>();
+  private final Map<BallotChecks.Kind, ClaimRecord.ChainCursor> chainCursors =
+      new EnumMap<>(BallotChecks.Kind.class);
   private final List<ClaimRecord> unwrittenRecords = new ArrayList<>();
-  private long generationStartMs;
-  private boolean hasUnsyncedRecords;
-  private boolean isSyncRequested;
+  private final List<ClaimRecord> unwrittenArrivals = new ArrayList<>();
 
-  public ClaimLog(ReplicaContext replica, RetentionClock clock) {
+  /** Renewed when a checkpoint is durable, so a slow disk limits what a flood can queue. */
+  private final PeerByteQuota arrivalQuota = new PeerByteQuota(64 << 10, 4 << 20, 32 << 20);
+
+  private long generationStartMs;
+  private long checkpointMs;
+  private boolean hasPendingClaims;
+  private boolean isCheckpointInProgress;
+
+  public ClaimLog(
+      ReplicaContext replica,
+      RetentionClock clock,
+      Supplier<Stream<Evidence>> streamUnrecordedEvidence) {
     this.replica = replica;
     this.clock = clock;
+    this.streamUnrecordedEvidence = streamUnrecordedEvidence;
     for (byte[] chunk : replica.host().takeStoredClaims()) {
       try {
-        ByteReader.decode(chunk, ClaimLog::readRecords)
-            .forEach(record -> storedRecords.put(record.epoch(), record));
+        ByteReader.decode(chunk, ClaimLog::readRecords).forEach(this::addStoredRecord);
       } catch (DecodingException e) {
-        replica.listener().onEvent("skipping stored claims: " + e.getMessage());
+        reportSkippedClaims(e);
       }
     }
+    hasPendingClaims = !storedArrivals.isEmpty();
+  }
+
+  private void addStoredRecord(ClaimRecord record) {
+    switch (record) {
+      case ClaimRecord.Arrival arrival -> storedArrivals.add(arrival);
+      case ClaimRecord.Offense offense -> storedEvidence.add(offense.evidence());
+      case ClaimRecord.ChainCursor cursor -> chainCursors.put(cursor.kind(), cursor);
+      default -> storedRecords.put(record.epoch(), record);
+    }
+  }
+
+  private void reportSkippedClaims(DecodingException cause) {
+    replica.listener().onEvent("skipping stored claims: " + cause.getMessage());
   }
 
   static List<ClaimRecord> readRecords(ByteReader reader) {
@@ -59,28 +103,100 @@ public final class ClaimLog {
     return storedRecords.removeAll(epochNumber);
   }
 
+  /** Passes on the sender ID and the message of each arrival that was pending at the last stop. */
+  public void drainStoredArrivals(BiConsumer<String, Message> deliver) {
+    for (ClaimRecord.Arrival arrival : storedArrivals) {
+      try {
+        deliver.accept(arrival.senderId(), arrival.decodeMessage());
+      } catch (DecodingException e) {
+        reportSkippedClaims(e);
+      }
+    }
+    storedArrivals.clear();
+  }
+
+  /** Passes on the stored evidence of the epochs up to {@code lastEpochNumber}. */
+  public void drainStoredEvidence(long lastEpochNumber, Consumer<Evidence> deliver) {
+    storedEvidence.stream().filter(item -> item.epoch() <= lastEpochNumber).forEach(deliver);
+    storedEvidence.removeIf(item -> item.epoch() <= lastEpochNumber);
+  }
+
   void addRecord(ClaimRecord record) {
     unwrittenRecords.add(record);
   }
 
-  /** Makes the next write survive a power loss. It is for a node that holds a suspect claim. */
-  void requestSync() {
-    isSyncRequested = true;
+  long getChainCursor(BallotChecks.Kind kind) {
+    ClaimRecord.ChainCursor cursor = chainCursors.get(kind);
+    return cursor == null ? 0 : cursor.height();
+  }
+
+  void setChainCursor(BallotChecks.Kind kind, long height) {
+    ClaimRecord.ChainCursor cursor =
+        new ClaimRecord.ChainCursor(replica.getFinalizedState().epoch().number(), kind, height);
+    chainCursors.put(kind, cursor);
+    addRecord(cursor);
+  }
+
+  public void addEvidence(Evidence evidence) {
+    addRecord(new ClaimRecord.Offense(evidence.epoch(), evidence));
+  }
+
+  /**
+   * An arrival beyond its sender's quota is written by the next checkpoint, if it is still held.
+   */
+  void addArrival(ClaimRecord.Arrival arrival) {
+    hasPendingClaims = true;
+    if (arrivalQuota.tryAcquire(arrival.senderId(), arrival.getByteCount())) {
+      unwrittenArrivals.add(arrival);
+    }
   }
 
   public void flush() {
-    boolean needsSync = isSyncRequested && (hasUnsyncedRecords || !unwrittenRecords.isEmpty());
-    isSyncRequested = false;
-    if (unwrittenRecords.isEmpty() && !needsSync) {
-      return;
+    if (!unwrittenRecords.isEmpty()) {
+      boolean startsGeneration = clock.hasExpired(generationStartMs);
+      if (startsGeneration) {
+        generationStartMs = clock.getTimeMs();
+        streamUnrecordedEvidence.get().forEach(this::addEvidence);
+        storedEvidence.forEach(this::addEvidence);
+        unwrittenRecords.addAll(chainCursors.values());
+      }
+      appendRecords(
+          startsGeneration ? Target.NEW_GENERATION : Target.CURRENT_GENERATION, unwrittenRecords);
     }
-    boolean startsGeneration = clock.hasExpired(generationStartMs);
-    if (startsGeneration) {
-      generationStartMs = clock.getTimeMs();
+    if (!unwrittenArrivals.isEmpty()) {
+      appendRecords(Target.PENDING, unwrittenArrivals);
     }
-    byte[] bytes = new ByteWriter().writeByte(FORMAT_VERSION).writeList(unwrittenRecords).toBytes();
-    unwrittenRecords.clear();
-    hasUnsyncedRecords = !needsSync;
-    replica.host().appendClaims(new ClaimChunk(bytes, startsGeneration, needsSync));
+  }
+
+  private void appendRecords(Target target, List<ClaimRecord> records) {
+    replica.host().appendClaims(new ClaimChunk(target, encodeRecords(records)));
+    records.clear();
+  }
+
+  private static byte[] encodeRecords(List<? extends ClaimRecord> records) {
+    return new ByteWriter().writeByte(FORMAT_VERSION).writeList(records).toBytes();
+  }
+
+  public boolean isCheckpointDue() {
+    return hasPendingClaims
+        && !isCheckpointInProgress
+        && replica.getNowMs() - checkpointMs >= CHECKPOINT_INTERVAL_MS;
+  }
+
+  /** Requires that every held claim is in {@code pending} or in an earlier {@link #addRecord}. */
+  public void writeCheckpoint(List<ClaimRecord.Arrival> pending) {
+    unwrittenArrivals.clear();
+    flush();
+    checkpointMs = replica.getNowMs();
+    hasPendingClaims = !pending.isEmpty();
+    isCheckpointInProgress = true;
+    replica
+        .host()
+        .replacePendingClaims(
+            encodeRecords(pending),
+            () -> {
+              isCheckpointInProgress = false;
+              arrivalQuota.releaseAll();
+            });
   }
 }

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.evidence;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
@@ -12,6 +13,8 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.BallotChecks.Kind;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One record of the {@link ClaimLog}. */
@@ -19,7 +22,7 @@ public sealed interface ClaimRecord extends Encodable {
   long epoch();
 
   static ClaimRecord read(ByteReader reader) {
-    int tag = reader.readTag(5);
+    int tag = reader.readTag(8);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -31,7 +34,16 @@ public sealed interface ClaimRecord extends Encodable {
       case 1 -> new VerifiedVote(epoch, VerifiedVote.readVote(reader));
       case 2 -> new Commit(epoch, reader.readLong(), Digest.read(reader), reader.readBoolean());
       case 3 -> new Ballots(epoch, Ballots.readSet(reader));
-      default -> new Offense(epoch, Evidence.read(reader));
+      case 4 -> new Offense(epoch, Evidence.read(reader));
+      case 5 ->
+          new Arrival(
+              epoch,
+              reader.readString(Limits.MAX_IDENTIFIER_LENGTH),
+              reader.readBytes(Message.MAX_BYTE_COUNT));
+      case 6 -> new ClosedBatch(epoch, Digest.read(reader));
+      default ->
+          new ChainCursor(
+              epoch, Kind.values()[reader.readTag(Kind.values().length)], reader.readLong());
     };
   }
 
@@ -84,7 +96,47 @@ public sealed interface ClaimRecord extends Encodable {
     }
   }
 
-  /** Evidence that this node has formed. */
+  /** A message with claims that no other record holds yet. It stays encoded, which is compact. */
+  record Arrival(long epoch, String senderId, ByteBuffer encoded) implements ClaimRecord {
+    private Arrival(long epoch, String senderId, byte[] encoded) {
+      this(epoch, senderId, ByteBuffer.wrap(encoded));
+    }
+
+    Arrival(String senderId, Message message) {
+      this(message.epoch(), senderId, message.encode());
+    }
+
+    int getByteCount() {
+      return encoded.capacity();
+    }
+
+    Message decodeMessage() {
+      return ByteReader.decode(encoded.array(), Message::read);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(5).writeLong(epoch).writeString(senderId).writeBytes(encoded.array());
+    }
+  }
+
+  /** A batch that has left the state. */
+  record ClosedBatch(long epoch, Digest openingHash) implements ClaimRecord {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(6).writeLong(epoch).write(openingHash);
+    }
+  }
+
+  /** The lowest height whose checks of {@code kind} this node may not have made. */
+  record ChainCursor(long epoch, Kind kind, long height) implements ClaimRecord {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(7).writeLong(epoch).writeByte(kind.ordinal()).writeLong(height);
+    }
+  }
+
+  /** Evidence that this node has formed or accepted, and that the ledger lacked. */
   record Offense(long epoch, Evidence evidence) implements ClaimRecord {
     @Override
     public void write(ByteWriter writer) {

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -254,11 +256,23 @@ public final class EquivocationDetector {
             held ->
                 verified.ifPresentOrElse(
                     valid -> held.putVote(statement, valid.attestation()),
-                    () -> held.removeVote(statement)));
+                    () -> removeVote(held, signerIndex, statement)));
     if (verified.isEmpty()) {
       context.ignoreNode(signerIndex, "invalid signature on a held vote");
     }
     return verified;
+  }
+
+  /** Leaves no trace, since an ignored node can send any number of invalid votes. */
+  private void removeVote(SignerVotes held, int signerIndex, Statement statement) {
+    held.removeVote(statement);
+    WindowClaims window = requireNonNull(windows.get(statement.window()));
+    window.unconfirmedVotes.removeIf(
+        vote -> vote.signerIndex == signerIndex && vote.statement.equals(statement));
+    if (window.votesBySigner.values().stream()
+        .allMatch(votes -> votes.findVote(statement).isEmpty())) {
+      window.votedStatements.remove(statement);
+    }
   }
 
   private static Optional<BlsSignature> findUnverifiedSignature(OfVote vote) {

@@ -85,12 +85,13 @@ final class HeldBallots {
   final List<Part> parts;
   final int senderIndex;
   final int byteCount;
-  final long retentionStartMs;
+  long retentionStartMs;
 
   /** The parts that no final block has recorded. */
   int unrecordedPartCount;
 
   long forwardDueMs = Long.MAX_VALUE;
+  boolean isForwarded;
   boolean isLogged;
   private boolean isChecked;
   private boolean isValid;
@@ -114,6 +115,12 @@ final class HeldBallots {
   /** Returns whether another node than the signer sent them, and no check has passed. */
   boolean mayBeForged() {
     return senderIndex != ballots.signerIndex() && !isValid;
+  }
+
+  /** Returns whether this node must still forward the ballots, or compare them with the chain. */
+  boolean isUnfinished() {
+    return forwardDueMs != Long.MAX_VALUE
+        && (!isForwarded || parts.stream().anyMatch(part -> !part.isCompared));
   }
 
   static ChoiceVector toVector(SparseChoices choices) {

@@ -14,12 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
  * Keeps newly arrived sets as they are. The chain counts nearly all their ballots within a second,
- * and then every conflict with them shows there. Only the others need the index and the log of
- * {@link BallotClaims}, which cost microseconds for each leaf.
+ * and then every conflict with them shows there. Only the others need the index of {@link
+ * BallotClaims}, which cost microseconds for each leaf.
  */
 final class RecentSets {
   /** The wait in an idle cluster. In a busy one it is longer, so that late blocks add no work. */
@@ -135,18 +136,29 @@ final class RecentSets {
     return true;
   }
 
-  /** Drops the counted sets, and passes on the old ones unless ballots are late in general. */
+  /** Drops the counted sets, and passes on the old ones: one per signer if ballots are late. */
   void runMaintenance(boolean areBallotsLate) {
     long busyAgeMs = Tuning.CLAIM_FORWARD_DELAY_MS;
     long maxAgeMs = context.getNowMs() - lastCommitMs < busyAgeMs ? busyAgeMs : IDLE_AGE_MS;
-    passOnSets(areBallotsLate ? ReplicaContext.NEVER_MS : context.getNowMs() - maxAgeMs);
+    passOnSets(context.getNowMs() - maxAgeMs, areBallotsLate ? 1 : Integer.MAX_VALUE);
   }
 
   void passOnAllSets() {
-    passOnSets(Long.MAX_VALUE);
+    passOnSets(Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
-  private void passOnSets(long cutoffMs) {
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** Applies {@code mapper} to each set and the index of its sender. */
+  <T> Stream<T> mapSets(BiFunction<Integer, SharedSet, T> mapper) {
+    return arrivalsBySigner.stream()
+        .flatMap(List::stream)
+        .map(arrival -> mapper.apply(arrival.senderIndex, arrival.shared));
+  }
+
+  private void passOnSets(long cutoffMs, int maxCountPerSigner) {
     if (isEmpty) {
       return;
     }
@@ -156,7 +168,11 @@ final class RecentSets {
     isEmpty = true;
     for (List<Arrival> arrivals : arrivalsBySigner) {
       arrivals.removeIf(arrival -> arrival.timeMs <= checkedMs && isCounted(arrival, batches));
-      while (!arrivals.isEmpty() && arrivals.getFirst().timeMs <= cutoffMs) {
+      for (int count = 0;
+          count < maxCountPerSigner
+              && !arrivals.isEmpty()
+              && arrivals.getFirst().timeMs <= cutoffMs;
+          count++) {
         passOnSet(arrivals.removeFirst());
       }
       isEmpty &= arrivals.isEmpty();

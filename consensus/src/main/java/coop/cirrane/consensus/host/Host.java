@@ -51,11 +51,14 @@ public interface Host {
   /** Allows the deletion of the blocks before {@code floor} that {@link #storeBlock} wrote. */
   void pruneBlocks(EpochView floor);
 
-  /** Returns the bytes that earlier processes passed to {@link #appendClaims}, oldest first. */
+  /** Returns the chunks of earlier processes: both generations, then the pending claims. */
   List<byte[]> takeStoredClaims();
 
-  /** Appends to the log of held claims, which may lose its unsynced writes. */
+  /** Appends to the claim files, and syncs them as soon as the disk allows. */
   void appendClaims(ClaimChunk chunk);
+
+  /** Replaces all pending chunks with one, atomically, after all earlier appends are durable. */
+  void replacePendingClaims(byte[] chunk, Runnable onDurable);
 
   /** Makes all earlier ledger commits durable. */
   void syncLedger(Runnable onDurable);

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class Outbox {
   private record Accepted<T>(T item, long acceptedMs) {}
 
   private final ReplicaContext replica;
+  private final Consumer<Evidence> storeEvidence;
   private final ProposalOutbox proposals;
   private final Map<Digest, Accepted<Withdrawal>> withdrawalsByProposal = new LinkedHashMap<>();
   private final Map<OffenseKey, Accepted<Evidence>> evidence = new LinkedHashMap<>();
@@ -45,7 +47,9 @@ public final class Outbox {
   private long otherInputsSentMs;
   private int otherInputsResendCount;
 
-  public Outbox(ReplicaContext replica) {
+  /** {@code storeEvidence} gets each piece of evidence that this outbox starts to hold. */
+  public Outbox(ReplicaContext replica, Consumer<Evidence> storeEvidence) {
+    this.storeEvidence = storeEvidence;
     this.replica = replica;
     proposals = new ProposalOutbox(replica, this::getRouter, this::onProposalDropped);
   }
@@ -77,16 +81,33 @@ public final class Outbox {
   }
 
   public Optional<Rejection> addEvidence(Evidence item) {
-    OffenseKey key = OffenseKey.fromEvidence(item);
-    if (!replica.getFinalizedState().isNewEvidence(item) || evidence.containsKey(key)) {
-      return Optional.empty();
-    }
-    Optional<Rejection> rejection = checkOtherCapacity(evidence.size());
+    Optional<Rejection> rejection =
+        isNewEvidence(item) ? checkOtherCapacity(evidence.size()) : Optional.empty();
     if (rejection.isEmpty()) {
-      evidence.put(key, accept(item));
-      sendOtherInputs(List.of(), List.of(item), List.of());
+      addOwnEvidence(item);
     }
     return rejection;
+  }
+
+  /**
+   * Holds evidence that this node has formed or stored. Nobody would submit it again, so no limit
+   * applies: each piece names a new offender, epoch and kind.
+   */
+  public void addOwnEvidence(Evidence item) {
+    if (isNewEvidence(item)) {
+      evidence.put(OffenseKey.fromEvidence(item), accept(item));
+      storeEvidence.accept(item);
+      sendOtherInputs(List.of(), List.of(item), List.of());
+    }
+  }
+
+  private boolean isNewEvidence(Evidence item) {
+    return replica.getFinalizedState().isNewEvidence(item)
+        && !evidence.containsKey(OffenseKey.fromEvidence(item));
+  }
+
+  public Stream<Evidence> streamEvidence() {
+    return evidence.values().stream().map(Accepted::item);
   }
 
   /** Requires this node's own record for the current epoch. */
@@ -119,6 +140,7 @@ public final class Outbox {
     }
     if (!body.evidence().isEmpty()) {
       evidence.values().removeIf(accepted -> !block.state().isNewEvidence(accepted.item()));
+      sendOtherInputs(List.of(), listDueEvidence(), List.of());
     }
   }
 
@@ -131,10 +153,17 @@ public final class Outbox {
               Rejection.Code.UNAVAILABLE,
               "this node has left the snapshot and cannot forward submissions");
       proposals.dropAll(rejection);
+    }
+    // After a rotation of this node's keys, the leaders still take what it sends.
+    if (context.epoch.snapshot().indexOf(replica.identity().nodeId()) < 0) {
       withdrawalsByProposal.clear();
       evidence.clear();
     }
     proposals.onEpochStarted();
+    // One under a member's retired key must not keep out one under its new key.
+    withdrawalsByProposal
+        .values()
+        .removeIf(accepted -> checkWithdrawal(accepted.item()).isPresent());
   }
 
   /** Sends everything that the new targets lack. */
@@ -217,9 +246,12 @@ public final class Outbox {
       }
     }
     sendOtherInputs(
-        withdrawals,
-        streamOverdue(evidence.values(), Long.MAX_VALUE, Limits.MAX_EVIDENCE_PER_BLOCK).toList(),
-        rejoin == null ? List.of() : List.of(rejoin.item()));
+        withdrawals, listDueEvidence(), rejoin == null ? List.of() : List.of(rejoin.item()));
+  }
+
+  /** Returns one block's worth of the oldest evidence. */
+  private List<Evidence> listDueEvidence() {
+    return streamEvidence().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList();
   }
 
   private void sendOtherInputs(

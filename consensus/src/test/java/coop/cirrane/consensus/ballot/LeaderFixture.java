@@ -22,6 +22,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The pool of the first window's leader over a test chain, whose time is also its clock. */
 final class LeaderFixture {
@@ -61,7 +62,8 @@ final class LeaderFixture {
             context,
             new CertificateStore(-1),
             _ -> null,
-            new ClaimExchange.Services(clock, new ClaimLog(replica, clock), _ -> {}, List::of));
+            new ClaimExchange.Services(
+                clock, new ClaimLog(replica, clock, Stream::empty), _ -> {}, List::of));
   }
 
   /** Returns whether the pool's ballots need the block. */

@@ -1,9 +1,11 @@
 package coop.cirrane.consensus.evidence;
 
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.BallotChecks;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,10 @@ class ClaimRecordTest {
                 epoch, SignedClaim.OfVote.fromCertificate(values.nextCertificate())),
             new ClaimRecord.Commit(epoch, values.nextCounter(), values.nextDigest(), seed == 1),
             new ClaimRecord.Ballots(epoch, values.nextBallotSet()),
+            new ClaimRecord.Arrival(
+                "n1", new Message.Claims(epoch, List.of(), List.of(values.nextBallotSet()))),
+            new ClaimRecord.ClosedBatch(epoch, values.nextDigest()),
+            new ClaimRecord.ChainCursor(epoch, BallotChecks.Kind.VOID_LEAF, values.nextCounter()),
             new ClaimRecord.Offense(epoch, values.nextEvidence()))) {
       CodecAssertions.assertRoundTrip(record, ClaimRecord::read, values.random());
       CodecAssertions.assertMutationsAreRejectedOrCanonical(

@@ -429,6 +429,11 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   }
 
   @Override
+  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void appendClaims(ClaimChunk chunk) {
     throw new UnsupportedOperationException();
   }

@@ -277,6 +277,11 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
   }
 
   @Override
+  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
+    host.replacePendingClaims(chunk, onDurable);
+  }
+
+  @Override
   public void syncLedger(Runnable onDurable) {
     host.syncLedger(onDurable);
   }

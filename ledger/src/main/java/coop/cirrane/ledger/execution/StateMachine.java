@@ -20,6 +20,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
@@ -254,6 +255,16 @@ public final class StateMachine implements Ledger {
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     return getContext().store.readChain(fromHeight, maxByteCount, maxBlockCount);
+  }
+
+  @Override
+  public Optional<Block> findBlock(long height) {
+    return getContext().store.findBlock(height);
+  }
+
+  @Override
+  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
+    return getContext().store.findBallotChecks(kind, fromHeight);
   }
 
   @Override

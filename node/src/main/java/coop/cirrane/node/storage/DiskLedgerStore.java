@@ -11,6 +11,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.AddedBallots;
+import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -302,6 +303,11 @@ public final class DiskLedgerStore implements LedgerStore {
         fromHeight,
         manifest.tip().height() + 1,
         height -> findBlock(height).map(visitor::test).orElse(true));
+  }
+
+  @Override
+  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
+    return BallotIndex.findChecks(index, kind, fromHeight);
   }
 
   /** Reports no damage: the caller then reads the whole block, which does. */

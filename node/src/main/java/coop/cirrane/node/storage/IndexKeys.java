@@ -2,6 +2,7 @@ package coop.cirrane.node.storage;
 
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.BallotChecks;
 import java.nio.ByteBuffer;
 
 /** The keys of the index table. docs/operators/storage.md lists their values. */
@@ -48,6 +49,10 @@ final class IndexKeys {
   /** Names a block with a late ballot on a proposal. */
   static byte[] forLateBallot(Digest proposalId, long epoch, long signerIndex, long height) {
     return createKey('D', proposalId.word0(), proposalId.word1(), epoch, signerIndex, height);
+  }
+
+  static byte[] forBallotChecks(BallotChecks.Kind kind, long height) {
+    return createKey('U', kind.ordinal(), height);
   }
 
   static byte[] forMerkleNode(int level, long index) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.ClaimChunk;
+import coop.cirrane.consensus.host.ClaimChunk.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,10 @@ class ClaimFilesTest {
 
   private void appendChunk(int number, boolean startsGeneration) throws IOException {
     try (ClaimFiles files = new ClaimFiles(directory)) {
-      files.append(new ClaimChunk(new byte[] {(byte) number}, startsGeneration, number % 2 == 0));
+      files.append(
+          new ClaimChunk(
+              startsGeneration ? Target.NEW_GENERATION : Target.CURRENT_GENERATION,
+              new byte[] {(byte) number}));
     }
   }
 
@@ -34,6 +38,20 @@ class ClaimFilesTest {
     appendChunk(3, false);
     assertEquals(List.of(1, 2, 3), loadNumbers());
     appendChunk(4, true);
+    assertEquals(List.of(2, 3, 4), loadNumbers());
+  }
+
+  @Test
+  void replacesOnlyThePendingChunks() throws IOException {
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      files.append(new ClaimChunk(Target.PENDING, new byte[] {1}));
+    }
+    appendChunk(2, true);
+    assertEquals(List.of(2, 1), loadNumbers());
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      files.replacePending(new byte[] {3});
+      files.append(new ClaimChunk(Target.PENDING, new byte[] {4}));
+    }
     assertEquals(List.of(2, 3, 4), loadNumbers());
   }
 

@@ -10,6 +10,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
@@ -107,6 +108,16 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     return ledger.readChain(fromHeight, maxByteCount, maxBlockCount);
+  }
+
+  @Override
+  public Optional<Block> findBlock(long height) {
+    return ledger.findBlock(height);
+  }
+
+  @Override
+  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
+    return ledger.findBallotChecks(kind, fromHeight);
   }
 
   @Override

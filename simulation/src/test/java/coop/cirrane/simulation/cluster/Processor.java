@@ -18,6 +18,7 @@ public final class Processor {
   private int speedPercent = 100;
   private long pauseStartUs;
   private long pausedUs;
+  private long stopTimeMs = Long.MAX_VALUE;
   private long chargedNs;
   private long totalBusyNs;
   private long signatureCheckCount;
@@ -97,7 +98,12 @@ public final class Processor {
 
   void stop() {
     isStopped = true;
+    stopTimeMs = events.getTimeMs();
     tasks.clear();
+  }
+
+  long getStopTimeMs() {
+    return stopTimeMs;
   }
 
   private void runTasks() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A node's signing journal, stored blocks and ledger store. It outlives the node's processes. */
 public final class SimulatedDisk implements SigningJournal {
@@ -23,7 +24,7 @@ public final class SimulatedDisk implements SigningJournal {
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
   private final List<byte[]> claimChunks = new ArrayList<>();
   private int previousClaimChunkCount;
-  private int syncedClaimChunkCount;
+  private final List<byte[]> pendingClaimChunks = new ArrayList<>();
   private int syncedRecordCount;
   private long writeCount;
 
@@ -99,19 +100,28 @@ public final class SimulatedDisk implements SigningJournal {
   }
 
   List<byte[]> loadClaims() {
-    return List.copyOf(claimChunks);
+    return Stream.concat(claimChunks.stream(), pendingClaimChunks.stream()).toList();
   }
 
+  /** Writes and syncs the chunk. */
   void appendClaims(ClaimChunk chunk) {
-    if (chunk.startsGeneration()) {
+    if (chunk.target() == ClaimChunk.Target.NEW_GENERATION) {
       claimChunks.subList(0, previousClaimChunkCount).clear();
-      syncedClaimChunkCount = Math.max(0, syncedClaimChunkCount - previousClaimChunkCount);
       previousClaimChunkCount = claimChunks.size();
     }
-    claimChunks.add(chunk.bytes());
-    if (chunk.needsSync()) {
-      syncedClaimChunkCount = claimChunks.size();
-    }
+    (chunk.target() == ClaimChunk.Target.PENDING ? pendingClaimChunks : claimChunks)
+        .add(chunk.bytes());
+  }
+
+  public void deleteClaims() {
+    claimChunks.clear();
+    pendingClaimChunks.clear();
+    previousClaimChunkCount = 0;
+  }
+
+  void replacePendingClaims(byte[] chunk) {
+    pendingClaimChunks.clear();
+    pendingClaimChunks.add(chunk);
   }
 
   void countLedgerWrite() {
@@ -130,8 +140,6 @@ public final class SimulatedDisk implements SigningJournal {
   /** Keeps a prefix of the unsynced commits, as a write-ahead log does. */
   void dropUnsyncedWrites(int survivingCommitCount) {
     journalRecords.subList(syncedRecordCount, journalRecords.size()).clear();
-    claimChunks.subList(syncedClaimChunkCount, claimChunks.size()).clear();
-    previousClaimChunkCount = Math.min(previousClaimChunkCount, syncedClaimChunkCount);
     store = store.copyAfterPowerLoss(survivingCommitCount);
   }
 

@@ -51,6 +51,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final SimulatedDisk disk;
   private final CostModel costs;
   private final Processor processor;
+  private final List<Runnable> queuedClaimWrites = new ArrayList<>();
   private final SplittableRandom random;
   private final long monotonicOffsetMs;
   private final Signer signer;
@@ -358,7 +359,37 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
 
   @Override
   public void appendClaims(ClaimChunk chunk) {
-    disk.appendClaims(chunk);
+    writeClaims(() -> disk.appendClaims(chunk));
+  }
+
+  @Override
+  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
+    writeClaims(
+        () -> {
+          disk.replacePendingClaims(chunk);
+          processor.enqueue(onDurable);
+        });
+  }
+
+  /** Returns {@link Long#MAX_VALUE} while this process runs. */
+  public long getStopTimeMs() {
+    return processor.getStopTimeMs();
+  }
+
+  /** The writes that queue during one sync latency share it. A crash before its end loses them. */
+  private void writeClaims(Runnable write) {
+    if (queuedClaimWrites.isEmpty()) {
+      cluster.getEvents().schedule(Math.ceilDiv(costs.syncLatencyUs(), 1_000), this::syncClaims);
+    }
+    queuedClaimWrites.add(write);
+  }
+
+  private void syncClaims() {
+    if (getStopTimeMs() == Long.MAX_VALUE) {
+      List<Runnable> writes = List.copyOf(queuedClaimWrites);
+      queuedClaimWrites.clear();
+      writes.forEach(Runnable::run);
+    }
   }
 
   @Override

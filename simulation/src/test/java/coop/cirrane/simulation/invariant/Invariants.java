@@ -46,8 +46,6 @@ public final class Invariants {
 
   private static final Pattern IGNORED_NODE = Pattern.compile("ignoring (\\S+) for the rest");
 
-  private record IgnoredPeer(SimulatedNode node, String peerId, long epoch) {}
-
   private final SimulatedCluster cluster;
   private final SignatureScheme scheme;
   private final MemoryInvariant memory = new MemoryInvariant();
@@ -55,8 +53,8 @@ public final class Invariants {
   private final DeadlineInvariant deadlines = new DeadlineInvariant();
   private final BallotRateInvariant ballotRates = new BallotRateInvariant();
   private final EffectInvariant effects;
-  private final Set<IgnoredPeer> ignoredPeers = new HashSet<>();
   private @Nullable DelayInvariant delays;
+  private @Nullable DurableProofInvariant proofs;
   private final ChainInvariant chain;
   private final SigningInvariant signing = new SigningInvariant();
   private final ChoiceInvariant choices = new ChoiceInvariant();
@@ -92,6 +90,12 @@ public final class Invariants {
     return delays;
   }
 
+  /** Starts to note the offenses that must be proved despite crashes. */
+  public DurableProofInvariant startProofChecks() {
+    proofs = new DurableProofInvariant(cluster);
+    return proofs;
+  }
+
   long getTimeMs() {
     return cluster.getEvents().getTimeMs();
   }
@@ -106,10 +110,6 @@ public final class Invariants {
 
   boolean canCertify(Snapshot snapshot, Statement statement) {
     return certificates.contains(snapshot, statement);
-  }
-
-  boolean isIgnored(SimulatedNode node, SimulatedNode peer, long epochNumber) {
-    return ignoredPeers.contains(new IgnoredPeer(node, peer.getId(), epochNumber));
   }
 
   boolean isSheetOfKnownBatch(Epoch epoch, Sheet sheet) {
@@ -241,6 +241,9 @@ public final class Invariants {
       work.onFaultyMessage(node, sender, byteCount, getTimeMs());
       if (delays != null) {
         delays.onFaultyMessage(node, sender, message);
+      }
+      if (proofs != null) {
+        proofs.onFaultyMessage(node, sender, message);
       }
     }
   }
@@ -419,11 +422,6 @@ public final class Invariants {
   public void onEvent(SimulatedNode node, String description) {
     Matcher matcher = IGNORED_NODE.matcher(description);
     if (isEnabled && node.isHonest() && matcher.find()) {
-      ignoredPeers.add(
-          new IgnoredPeer(
-              node,
-              matcher.group(1),
-              node.getProcess().getLedger().getFinalizedState().epoch().number()));
       Violation.check(
           isFaulty(matcher.group(1)), Kind.FALSE_ACCUSATION, "%s is %s", node, description);
     }

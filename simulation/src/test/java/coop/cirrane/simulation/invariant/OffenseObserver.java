@@ -11,14 +11,15 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.simulation.cluster.SimulatedDisk;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -38,13 +39,21 @@ final class OffenseObserver {
     }
   }
 
+  /** The process that read a claim, and its disk. */
+  record Delivery(SimulatedNode node, SimulatedProcess process, SimulatedDisk disk, long timeMs) {
+    @Override
+    public String toString() {
+      return node + " at " + timeMs + " ms";
+    }
+  }
+
   /** {@code subject} is a window number or an opening hash. */
   private record ClaimKey(String nodeId, long epoch, Object subject) {}
 
   private final SignatureScheme scheme;
   private final Invariants invariants;
-  private final Map<ClaimKey, Map<SignedClaim, Long>> receivedTimesMs = new HashMap<>();
-  private final Set<Offense> offenses = new HashSet<>();
+  private final Map<ClaimKey, Map<SignedClaim, Delivery>> deliveries = new HashMap<>();
+  private final Map<Offense, List<Delivery>> deliveriesByOffense = new LinkedHashMap<>();
 
   OffenseObserver(SignatureScheme scheme, Invariants invariants) {
     this.scheme = scheme;
@@ -54,8 +63,7 @@ final class OffenseObserver {
   /** Returns the offenses that {@code message} newly completes. */
   List<Offense> observe(SimulatedNode node, SimulatedNode sender, Message message) {
     if (!(message instanceof Vote || message instanceof Message.Ballots)
-        || message.epoch() != node.getStatus().epoch()
-        || invariants.isIgnored(node, sender, message.epoch())) {
+        || message.epoch() != node.getStatus().epoch()) {
       return List.of();
     }
     Epoch epoch = invariants.getEpoch(message.epoch());
@@ -70,19 +78,32 @@ final class OffenseObserver {
         claim instanceof SignedClaim.OfBallots ballots
             ? ballots.sheet().openingHash()
             : (Object) ((Vote) message).statement().window();
-    Map<SignedClaim, Long> earlierClaims =
-        receivedTimesMs.computeIfAbsent(
+    Map<SignedClaim, Delivery> earlierClaims =
+        deliveries.computeIfAbsent(
             new ClaimKey(sender.getId(), epoch.number(), subject), _ -> new LinkedHashMap<>());
-
-    if (earlierClaims.putIfAbsent(claim, invariants.getTimeMs()) != null) {
+    Delivery delivery =
+        new Delivery(node, node.getProcess(), node.getDisk(), invariants.getTimeMs());
+    if (earlierClaims.putIfAbsent(claim, delivery) != null) {
       return List.of();
     }
-    return earlierClaims.entrySet().stream()
-        .filter(earlier -> invariants.getTimeMs() - earlier.getValue() < RETENTION_MS)
-        .flatMap(earlier -> earlier.getKey().findOffense(claim).stream())
-        .map(kind -> new Offense(sender.getId(), epoch.number(), kind))
-        .filter(offenses::add)
-        .toList();
+    List<Offense> newOffenses = new ArrayList<>();
+    earlierClaims.forEach(
+        (earlier, earlierDelivery) ->
+            earlier
+                .findOffense(claim)
+                .filter(_ -> delivery.timeMs() - earlierDelivery.timeMs() < RETENTION_MS)
+                .map(kind -> new Offense(sender.getId(), epoch.number(), kind))
+                .filter(
+                    offense ->
+                        deliveriesByOffense.putIfAbsent(offense, List.of(earlierDelivery, delivery))
+                            == null)
+                .ifPresent(newOffenses::add));
+    return newOffenses;
+  }
+
+  /** Returns each offense with the deliveries of the first two claims that showed it. */
+  Map<Offense, List<Delivery>> getDeliveriesByOffense() {
+    return deliveriesByOffense;
   }
 
   private Optional<SignedClaim> findClaim(

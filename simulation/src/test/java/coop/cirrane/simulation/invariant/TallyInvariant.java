@@ -214,7 +214,14 @@ final class TallyInvariant {
                   .anyMatch(
                       withdrawal ->
                           withdrawal.proposalId().equals(signed.id())
-                              && withdrawal.memberKey().equals(proposal.memberKey())
+                              && withdrawal
+                                  .memberKey()
+                                  .equals(
+                                      epoch
+                                          .snapshot()
+                                          .findMember(proposal.memberId())
+                                          .orElseThrow()
+                                          .key())
                               && withdrawal.verify(scheme, epoch.genesis().ledgerId()));
         };
     check(isJustified, "not justified by the chain", decision);

@@ -16,6 +16,7 @@ import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.invariant.DelayInvariant;
+import coop.cirrane.simulation.invariant.DurableProofInvariant;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import coop.cirrane.simulation.invariant.ReceiptInvariant;
 import coop.cirrane.simulation.invariant.Violation;
@@ -240,8 +241,10 @@ public final class RandomScenario {
       checkResources(cluster);
       run.rollBackHonestNode();
     } else {
+      DurableProofInvariant proofs = cluster.getInvariants().startProofChecks();
       injectFaults(cluster, client);
       checkLiveness(cluster, client);
+      proofs.waitForProofs();
       Violation.check(
           !cluster.getInvariants().getEpoch().isVersion1(),
           Violation.Kind.LIVENESS,

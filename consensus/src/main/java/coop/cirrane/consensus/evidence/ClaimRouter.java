@@ -1,0 +1,168 @@
+package coop.cirrane.consensus.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.collect.PeerByteQuota;
+import coop.cirrane.consensus.protocol.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Passes claims to the exchange of their epoch, which may be closed or may not have started. */
+public final class ClaimRouter {
+  private static final int RECENT_EPOCH_COUNT = 8;
+
+  /** The exchanges of earlier epochs, which have unfinished claims or have received a late one. */
+  private static final int MAX_OLD_EPOCH_COUNT = 4;
+
+  private record ClosedEpoch(ClaimExchange exchange, long retentionStartMs) {}
+
+  private record LaterClaim(ClaimRecord.Arrival arrival, long retentionStartMs) {
+    private static final int OVERHEAD_BYTES = 512;
+
+    int getByteCount() {
+      return OVERHEAD_BYTES + arrival.getByteCount();
+    }
+  }
+
+  private final RetentionClock clock;
+  private final ClaimLog log;
+  private final LongFunction<Optional<ClaimExchange>> createClosedExchange;
+  private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
+  private final List<LaterClaim> laterClaims = new ArrayList<>();
+  private final PeerByteQuota laterQuota = new PeerByteQuota(16 << 10, 1 << 20, 8 << 20);
+  private @Nullable ClaimExchange currentExchange;
+
+  public ClaimRouter(
+      RetentionClock clock,
+      ClaimLog log,
+      LongFunction<Optional<ClaimExchange>> createClosedExchange) {
+    this.clock = clock;
+    this.log = log;
+    this.createClosedExchange = createClosedExchange;
+  }
+
+  /** Restores the stored claims of the epochs up to that of {@code exchange}. */
+  public void onEpochStarted(ClaimExchange exchange) {
+    ClaimExchange closed = currentExchange;
+    currentExchange = exchange;
+    if (closed != null) {
+      addClosedEpoch(closed);
+    }
+    for (long epochNumber : log.listStoredEpochs()) {
+      if (epochNumber < getEpochNumber()) {
+        reopenEpoch(epochNumber);
+      }
+    }
+    exchange.restoreClaims();
+    log.drainStoredArrivals(this::routeClaims);
+    for (LaterClaim claim : takeLaterClaims(held -> held.arrival.epoch() <= getEpochNumber())) {
+      routeClaims(claim.arrival.senderId(), claim.arrival.decodeMessage());
+    }
+  }
+
+  /** Holds the claims of a message that no other component gets. Ignores any other message. */
+  public void routeClaims(String peerId, Message message) {
+    if (!ClaimExchange.hasClaims(message)) {
+      return;
+    }
+    if (message.epoch() > getEpochNumber()) {
+      LaterClaim claim =
+          new LaterClaim(new ClaimRecord.Arrival(peerId, message), clock.getTimeMs());
+      if (laterQuota.tryAcquire(peerId, claim.getByteCount())) {
+        laterClaims.add(claim);
+        log.addArrival(claim.arrival);
+      }
+    } else if (message.epoch() == getEpochNumber()) {
+      getCurrentExchange().holdClaims(peerId, message);
+    } else {
+      // The chain keeps ballots for comparison, but no votes.
+      if (!closedEpochs.containsKey(message.epoch())
+          && !(message instanceof Message.Vote)
+          && getOldEpochs().size() < MAX_OLD_EPOCH_COUNT) {
+        reopenEpoch(message.epoch());
+      }
+      ClosedEpoch closed = closedEpochs.get(message.epoch());
+      if (closed != null) {
+        closed.exchange.holdClaims(peerId, message);
+      }
+    }
+  }
+
+  private void reopenEpoch(long epochNumber) {
+    createClosedExchange
+        .apply(epochNumber)
+        .ifPresent(
+            exchange -> {
+              exchange.restoreClaims();
+              addClosedEpoch(exchange);
+            });
+  }
+
+  private void addClosedEpoch(ClaimExchange exchange) {
+    closedEpochs.put(
+        exchange.context.getEpochNumber(), new ClosedEpoch(exchange, clock.getTimeMs()));
+    NavigableMap<Long, ClosedEpoch> oldEpochs = getOldEpochs();
+    if (oldEpochs.size() > MAX_OLD_EPOCH_COUNT) {
+      oldEpochs.remove(
+          oldEpochs.keySet().stream()
+              .filter(
+                  epochNumber -> !requireNonNull(oldEpochs.get(epochNumber)).exchange.hasBallots())
+              .findFirst()
+              .orElse(oldEpochs.firstKey()));
+    }
+  }
+
+  private NavigableMap<Long, ClosedEpoch> getOldEpochs() {
+    return closedEpochs.headMap(getEpochNumber() - RECENT_EPOCH_COUNT, false);
+  }
+
+  private List<LaterClaim> takeLaterClaims(Predicate<LaterClaim> condition) {
+    List<LaterClaim> taken = laterClaims.stream().filter(condition).toList();
+    laterClaims.removeIf(condition);
+    taken.forEach(claim -> laterQuota.releaseBytes(claim.arrival.senderId(), claim.getByteCount()));
+    return taken;
+  }
+
+  /** Follows the maintenance of the current epoch's exchange. */
+  public void runMaintenance() {
+    var _ = takeLaterClaims(claim -> clock.hasExpired(claim.retentionStartMs));
+    closedEpochs
+        .values()
+        .removeIf(
+            closed -> clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasBallots());
+    closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
+    if (log.isCheckpointDue()) {
+      writeCheckpoint();
+    }
+  }
+
+  /** Writes every claim that this node holds and that the log may lack. */
+  public void writeCheckpoint() {
+    List<ClaimRecord.Arrival> pending = new ArrayList<>();
+    Stream.concat(
+            Stream.ofNullable(currentExchange),
+            closedEpochs.values().stream().map(ClosedEpoch::exchange))
+        .forEach(
+            exchange -> {
+              exchange.logBallots();
+              exchange.streamPendingClaims().forEach(pending::add);
+            });
+    laterClaims.forEach(claim -> pending.add(claim.arrival));
+    log.writeCheckpoint(pending);
+  }
+
+  private ClaimExchange getCurrentExchange() {
+    return requireNonNull(currentExchange, "no epoch has started");
+  }
+
+  private long getEpochNumber() {
+    return getCurrentExchange().context.getEpochNumber();
+  }
+}

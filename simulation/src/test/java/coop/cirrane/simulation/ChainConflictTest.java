@@ -1,0 +1,98 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The chain holds both ballots of node 0, and no honest node holds a claim or evidence. */
+class ChainConflictTest extends ClusterTest {
+  @ParameterizedTest(name = "isBatchClosed={0}")
+  @ValueSource(booleans = {false, true})
+  void theOffenseIsDerivedFromTheChainAfterAllNodesCrash(boolean isBatchClosed) {
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    Digest firstHash = openBatch();
+    recordSet(createLeaf(firstHash, "y"));
+    if (isBatchClosed) {
+      advanceSeconds(15);
+    }
+    Digest secondHash = openBatch();
+    advanceSeconds(1);
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                switch (message) {
+                  case Message.Submission _, Message.Escalation _ -> false;
+                  case Message.BlockProposal proposal ->
+                      proposal.block().block().getBody().evidence().isEmpty();
+                  default -> true;
+                });
+    // The leaf on a new batch makes the set worth recording.
+    recordSet(createLeaf(firstHash, "n"), createLeaf(secondHash, "y"));
+    cluster.getNode(0).crash();
+    cluster.advanceTime(Duration.ofMillis(50));
+    for (SimulatedNode node : cluster.getHonestNodes()) {
+      assertEquals(getCommittedHeight(), node.getHeadHeight());
+      node.crash();
+      node.getDisk().deleteClaims();
+    }
+    assertEquals(List.of(), cluster.getInvariants().getOffenses());
+    cluster.getNetwork().heal();
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  private Digest openBatch() {
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    return getDecision(proposal).openingHash();
+  }
+
+  private static BallotLeaf createLeaf(Digest openingHash, String choices) {
+    return new BallotLeaf(openingHash, SparseChoices.of(TestNetwork.parseChoices(choices)));
+  }
+
+  private void recordSet(BallotLeaf... unsortedLeaves) {
+    List<BallotLeaf> leaves =
+        Stream.of(unsortedLeaves).sorted(Comparator.comparing(BallotLeaf::openingHash)).toList();
+    SimulatedNode offender = cluster.getNode(0);
+    BallotSet set =
+        new BallotSet(
+            0,
+            leaves,
+            offender.getKeys().ed25519().sign(BallotSet.toSignedBytes(getEpoch().id(), leaves)));
+    SimulatedNode leader = cluster.getLeader();
+    leader.execute(
+        replica ->
+            replica.onMessage(
+                offender.getId(), new Message.Ballots(0, false, List.of(new SharedSet(set)))));
+    cluster.runUntil(
+        "the set is recorded",
+        TIMEOUT,
+        () ->
+            cluster.getInvariants().getBlocks().stream()
+                .anyMatch(block -> block.getBody().ballotSets().contains(set)));
+  }
+}

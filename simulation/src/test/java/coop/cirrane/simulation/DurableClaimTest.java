@@ -1,0 +1,337 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 votes yes, and commits offenses while their holders restart, lag or are overloaded. */
+class DurableClaimTest extends ClusterTest {
+  /** Covers one delivery and one sync. */
+  private static final Duration STORE_DELAY = Duration.ofMillis(10);
+
+  private Adversary adversary;
+
+  enum Restart {
+    STOP,
+    KILL,
+    POWER_LOSS
+  }
+
+  @BeforeEach
+  void startCluster() {
+    Behavior dropsClaims =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            if (!(message instanceof Message.Claims)) {
+              Behavior.super.receive(process, peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 7).setBehavior(0, dropsClaims));
+    adversary = new Adversary(cluster.getNode(0).getProcess());
+    rotateLeaderUntil(SimulatedNode::isHonest);
+  }
+
+  @ParameterizedTest(name = "{0}, {1}, windowOffset={2}")
+  @CsvSource({
+    "CONFLICTING_BALLOTS, KILL, 0",
+    "CONFLICTING_BALLOTS, POWER_LOSS, 0",
+    "DOUBLE_NOTARIZE, KILL, 0",
+    "DOUBLE_NOTARIZE, POWER_LOSS, 0",
+    "DOUBLE_NOTARIZE, STOP, 3",
+    "DOUBLE_NOTARIZE, POWER_LOSS, 3"
+  })
+  void claimsSurviveARestartRightAfterTheirArrival(
+      OffenseKind kind, Restart restart, int windowOffset) {
+    long window = Views.getWindow(cluster.getLeader().getStatus().view()) + windowOffset;
+    Digest openingHash = adversary.drawDigest();
+    for (int index = 0; index < 2; index++) {
+      send(
+          getFollowers().get(index),
+          kind == OffenseKind.CONFLICTING_BALLOTS
+              ? signBallot(getEpoch().id(), openingHash, index == 0 ? Choice.YES : Choice.NO)
+              : adversary.signVote(
+                  new Statement(
+                      VoteKind.NOTARIZE, Views.getLastView(window), adversary.drawDigest())));
+    }
+    restartHonestNodes(restart);
+    rotateLeaderUntil(leader -> Views.getWindow(leader.getStatus().view()) > window);
+    assertProved(kind);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource
+  void aBallotOfAClosedEpochSurvivesARestart(Restart restart) {
+    Message conflicting = signConflictWithChain();
+    closeEpochs(1);
+    send(getFollowers().getFirst(), conflicting);
+    restartHonestNodes(restart);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void aPendingBallotSurvivesTheCheckpointsOfABusyHolder() {
+    Message conflicting = signConflictWithChain();
+    SimulatedNode holder = getFollowers().getFirst();
+    send(holder, conflicting);
+    for (int count = 0; count < 27; count++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    restartHonestNodes(Restart.POWER_LOSS);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void aBallotOnABatchThatClosedBeforeARestartIsComparedWithTheChain() {
+    Message conflicting = signConflictWithChain();
+    closeBatches();
+    restartHonestNodes(Restart.STOP);
+    send(getFollowers().getFirst(), conflicting);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "closedEpochCount={0}")
+  @ValueSource(ints = {0, 1, 10})
+  void aBallotIsComparedWithTheChainAfterTheRetentionPeriod(int closedEpochCount) {
+    Message conflicting = signConflictWithChain();
+    closeBatches();
+    closeEpochs(closedEpochCount);
+    advanceSeconds(90);
+    send(getFollowers().getFirst(), conflicting);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "closedEpochCount={0}")
+  @ValueSource(ints = {0, 2})
+  void aNodeThatReplaysABacklogKeepsClaims(int closedEpochCount) {
+    SimulatedNode holder = getFollowers().getFirst();
+    cluster.getNetwork().partition(List.of(holder));
+    holder.pause();
+    String largeValue = '"' + "x".repeat(15_000) + '"';
+    for (int count = 0; count < 600; count++) {
+      client.submit(ProposalType.DISPATCH_RULE, "key" + count, largeValue, LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(35));
+    }
+    closeEpochs(closedEpochCount);
+    Message conflicting = signConflictWithChain();
+    long replayedHeight = holder.getHeadHeight();
+    cluster.getNetwork().heal();
+    boolean[] isSent = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !receiver.equals(holder)
+                    || !(message instanceof Message.ChainResponse)
+                    || isSent[0]
+                    || holder.getHeadHeight() == replayedHeight);
+    holder.start();
+    cluster.runUntil("the replay starts", TIMEOUT, () -> holder.getHeadHeight() > replayedHeight);
+    send(holder, conflicting);
+    assertTrue(holder.getHeadHeight() < getCommittedHeight());
+    isSent[0] = true;
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void aBallotOfTheNextEpochSurvivesARestart() {
+    SimulatedNode holder = getFollowers().getLast();
+    cluster.getNetwork().partition(List.of(holder));
+    closeEpochs(1);
+    Message conflicting = signConflictWithChain();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> !receiver.equals(holder) || message.equals(conflicting));
+    send(holder, conflicting);
+    holder.losePower();
+    cluster.getNetwork().heal();
+    holder.start();
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(names = {"CONFLICTING_BALLOTS", "DOUBLE_NOTARIZE"})
+  void theClaimsOfAnIgnoredNodeCountAgainstIt(OffenseKind kind) {
+    Message conflicting = signConflictWithChain();
+    SimulatedNode holder = getFollowers().getFirst();
+    long view = Views.getLastView(Views.getWindow(cluster.getLeader().getStatus().view()));
+    send(
+        holder,
+        new Message.Certificates(
+            0, List.of(adversary.forgeCertificate(Statement.createNullify(view)))));
+    if (kind == OffenseKind.CONFLICTING_BALLOTS) {
+      send(holder, conflicting);
+    } else {
+      for (int count = 0; count < 2; count++) {
+        send(
+            holder,
+            adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())));
+      }
+    }
+    assertProved(kind);
+  }
+
+  @Test
+  void claimsMeetWhileAllBallotsAreOverdue() {
+    List<SimulatedNode> holders = getFollowers().subList(0, 2);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                !holders.contains(sender)
+                    || !(message instanceof Message.Ballots
+                        || message instanceof Message.Escalation));
+    Digest openingHash = adversary.drawDigest();
+    for (int count = 0; count < 24; count++) {
+      if (count == 4) {
+        send(holders.get(0), signBallot(getEpoch().id(), openingHash, Choice.YES));
+        send(holders.get(1), signBallot(getEpoch().id(), openingHash, Choice.NO));
+      }
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(500));
+    }
+    assertEquals(List.of(OffenseKind.CONFLICTING_BALLOTS), listOffenseKinds());
+  }
+
+  @Test
+  void aFloodOfNewBallotsDoesNotHideOneThatContradictsTheChain() {
+    Message conflicting = signConflictWithChain();
+    SimulatedNode holder = getFollowers().getFirst();
+    Digest openingHash = adversary.listOwnSheets(conflicting).getFirst().openingHash();
+    // A position past the end of the batch puts the set into the budget of the padding.
+    Message oversized =
+        adversary.signSheet(
+            getEpoch().id(), new Sheet(openingHash, ChoiceVector.create(2, _ -> Choice.NO)));
+    for (int count = 0; count <= 800; count++) {
+      adversary
+          .process()
+          .transmit(
+              List.of(holder.getId()),
+              count == 400
+                  ? oversized
+                  : signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
+    }
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void knownIssuePaddingAroundAnUnrecordedBallotHidesIt() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Digest openingHash = adversary.drawDigest();
+    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
+      for (int count = 0; count < 400; count++) {
+        adversary
+            .process()
+            .transmit(
+                List.of(holder.getId()),
+                signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
+      }
+      send(holder, signBallot(getEpoch().id(), openingHash, choice));
+    }
+    assertStillUnproved();
+  }
+
+  @Test
+  void knownIssueAnUnrecordedClaimExpiresWhileTheHolderOfItsRivalIsDown() {
+    List<SimulatedNode> holders = getFollowers().subList(0, 2);
+    Digest openingHash = adversary.drawDigest();
+    send(holders.get(0), signBallot(getEpoch().id(), openingHash, Choice.YES));
+    send(holders.get(1), signBallot(getEpoch().id(), openingHash, Choice.NO));
+    holders.getFirst().crash();
+    advanceSeconds(90);
+    holders.getFirst().start();
+    assertStillUnproved();
+  }
+
+  private void assertStillUnproved() {
+    advanceSeconds(40);
+    assertEquals(
+        List.of(),
+        listOffenseKinds(),
+        "this known issue is fixed: use assertProved, and remove it from README.md");
+  }
+
+  /** Returns a no that contradicts the counted yes of node 0 on a new proposal. */
+  private Message signConflictWithChain() {
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    advanceSeconds(1);
+    return signBallot(getEpoch().id(), getDecision(proposal).openingHash(), Choice.NO);
+  }
+
+  private Message signBallot(EpochId epochId, Digest openingHash, Choice choice) {
+    return adversary.signSheet(
+        epochId, new Sheet(openingHash, ChoiceVector.create(1, _ -> choice)));
+  }
+
+  private void send(SimulatedNode holder, Message message) {
+    adversary.process().transmit(List.of(holder.getId()), message);
+    cluster.advanceTime(STORE_DELAY);
+  }
+
+  private void closeBatches() {
+    advanceSeconds(15);
+    assertProposalPasses();
+    advanceSeconds(1);
+  }
+
+  private void closeEpochs(int count) {
+    for (int index = 0; index < count; index++) {
+      long epochNumber = getEpoch().number();
+      client.submitWeightChange(cluster.getNode(1), 11 + index % 2, LIFETIME);
+      runUntilEpoch(epochNumber + 1);
+      advanceSeconds(1);
+    }
+  }
+
+  private void restartHonestNodes(Restart restart) {
+    List<SimulatedNode> nodes = cluster.getHonestNodes();
+    if (restart == Restart.STOP) {
+      nodes.forEach(node -> node.execute(Replica::yieldLeadership));
+      cluster.advanceTime(STORE_DELAY);
+    }
+    nodes.forEach(restart == Restart.POWER_LOSS ? SimulatedNode::losePower : SimulatedNode::crash);
+    nodes.forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+  }
+
+  private List<OffenseKind> listOffenseKinds() {
+    return Lists.transform(cluster.getInvariants().getOffenses(), Entry.Offense::kind);
+  }
+
+  private void assertProved(OffenseKind kind) {
+    advanceSeconds(10);
+    assertEquals(List.of(kind), listOffenseKinds());
+  }
+}

@@ -1,0 +1,134 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedKeys;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An epoch ends while a node holds withdrawals or evidence that have reached no leader. */
+class OutboxTest extends ClusterTest {
+  private static final String UNDECIDED_KEY = "undecided";
+
+  private SimulatedNode holder;
+
+  @BeforeEach
+  void startCluster() {
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern(
+                (_, proposal) ->
+                    proposal.proposal().key().equals(UNDECIDED_KEY) ? Choice.BLANK : Choice.YES));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    holder = getFollowers().getLast();
+  }
+
+  @Test
+  void aWithdrawalUnderANewMemberKeyReplacesOneUnderTheOldKey() {
+    List<SignedProposal> proposals = openProposals(1_500);
+    dropSubmissionsOfHolder();
+    proposals.forEach(proposal -> client.withdraw(proposal, holder));
+    Ed25519Signer newKey = SimulatedKeys.derive(cluster.getScheme(), "new key").ed25519();
+    submitToLeader(
+        client.createProposal(
+            ProposalType.MEMBERSHIP_CHANGE,
+            SimulatedCluster.formatMemberId(0),
+            "{\"action\":\"update_member\",\"key\":\"" + newKey.getPublicKey() + "\"}",
+            LIFETIME));
+    runUntilEpoch(1);
+    cluster.advanceTime(Duration.ofMillis(300));
+    cluster.getNetwork().heal();
+    Withdrawal withdrawal =
+        Withdrawal.sign(cluster.getGenesis().ledgerId(), proposals.getLast().id(), newKey);
+    holder.execute(replica -> assertEquals(Optional.empty(), replica.submitWithdrawal(withdrawal)));
+    assertOutcome(Outcome.WITHDRAWN, proposals.getLast());
+  }
+
+  @Test
+  void withdrawalsAndEvidenceOutlastARotationOfTheirHoldersKeys() {
+    SignedProposal proposal = openProposals(1).getFirst();
+    dropSubmissionsOfHolder();
+    client.withdraw(proposal, holder);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    Digest openingHash = adversary.drawDigest();
+    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
+      Sheet sheet = new Sheet(openingHash, ChoiceVector.create(1, _ -> choice));
+      adversary
+          .process()
+          .transmit(List.of(holder.getId()), adversary.signSheet(getEpoch().id(), sheet));
+    }
+    advanceSeconds(1);
+    client.submitNode(
+        cluster.addNode(
+            holder.getId(),
+            SimulatedKeys.derive(cluster.getScheme(), "successor"),
+            Behavior.HONEST),
+        10,
+        LIFETIME);
+    cluster.runUntil(
+        "the old key has no vote",
+        TIMEOUT,
+        () -> holder.getStatus().phase() == ReplicaStatus.Phase.OBSERVING);
+    cluster.getNetwork().heal();
+    advanceSeconds(10);
+    assertEquals(
+        List.of(Optional.of(Outcome.WITHDRAWN), 1),
+        List.of(client.findOutcome(proposal), cluster.getInvariants().getOffenses().size()));
+  }
+
+  private List<SignedProposal> openProposals(int count) {
+    List<SignedProposal> proposals =
+        Stream.generate(
+                () ->
+                    client.createProposal(
+                        0,
+                        List.of(new KeyChange(ProposalType.DISPATCH_RULE, UNDECIDED_KEY, "1")),
+                        "",
+                        LIFETIME))
+            .limit(count)
+            .toList();
+    proposals.forEach(this::submitToLeader);
+    cluster.runUntil(
+        "the proposals are open",
+        TIMEOUT,
+        () -> proposals.stream().allMatch(item -> cluster.getInvariants().isOpened(item.id())));
+    advanceSeconds(1);
+    return proposals;
+  }
+
+  private void submitToLeader(SignedProposal proposal) {
+    cluster.getLeader().execute(replica -> replica.submitProposal(proposal));
+  }
+
+  private void dropSubmissionsOfHolder() {
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                !sender.equals(holder)
+                    || !(message instanceof Message.Submission
+                        || message instanceof Message.Escalation
+                        || message instanceof Message.Claims));
+  }
+}
