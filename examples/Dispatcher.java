@@ -33,7 +33,7 @@ static final Duration TIMEOUT = Duration.ofSeconds(30);
 /** The ledger indexes of the scheduled changes, by type and key. */
 final Map<List<String>, ValueSchedule<Long>> schedules = new HashMap<>();
 
-void main(String[] arguments) throws IOException, InterruptedException {
+void main(String[] arguments) throws Throwable {
   boolean isOnce = arguments.length == 4 && arguments[3].equals("--once");
   if (arguments.length != (isOnce ? 4 : 3)) {
     System.err.println("usage: Dispatcher.java GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]");
@@ -44,9 +44,7 @@ void main(String[] arguments) throws IOException, InterruptedException {
   try (RandomAccessFile journal = new RandomAccessFile(arguments[1], "rw");
       ClientContext context = new ClientContext(genesis);
       CirraneClient client = new CirraneClient(context, nodeUrls)) {
-    if (journal.getChannel().tryLock() == null) {
-      throw new IllegalStateException("another process writes to " + arguments[1]);
-    }
+    lockJournal(arguments[1]);
     long nextIndex = recoverJournal(journal);
     while (true) {
       // The client proves each entry, and refuses a page with a gap. A filter would let a node
@@ -72,6 +70,28 @@ void main(String[] arguments) throws IOException, InterruptedException {
       }
     }
   }
+}
+
+/** Holds a flock(2) lock until the process ends, like dispatcher.mjs. FileChannel locks ignore those. */
+void lockJournal(String file) throws Throwable {
+  int readOnlyFlags = 0;
+  int exclusiveNonblockingOperation = 6;
+  try (Arena arena = Arena.ofConfined()) {
+    int descriptor =
+        (int) findFunction("open", ValueLayout.ADDRESS).invoke(arena.allocateFrom(file), readOnlyFlags);
+    MethodHandle flock = findFunction("flock", ValueLayout.JAVA_INT);
+    if ((int) flock.invoke(descriptor, exclusiveNonblockingOperation) != 0) {
+      throw new IllegalStateException("another process writes to " + file);
+    }
+  }
+}
+
+/** Returns the C function {@code int name(firstParameter, int)}. */
+MethodHandle findFunction(String name, ValueLayout firstParameter) {
+  Linker linker = Linker.nativeLinker();
+  return linker.downcallHandle(
+      linker.defaultLookup().findOrThrow(name),
+      FunctionDescriptor.of(ValueLayout.JAVA_INT, firstParameter, ValueLayout.JAVA_INT));
 }
 
 /** Returns the changes of the passed decisions. */
@@ -129,7 +149,7 @@ void appendRecord(RandomAccessFile journal, ArrayNode changes, long nextIndex) t
 long recoverJournal(RandomAccessFile journal) throws IOException {
   journal.setLength(findLineStart(journal, journal.length()));
   journal.seek(0);
-  // Closing any descriptor of the journal would release its lock, so this reader stays open.
+  // Closing the reader would close the journal.
   BufferedReader reader =
       new BufferedReader(Channels.newReader(journal.getChannel(), StandardCharsets.UTF_8));
   long nextIndex = 0;

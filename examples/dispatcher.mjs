@@ -9,7 +9,7 @@
 // A change is to be applied at its effective_ms, unless a later change of its key lists its
 // ledger_index under "cancels". Changes that are already due apply in ledger order.
 import { spawnSync } from "node:child_process";
-import { appendFileSync, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
+import { appendFileSync, createReadStream, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import { addScheduledVersion, listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
 
@@ -25,6 +25,7 @@ if (process.argv.length !== (isOnce ? 6 : 5)) {
   process.exit(2);
 }
 const [genesisFile, journalFile, nodeUrlList] = process.argv.slice(2);
+const nodeUrls = [...new Set(nodeUrlList.split(",").map((url) => url.replace(/\/+$/, "")))];
 const genesis = parseGenesis(readFileSync(genesisFile));
 const journal = openSync(journalFile, "a+");
 // Node.js has no file locks. flock(1) locks the inherited open file, which stays locked until this process ends.
@@ -36,6 +37,8 @@ if (lock.status !== 0) {
 
 /** @type {Map<string, Change[]>} the scheduled changes, by type and key */
 const schedules = new Map();
+let nodeIndex = 0;
+let verifiedLedgerSize = 0;
 
 /**
  * Returns the ledger indexes of the scheduled changes that `change` cancels.
@@ -51,15 +54,20 @@ function scheduleChange(change) {
 }
 
 /** Drops a record that a crash left without its newline, restores the schedules, and returns the next ledger index. */
-function recoverJournal() {
-  const bytes = readFileSync(journalFile);
-  ftruncateSync(journal, bytes.lastIndexOf("\n") + 1);
+async function recoverJournal() {
   let nextIndex = 0;
-  for (let offset = 0, endOffset; (endOffset = bytes.indexOf("\n", offset)) >= 0; offset = endOffset + 1) {
-    const record = JSON.parse(bytes.toString("utf8", offset, endOffset));
-    record.changes.forEach(scheduleChange);
-    nextIndex = record.next_index;
+  let committedLength = 0;
+  let bytes = Buffer.alloc(0);
+  for await (const chunk of createReadStream(journalFile, { highWaterMark: 1 << 20 })) {
+    bytes = Buffer.concat([bytes, chunk]);
+    for (let endOffset; (endOffset = bytes.indexOf("\n")) >= 0; bytes = bytes.subarray(endOffset + 1)) {
+      const record = JSON.parse(bytes.toString("utf8", 0, endOffset));
+      record.changes.forEach(scheduleChange);
+      nextIndex = record.next_index;
+      committedLength += endOffset + 1;
+    }
   }
+  ftruncateSync(journal, committedLength);
   return nextIndex;
 }
 
@@ -82,7 +90,10 @@ function appendRecord(record) {
  */
 async function fetchPage(nodeUrl, fromIndex) {
   const query = `from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${isOnce ? 0 : POLL_WAIT_MS}`;
-  const response = await fetch(`${nodeUrl}/v1/entries?${query}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch(`${nodeUrl}/v1/entries?${query}`, {
+    headers: { "cirrane-ledger-id": genesis.ledgerId },
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
   const bytes = Buffer.from(await response.arrayBuffer());
   if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
   const page = JSON.parse(bytes.toString());
@@ -92,25 +103,37 @@ async function fetchPage(nodeUrl, fromIndex) {
   for (const [offset, { entry }] of page.entries.entries()) {
     if (entry.index !== fromIndex + offset) throw new Error(`expected entry ${fromIndex + offset}, got ${entry.index}`);
   }
+  if (page.entries.length > 0) verifiedLedgerSize = Math.max(verifiedLedgerSize, page.proof.head.ledger_size);
+  else if (fromIndex < verifiedLedgerSize) throw new Error(`no entry, but the verified size is ${verifiedLedgerSize}`);
   return page;
 }
 
-/** @param {number} fromIndex */
+/**
+ * Returns a page with entries. An empty page has no proof, so the next node is asked. With --once, the program ends
+ * when two nodes have reported the end, or one has and all others have failed.
+ *
+ * @param {number} fromIndex
+ */
 async function fetchPageFromAnyNode(fromIndex) {
   for (;;) {
-    for (const nodeUrl of nodeUrlList.split(",")) {
+    const minRoundDelay = setTimeout(1000);
+    let emptyCount = 0;
+    for (let count = 0; count < nodeUrls.length; count++, nodeIndex = (nodeIndex + 1) % nodeUrls.length) {
+      const nodeUrl = nodeUrls[nodeIndex];
       try {
-        return await fetchPage(nodeUrl, fromIndex);
+        const page = await fetchPage(nodeUrl, fromIndex);
+        if (page.entries.length > 0) return page;
+        if (isOnce && ++emptyCount === 2) break;
       } catch (error) {
         console.error(`no valid page from index ${fromIndex} at ${nodeUrl}: ${JSON.stringify(String(error))}`);
       }
     }
-    if (isOnce) process.exit(3);
-    await setTimeout(1000);
+    if (isOnce) process.exit(emptyCount > 0 ? 0 : 3);
+    await minRoundDelay;
   }
 }
 
-for (let nextIndex = recoverJournal(); ;) {
+for (let nextIndex = await recoverJournal(); ;) {
   const page = await fetchPageFromAnyNode(nextIndex);
   const changes = page.entries
     .filter(({ entry }) => entry.outcome === "passed")
@@ -128,6 +151,5 @@ for (let nextIndex = recoverJournal(); ;) {
       }),
     );
   nextIndex += page.entries.length;
-  if (page.entries.length > 0) appendRecord({ next_index: nextIndex, changes });
-  if (isOnce && page.next_index === null) break;
+  appendRecord({ next_index: nextIndex, changes });
 }

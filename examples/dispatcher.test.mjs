@@ -29,7 +29,7 @@ function createPage(receipt) {
 
 /**
  * @param {import("node:test").TestContext} context
- * @param {(fromIndex: number) => object | undefined} getPage undefined kills the dispatcher
+ * @param {(fromIndex: number, path: string) => object | undefined} getPage undefined kills the dispatcher
  */
 async function createFixture(context, getPage) {
   const directory = mkdtempSync(join(tmpdir(), "dispatcher-"));
@@ -37,7 +37,8 @@ async function createFixture(context, getPage) {
   /** @type {import("node:child_process").ChildProcess} */
   let child;
   const server = createServer((request, response) => {
-    const page = getPage(Number(new URL(request.url ?? "", "http://localhost").searchParams.get("from")));
+    const url = new URL(`http://localhost${request.url}`);
+    const page = getPage(Number(url.searchParams.get("from")), url.pathname);
     if (page) response.end(JSON.stringify(page));
     else child.kill("SIGKILL");
   }).listen(0, "127.0.0.1");
@@ -49,9 +50,11 @@ async function createFixture(context, getPage) {
   const nodeUrl = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
   return {
     journalFile,
-    async runDispatcher() {
+    /** @param {string[]} prefixes the path of each node's URL */
+    async runDispatcher(prefixes = [""]) {
+      const urls = prefixes.map((prefix) => nodeUrl + prefix).join();
       const genesisFile = join(VECTOR_DIRECTORY, "genesis.json");
-      child = spawn(process.execPath, [PROGRAM_PATH, genesisFile, journalFile, nodeUrl, "--once"], { stdio: "ignore" });
+      child = spawn(process.execPath, [PROGRAM_PATH, genesisFile, journalFile, urls, "--once"], { stdio: "ignore" });
       return (await once(child, "exit"))[0];
     },
     /** @returns {{ledger_index: number, key: string, effective_ms: number, cancels: number[]}[]} */
@@ -98,7 +101,7 @@ test("applies all changes of one decision, with its effective time", async (cont
 
 test("names the scheduled change that a decision cancels, after a restart", async (context) => {
   const { entry, proposal } = receipts[1];
-  const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 2)[index]));
+  const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 3)[index]));
   const scheduled = { ledger_index: 0, type: proposal.type, key: proposal.key, effective_ms: entry.timestamp_ms + 1 };
   appendFileSync(fixture.journalFile, `${JSON.stringify({ next_index: 1, changes: [scheduled] })}\n`);
   assert.equal(await fixture.runDispatcher(), 0);
@@ -112,6 +115,19 @@ test("refuses a journal that another process has locked", async (context) => {
   await once(holder.stdout, "data");
   assert.equal(await fixture.runDispatcher(), 3);
   assert.deepEqual(fixture.readChanges(), []);
+});
+
+test("asks the next node after an empty page", async (context) => {
+  const fixture = await createFixture(context, (index, path) =>
+    createPage(path === "/honest/v1/entries" ? receipts[index] : undefined),
+  );
+  assert.equal(await fixture.runDispatcher(["/faulty", "/honest/"]), 0);
+  assert.equal(fixture.readChanges().at(-1)?.ledger_index, 3);
+});
+
+test("refuses an end of the ledger that a verified head contradicts", async (context) => {
+  const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 2)[index]));
+  assert.equal(await fixture.runDispatcher(), 3);
 });
 
 const [first, second] = receipts;

@@ -46,7 +46,8 @@ const privateKey = createPrivateKey({
   type: "pkcs8",
 });
 const publicKey = createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(-32);
-const health = JSON.parse(await (await fetch(new URL("/v1/health", nodeUrl))).text());
+const baseUrl = nodeUrl.replace(/\/+$/, "");
+const health = JSON.parse(await (await fetch(`${baseUrl}/v1/health`, { signal: AbortSignal.timeout(30_000) })).text());
 const deadlineMs = Date.now() + 3_600_000;
 const nonce = randomBytes(8);
 
@@ -71,8 +72,11 @@ const signedBytes = Buffer.concat([
   hashParts(Buffer.of(0), proposalId),
 ]);
 
-const response = await fetch(new URL("/v1/proposals?wait_ms=30000", nodeUrl), {
+// After any failure below, the proposal can still be decided.
+console.error(`submitting proposal ${proposalId.toString("hex")}`);
+const response = await fetch(`${baseUrl}/v1/proposals?wait_ms=30000`, {
   method: "POST",
+  signal: AbortSignal.timeout(60_000),
   body: JSON.stringify({
     member_id: member.member_id,
     member_key: publicKey.toString("hex"),

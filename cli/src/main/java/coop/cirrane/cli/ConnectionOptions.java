@@ -2,6 +2,7 @@ package coop.cirrane.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.epoch.Genesis;
 import java.io.IOException;
 import java.net.URI;
@@ -46,11 +47,17 @@ public final class ConnectionOptions {
 
   /** Parses the value of every {@link URI} option. */
   static URI parseNodeUrl(String text) throws URISyntaxException {
-    if (!text.matches("https?://.+") || new URI(text).getHost() == null) {
+    if (!text.matches("https?://.+")) {
       throw new TypeConversionException(
           "expected a URL such as http://127.0.0.1:7401, got '" + text + "'");
     }
-    return new URI(text);
+    URI url = new URI(text);
+    try {
+      Urls.checkServerUrl(text, url);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+    return url;
   }
 
   public List<URI> getNodeUrls() {

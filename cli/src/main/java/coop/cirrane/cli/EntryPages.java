@@ -5,7 +5,6 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
-import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.epoch.Epoch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,8 +32,7 @@ public final class EntryPages {
       EntryList page = ClientSession.await(request);
       Long nextIndex = page.nextIndex();
       if (!page.entries().isEmpty()) {
-        // Times never fall. Without a start time, the client refuses a gap before the next page.
-        nextQuery = query.withPeriod(new TimeRange(0, query.period().untilMs()));
+        nextQuery = query.withoutFirstBound();
       }
       request =
           nextIndex == null || nextIndex >= endIndex

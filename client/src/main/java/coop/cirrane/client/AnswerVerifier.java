@@ -42,6 +42,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
 final class AnswerVerifier {
@@ -109,11 +110,11 @@ final class AnswerVerifier {
     return verified;
   }
 
-  static SubmissionResult verifyAcknowledgment(SubmissionResult result, Digest proposalId) {
+  static SubmissionResult verifyAcknowledgment(
+      SubmissionResult result, @Nullable Digest proposalId) {
     check(
         result.equals(SubmissionResult.create(proposalId, Optional.empty())),
-        "the answer does not acknowledge proposal %s",
-        proposalId);
+        "the answer does not acknowledge the submission");
     return result;
   }
 
@@ -193,7 +194,7 @@ final class AnswerVerifier {
                     "the transitions do not lead to the snapshot of epoch " + number));
   }
 
-  Tally verifyTally(TallyResponse response, Digest proposalId) {
+  TallyResponse verifyTally(TallyResponse response, Digest proposalId) {
     Tally tally = response.tally();
     Tally expected =
         response.receipt() == null
@@ -204,7 +205,7 @@ final class AnswerVerifier {
         tally.equals(expected) && tally.proposalId().equals(proposalId),
         "the tally differs from the ballots on proposal %s",
         proposalId);
-    return tally;
+    return response;
   }
 
   private Tally recountReceipt(VerifiedReceipt receipt, TallyResponse response) {
@@ -236,6 +237,7 @@ final class AnswerVerifier {
   private Tally recountOpenBallots(OpenBallots open, long epochNumber) {
     BlockHeader header = open.openingHeader();
     Digest openingHash = header.computeHash();
+    checkSignatures(List.of(open.proposal()));
     verifier.verifyTransitions(open.transitions());
     Epoch epoch = getEpoch(epochNumber, open.transitions());
     check(
@@ -257,7 +259,11 @@ final class AnswerVerifier {
     return open.toTally(epoch);
   }
 
-  OpenProposalList verifyOpenProposals(OpenProposalList list, EntryQuery query) {
+  OpenProposalList verifyOpenProposals(
+      OpenProposalList list, EntryQuery query, MemberKeys memberKeys) {
+    check(
+        list.proposals().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
+    list.proposals().forEach(item -> memberKeys.checkKey(item.proposal().proposal()));
     check(
         list.proposals().stream()
                 .allMatch(
@@ -266,45 +272,26 @@ final class AnswerVerifier {
                             && query.matchesProposal(item.proposal().proposal()))
             && (list.nextCursor() == null || list.nextCursor() > query.fromIndex()),
         "the list does not match the query");
-    check(
-        SignedProposal.verifyAll(
-            SCHEME,
-            verifier.genesis().ledgerId(),
-            Lists.transform(list.proposals(), OpenProposalList.Item::proposal)),
-        "a member signature is invalid");
+    checkSignatures(Lists.transform(list.proposals(), OpenProposalList.Item::proposal));
     return list;
   }
 
-  /** The start of a period, like the entries that a filter skips, is the node's report. */
-  private static void checkOrder(EntryList list, EntryQuery query) {
-    int step = query.isBackward() ? -1 : 1;
-    int cursorOffset = query.isBackward() ? 1 : 0;
-    long expectedIndex = query.fromIndex() - cursorOffset;
-    boolean mayHaveGap = query.isFiltered() || query.isBackward() || query.period().sinceMs() > 0;
-    for (ProvenEntry item : query.isBackward() ? list.entries().reversed() : list.entries()) {
-      long gap = step * (item.entry().index() - expectedIndex);
-      check(gap == 0 || (gap > 0 && mayHaveGap), "entry %s is out of order", item.entry().index());
+  private void checkSignatures(List<SignedProposal> proposals) {
+    check(
+        SignedProposal.verifyAll(SCHEME, verifier.genesis().ledgerId(), proposals),
+        "a member signature is invalid");
+  }
+
+  EntryList verifyEntries(EntryList list, PageRules rules) {
+    EntryQuery query = rules.query();
+    rules.checkOrder(list);
+    for (ProvenEntry item : list.entries()) {
       check(query.matches(item), "entry %s does not match the query", item.entry().index());
       check(
           !query.hasBallots() || item.proposal() == null || item.ballots() != null,
           "entry %s lacks its ballots",
           item.entry().index());
-      expectedIndex = item.entry().index() + step;
-      mayHaveGap = query.isFiltered();
     }
-    Long nextIndex = list.nextIndex();
-    if (nextIndex != null) {
-      long gap = step * (nextIndex - cursorOffset - expectedIndex);
-      check(
-          nextIndex != query.fromIndex() && (gap == 0 || (gap > 0 && mayHaveGap)),
-          "next_index %s is out of order",
-          nextIndex);
-    }
-  }
-
-  EntryList verifyEntries(EntryList list, EntryQuery query) {
-    check(list.entries().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
-    checkOrder(list, query);
     if (!list.entries().isEmpty()) {
       HeadProof proof = requireNonNull(list.proof(), "proof is missing");
       verifier.verifyHead(proof.head(), proof.transitions());

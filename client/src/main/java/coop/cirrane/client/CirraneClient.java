@@ -9,7 +9,6 @@ import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
-import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
@@ -22,6 +21,7 @@ import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.api.ValueResponse;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
@@ -43,18 +43,20 @@ import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An asynchronous, thread-safe client that verifies what it returns against the genesis, and that
  * fails over and retries until the timeout of a call. No signature can prove that an answer is the
- * newest or that something is absent; those answers rest on the read barrier of the node.
+ * newest or that something is absent, so a second node confirms those answers, if one is reachable.
  *
  * <p>A future fails with {@link ApiException}. It completes on an I/O thread, so its callbacks must
  * not block.
@@ -63,8 +65,15 @@ public final class CirraneClient implements AutoCloseable {
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
 
-  /** How long one request waits for an outcome where no stream reaches the node. */
-  private static final Duration POLL_TIME = Duration.ofSeconds(2);
+  /** An outcome is newer than any open tally, and ballots are only added. */
+  private static final Comparator<Tally> TALLY_ORDER =
+      Comparator.<Tally, Boolean>comparing(tally -> tally.outcome() != null)
+          .thenComparingLong(Tally::epoch)
+          .thenComparingLong(
+              tally ->
+                  tally.votes().stream()
+                      .filter(vote -> vote.choice() != Choice.BLANK || vote.lateChoice() != null)
+                      .count());
 
   private final ClientContext context;
   private final List<URI> distinctNodes;
@@ -72,25 +81,30 @@ public final class CirraneClient implements AutoCloseable {
   private final RequestExecutor requests;
   private final AnswerVerifier answers;
 
+  /** Callers repeat withdrawals and evidence, and a node can acknowledge and drop them. */
+  private final AtomicInteger nextNodeOffset = new AtomicInteger();
+
+  private volatile MemberKeys memberKeys;
+
   /**
    * @param nodes API URLs in order of preference; the client connects to one when it needs it
    */
   public CirraneClient(ClientContext context, List<URI> nodes) {
     checkArgument(!nodes.isEmpty(), "nodes must not be empty");
-    for (URI node : nodes) {
-      checkArgument(
-          node.getHost() != null
-              && ("http".equals(node.getScheme()) || "https".equals(node.getScheme())),
-          "a node's URL must be like http://127.0.0.1:7001, got \"%s\"",
-          node);
-      checkArgument(node.getPort() <= 65_535, "the port of %s must be <= 65535", node);
-    }
+    nodes.forEach(node -> Urls.checkServerUrl("a node's URL", node));
     this.context = context;
     EventLoop eventLoop = context.selectEventLoop();
     distinctNodes = nodes.stream().distinct().toList();
-    tracker = new ReceiptTracker(context, eventLoop, distinctNodes);
+
     requests = new RequestExecutor(context, eventLoop, distinctNodes);
     answers = new AnswerVerifier(context);
+    tracker =
+        new ReceiptTracker(
+            context,
+            eventLoop,
+            distinctNodes,
+            new OutcomePoller(requests, context, answers, eventLoop));
+    memberKeys = MemberKeys.collectKeys(context.getVerifier().genesis(), List.of());
   }
 
   /** Opens the stream to the first node ahead of its use. The result is whether it answered. */
@@ -103,78 +117,34 @@ public final class CirraneClient implements AutoCloseable {
    * receipt omits the transitions to epochs that the verifier knows; see {@link #getReceipt}.
    */
   public CompletableFuture<VerifiedReceipt> propose(SignedProposal proposal, Duration timeout) {
-    return trackOutcome(proposal.id(), proposal, timeout);
+    return tracker.track(proposal.id(), proposal, timeout);
   }
 
   /** Waits for the outcome of a proposal that was, or will be, submitted. */
   public CompletableFuture<VerifiedReceipt> awaitOutcome(Digest proposalId, Duration timeout) {
-    return trackOutcome(proposalId, null, timeout);
-  }
-
-  private CompletableFuture<VerifiedReceipt> trackOutcome(
-      Digest proposalId, @Nullable SignedProposal proposal, Duration timeout) {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
-    CompletableFuture<Optional<VerifiedReceipt>> streamed =
-        tracker.track(proposalId, proposal, timeout);
-    CompletableFuture<VerifiedReceipt> result = new CompletableFuture<>();
-    streamed
-        .thenCompose(
-            receipt ->
-                receipt
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> pollOutcome(proposalId, proposal, deadlineNs)))
-        .thenApply(result::complete)
-        .exceptionally(failure -> result.completeExceptionally(Throwables.getRootCause(failure)));
-    result.whenComplete((_, _) -> streamed.cancel(false));
-    return result;
-  }
-
-  /** Submits the proposal again before each wait, because its node may have lost it. */
-  private CompletableFuture<VerifiedReceipt> pollOutcome(
-      Digest proposalId, @Nullable SignedProposal proposal, long deadlineNs) {
-    Duration timeout = Duration.ofNanos(deadlineNs - System.nanoTime());
-    CompletableFuture<?> submitted =
-        proposal == null
-            ? CompletableFuture.completedFuture(proposalId)
-            : submit(proposal, timeout);
-    return submitted
-        .thenCompose(
-            _ ->
-                requests.execute(
-                    createTarget("/v1/proposals/" + proposalId + "/receipt")
-                        .add("wait_ms", POLL_TIME.toMillis())
-                        .toGet(),
-                    POLL_TIME,
-                    Duration.ofNanos(deadlineNs - System.nanoTime()),
-                    body -> answers.verifyReceipt(Json.parse(body, Receipt.class), proposalId)))
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof ApiException refusal
-                        && refusal.getError().code() == ErrorCode.NOT_FOUND
-                    ? pollOutcome(proposalId, proposal, deadlineNs)
-                    : CompletableFuture.failedFuture(failure));
+    return tracker.track(proposalId, null, timeout);
   }
 
   /** Hands a proposal to one node. That is not a commit, and a crash of the node can lose it. */
   public CompletableFuture<SubmissionResult> submit(SignedProposal proposal, Duration timeout) {
-    return requests.execute(
-        HttpTransport.Request.createPost("/v1/proposals", proposal, true),
-        Duration.ZERO,
-        timeout,
-        body ->
-            AnswerVerifier.verifyAcknowledgment(
-                Json.parse(body, SubmissionResult.class), proposal.id()));
+    return requests.execute(Query.createSubmission(proposal), timeout);
   }
 
   /** Hands a withdrawal to one node. The proposal's outcome shows whether it came in time. */
   public CompletableFuture<SubmissionResult> submitWithdrawal(
       Withdrawal withdrawal, Duration timeout) {
-    return post("/v1/withdrawals", withdrawal, SubmissionResult.class, timeout);
+    return submitToNextNode(
+        Query.createSubmission("/v1/withdrawals", withdrawal, withdrawal.proposalId()), timeout);
   }
 
   /** Hands evidence to one node. */
   public CompletableFuture<SubmissionResult> submitEvidence(Evidence evidence, Duration timeout) {
-    return post("/v1/evidence", evidence, SubmissionResult.class, timeout);
+    return submitToNextNode(Query.createSubmission("/v1/evidence", evidence, null), timeout);
+  }
+
+  private CompletableFuture<SubmissionResult> submitToNextNode(
+      Query<SubmissionResult> query, Duration timeout) {
+    return requests.execute(query, timeout, nextNodeOffset.getAndIncrement(), new Deliveries());
   }
 
   /** Returns a receipt that holds all transitions since genesis, or fails with NOT_FOUND. */
@@ -234,12 +204,16 @@ public final class CirraneClient implements AutoCloseable {
         createTarget("/v1/head"),
         HeadResponse.class,
         timeout,
-        response -> answers.verifyHead(response, minLedgerSize));
+        response -> answers.verifyHead(response, minLedgerSize),
+        Confirmation.selectNewest(
+            Comparator.comparingLong(
+                response -> response.head() == null ? 0 : response.head().header().height())));
   }
 
   /**
    * Returns a head that {@code verifier} accepts, even if it is older than, or conflicts with, what
    * the context has verified. It serves to detect forks; {@link #getHead} serves all other readers.
+   * It fails at the first failure of a node.
    */
   public CompletableFuture<HeadResponse> getHeadOfAnyBranch(
       ReceiptVerifier verifier, Duration timeout) {
@@ -247,26 +221,36 @@ public final class CirraneClient implements AutoCloseable {
         new RequestTarget("/v1/head").add("known_epoch", verifier.getLatestEpoch().number()),
         HeadResponse.class,
         timeout,
-        response -> AnswerVerifier.verifyFinalization(response, verifier));
+        response -> AnswerVerifier.verifyFinalization(response, verifier),
+        Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
   }
 
   public CompletableFuture<EntryList> listEntries(EntryQuery query, Duration timeout) {
     return listEntries(query, Duration.ZERO, timeout);
   }
 
-  /** Lets the node wait up to {@code wait} for the ledger to reach the query's first index. */
+  /**
+   * Lets the node wait up to {@code wait} for the ledger to reach the query's first index. With a
+   * positive {@code wait}, an unfiltered page that has entries has a next index.
+   */
   public CompletableFuture<EntryList> listEntries(
       EntryQuery query, Duration wait, Duration timeout) {
-    RequestTarget target =
-        query
-            .toTarget("/v1/entries")
-            .add("wait_ms", wait.toMillis())
-            .add("known_epoch", getKnownEpoch());
+    PageRules rules = new PageRules(query, context.getVerifiedLedgerSize());
     return requests.execute(
-        target.toGet(),
-        wait,
-        timeout,
-        body -> answers.verifyEntries(Json.parse(body, EntryList.class), query));
+        new Query<>(
+            remainingWait ->
+                query
+                    .toTarget("/v1/entries")
+                    .add("wait_ms", remainingWait.toMillis())
+                    .add("known_epoch", getKnownEpoch())
+                    .toGet(),
+            wait,
+            body ->
+                rules.removeEarlyEnd(
+                    answers.verifyEntries(Json.parse(body, EntryList.class), rules),
+                    wait.isPositive()),
+            rules.createConfirmation()),
+        timeout);
   }
 
   /** Returns the path from {@code entry} to the ledger root of {@code head}. */
@@ -279,7 +263,8 @@ public final class CirraneClient implements AutoCloseable {
             .add("size", header.ledgerSize()),
         MerklePath.class,
         timeout,
-        proof -> AnswerVerifier.verifyInclusion(proof, entry, head.header()));
+        proof -> AnswerVerifier.verifyInclusion(proof, entry, head.header()),
+        createRefusalCheck(header.ledgerSize() <= context.getVerifiedLedgerSize()));
   }
 
   /** Returns the proof that the non-empty ledger of {@code older} is a prefix of the newer one. */
@@ -293,7 +278,8 @@ public final class CirraneClient implements AutoCloseable {
             .add("new_size", second.ledgerSize()),
         MerklePath.class,
         timeout,
-        proof -> AnswerVerifier.verifyConsistency(proof, first, second));
+        proof -> AnswerVerifier.verifyConsistency(proof, first, second),
+        createRefusalCheck(second.ledgerSize() <= context.getVerifiedLedgerSize()));
   }
 
   public CompletableFuture<Epoch> getCurrentEpoch(Duration timeout) {
@@ -302,7 +288,8 @@ public final class CirraneClient implements AutoCloseable {
         createTarget("/v1/epochs/current"),
         EpochResponse.class,
         timeout,
-        response -> answers.verifyCurrentEpoch(response, minNumber));
+        response -> answers.verifyCurrentEpoch(response, minNumber),
+        Confirmation.selectNewest(Comparator.comparingLong(Epoch::number)));
   }
 
   public CompletableFuture<Epoch> getEpoch(long number, Duration timeout) {
@@ -333,7 +320,8 @@ public final class CirraneClient implements AutoCloseable {
         EpochResponse.class,
         timeout,
         response ->
-            select.apply(response, answers.verifyNumberedEpoch(response, number, knownEpoch)));
+            select.apply(response, answers.verifyNumberedEpoch(response, number, knownEpoch)),
+        createRefusalCheck(number <= getKnownEpoch()));
   }
 
   /**
@@ -343,11 +331,21 @@ public final class CirraneClient implements AutoCloseable {
    * @param epoch the epoch of the block at {@code fromHeight}
    */
   public CompletableFuture<ChainSegment> getBlocks(long fromHeight, Epoch epoch, Duration timeout) {
+    return getBlocks(fromHeight, epoch, 0, timeout);
+  }
+
+  /**
+   * {@code verifiedHeight} is that of a verified head. No node's refusal up to it ends the call.
+   */
+  public CompletableFuture<ChainSegment> getBlocks(
+      long fromHeight, Epoch epoch, long verifiedHeight, Duration timeout) {
     return requests.execute(
-        new RequestTarget("/v1/blocks").add("from_height", fromHeight).toGet(),
-        Duration.ZERO,
-        timeout,
-        body -> AnswerVerifier.verifyBlocks(body, fromHeight, epoch));
+        new Query<>(
+                new RequestTarget("/v1/blocks").add("from_height", fromHeight).toGet(),
+                Duration.ZERO,
+                body -> AnswerVerifier.verifyBlocks(body, fromHeight, epoch))
+            .withConfirmation(createRefusalCheck(fromHeight > 0 && fromHeight <= verifiedHeight)),
+        timeout);
   }
 
   /**
@@ -373,7 +371,8 @@ public final class CirraneClient implements AutoCloseable {
             .add("at_ms", atMs.isPresent() ? atMs.getAsLong() : null),
         ValueResponse.class,
         timeout,
-        response -> answers.verifyValue(response, type, key, atMs));
+        response -> answers.verifyValue(response, type, key, atMs),
+        Confirmation.selectNewest(Comparator.comparingLong(receipt -> receipt.entry().index())));
   }
 
   /**
@@ -402,22 +401,23 @@ public final class CirraneClient implements AutoCloseable {
   public CompletableFuture<KeySchedule.Page> getSchedules(
       List<KeySchedule.Key> keys, Duration timeout) {
     return requests.execute(
-        HttpTransport.Request.createPost("/v1/schedules", keys, false),
-        Duration.ZERO,
-        timeout,
-        body -> {
-          KeySchedule.Page page = Json.parse(body, KeySchedule.Page.class);
-          VerificationException.check(
-              !page.schedules().isEmpty() && page.schedules().size() <= keys.size(),
-              "expected 1 to %s schedules",
-              keys.size());
-          return page;
-        });
+        new Query<>(
+            HttpTransport.Request.createPost("/v1/schedules", keys, false),
+            Duration.ZERO,
+            body -> {
+              KeySchedule.Page page = Json.parse(body, KeySchedule.Page.class);
+              VerificationException.check(
+                  !page.schedules().isEmpty() && page.schedules().size() <= keys.size(),
+                  "expected 1 to %s schedules",
+                  keys.size());
+              return page;
+            }),
+        timeout);
   }
 
   /**
-   * Returns a node's report on when the versions before {@code endIndex} are in force, which has no
-   * proof.
+   * Returns when the versions before {@code endIndex} are in force. It has no proof, so two nodes
+   * must agree.
    */
   public CompletableFuture<KeyHistory> getHistory(
       String type, String key, long endIndex, int pageSize, Duration timeout) {
@@ -429,53 +429,98 @@ public final class CirraneClient implements AutoCloseable {
             .add("limit", pageSize),
         KeyHistory.class,
         timeout,
-        Function.identity());
+        Function.identity(),
+        Confirmation.requireEquality());
   }
 
   /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */
   public CompletableFuture<Tally> getTally(Digest proposalId, Duration timeout) {
-    return get(
-        createTarget("/v1/proposals/" + proposalId + "/tally"),
-        TallyResponse.class,
-        timeout,
-        response -> answers.verifyTally(response, proposalId));
+    return requestTally(proposalId, timeout, TallyResponse::tally);
+  }
+
+  private <T> CompletableFuture<T> requestTally(
+      Digest proposalId, Duration timeout, Function<TallyResponse, T> select) {
+    // The opening header of an open tally has no proof, so it does not refute NOT_FOUND.
+    CompletableFuture<TallyResponse> response =
+        get(
+            createTarget("/v1/proposals/" + proposalId + "/tally"),
+            TallyResponse.class,
+            timeout,
+            (TallyResponse answer) -> answers.verifyTally(answer, proposalId),
+            Confirmation.selectNewest(Comparator.comparing(TallyResponse::tally, TALLY_ORDER))
+                .withRefutation(answer -> answer.tally().outcome() != null));
+    return unwrapFailure(response.thenApply(select));
+  }
+
+  /** Fails with the cause itself, where a dependent future fails with a wrapper. */
+  private static <T> CompletableFuture<T> unwrapFailure(CompletableFuture<T> dependent) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    dependent
+        .thenApply(result::complete)
+        .exceptionally(failure -> result.completeExceptionally(Throwables.getRootCause(failure)));
+    return result;
   }
 
   /** Returns the signed ballots that the chain has recorded after a proposal's outcome so far. */
   public CompletableFuture<List<LateBallot>> getLateBallots(Digest proposalId, Duration timeout) {
-    return get(
-        createTarget("/v1/proposals/" + proposalId + "/tally"),
-        TallyResponse.class,
+    return requestTally(
+        proposalId,
         timeout,
-        response ->
-            answers.verifyTally(response, proposalId).outcome() == null
-                ? List.of()
-                : response.lateBallots());
+        response -> response.tally().outcome() == null ? List.of() : response.lateBallots());
   }
 
   /**
-   * Lists open proposals. Their signatures are verified; that they are open is the node's report.
+   * Lists open proposals. Their signatures and keys are verified; that they are open is the node's
+   * report.
    */
   public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
-    return get(
-        query.toTarget("/v1/proposals/open"),
-        OpenProposalList.class,
-        timeout,
-        list -> answers.verifyOpenProposals(list, query));
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    Supplier<Duration> remainingTime = () -> Duration.ofNanos(deadlineNs - System.nanoTime());
+    return unwrapFailure(
+        getCurrentEpoch(timeout)
+            .thenCompose(epoch -> fetchMemberKeys(epoch.number(), remainingTime.get()))
+            .thenCompose(
+                keys ->
+                    get(
+                        query.toTarget("/v1/proposals/open"),
+                        OpenProposalList.class,
+                        remainingTime.get(),
+                        list -> answers.verifyOpenProposals(list, query, keys))));
   }
 
-  /** Returns a node's forecast for an unsigned proposal, which cannot be verified. */
+  private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {
+    MemberKeys cached = memberKeys;
+    return cached.epoch() >= epoch
+        ? CompletableFuture.completedFuture(cached)
+        : getTransitions(epoch, timeout)
+            .thenApply(
+                transitions -> {
+                  MemberKeys keys =
+                      MemberKeys.collectKeys(context.getVerifier().genesis(), transitions);
+                  memberKeys = keys;
+                  return keys;
+                });
+  }
+
+  /** Returns the forecast for an unsigned proposal. It has no proof, so two nodes must agree. */
   public CompletableFuture<DryRunResult> previewProposal(Proposal proposal, Duration timeout) {
-    return post("/v1/proposals/dry-run", proposal, DryRunResult.class, timeout);
+    return requests.execute(
+        new Query<>(
+                HttpTransport.Request.createPost("/v1/proposals/dry-run", proposal, false),
+                Duration.ZERO,
+                body -> Json.parse(body, DryRunResult.class))
+            .withConfirmation(Confirmation.requireEquality()),
+        timeout);
   }
 
   /** Returns a node's report on the nodes that it reaches, which cannot be verified. */
   public CompletableFuture<ClusterStatus> getStatus(Duration timeout) {
     return requests.execute(
-        new RequestTarget("/v1/status").toGet(),
-        PROBE_TIME,
-        timeout,
-        body -> Json.parse(body, ClusterStatus.class));
+        new Query<>(
+            new RequestTarget("/v1/status").toGet(),
+            PROBE_TIME,
+            body -> Json.parse(body, ClusterStatus.class)),
+        timeout);
   }
 
   /** Returns a node's report on its own process, which cannot be verified. */
@@ -493,11 +538,12 @@ public final class CirraneClient implements AutoCloseable {
     distinctNodes.forEach(
         node -> Urls.checkConfidential("a URL that gets the operator token", node));
     return requests.execute(
-        new HttpTransport.Request(
-            target, body == null ? null : Json.toBytes(body), operatorToken, false),
-        Duration.ZERO,
-        timeout,
-        bytes -> Json.parse(bytes, JsonNode.class));
+        new Query<>(
+            new HttpTransport.Request(
+                target, body == null ? null : Json.toBytes(body), operatorToken, false),
+            Duration.ZERO,
+            bytes -> Json.parse(bytes, JsonNode.class)),
+        timeout);
   }
 
   private long getKnownEpoch() {
@@ -510,20 +556,27 @@ public final class CirraneClient implements AutoCloseable {
 
   private <R, T> CompletableFuture<T> get(
       RequestTarget target, Class<R> responseType, Duration timeout, Function<R, T> verify) {
-    return requests.execute(
-        target.toGet(),
-        Duration.ZERO,
-        timeout,
-        body -> verify.apply(Json.parse(body, responseType)));
+    return get(target, responseType, timeout, verify, createRefusalCheck(false));
   }
 
-  private <R> CompletableFuture<R> post(
-      String path, Object body, Class<R> responseType, Duration timeout) {
+  private <R, T> CompletableFuture<T> get(
+      RequestTarget target,
+      Class<R> responseType,
+      Duration timeout,
+      Function<R, T> verify,
+      Confirmation<T> confirmation) {
     return requests.execute(
-        HttpTransport.Request.createPost(path, body, responseType == SubmissionResult.class),
-        Duration.ZERO,
-        timeout,
-        bytes -> Json.parse(bytes, responseType));
+        new Query<>(
+            _ -> target.toGet(),
+            Duration.ZERO,
+            body -> verify.apply(Json.parse(body, responseType)),
+            confirmation),
+        timeout);
+  }
+
+  private static <T> Confirmation<T> createRefusalCheck(boolean isProvedToExist) {
+    return Confirmation.forRefusals(
+        isProvedToExist ? Confirmation.RefusalRule.REJECT : Confirmation.RefusalRule.CONFIRM);
   }
 
   /** Fails the pending calls and closes the connections. The context stays open. */

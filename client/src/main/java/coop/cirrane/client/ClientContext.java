@@ -2,6 +2,8 @@ package coop.cirrane.client;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
+import com.google.common.net.HostAndPort;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.ReceiptVerifier;
@@ -17,6 +19,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -100,6 +104,12 @@ public final class ClientContext implements AutoCloseable {
     verifiedLedgerSize.accumulateAndGet(head.header().ledgerSize(), Math::max);
   }
 
+  /** Returns the headers of every request. A node of another ledger refuses them. */
+  HttpHeaders createHeaders() {
+    return new DefaultHttpHeaders()
+        .set(ApiLimits.LEDGER_ID_HEADER, verifier.genesis().ledgerId().toHex());
+  }
+
   EventLoop selectEventLoop() {
     return eventLoops.next();
   }
@@ -115,6 +125,8 @@ public final class ClientContext implements AutoCloseable {
   ChannelFuture connect(EventLoop eventLoop, URI node, ChannelHandler... handlers) {
     boolean isTls = node.getScheme().equals("https");
     int port = node.getPort() >= 0 ? node.getPort() : isTls ? 443 : 80;
+    HostAndPort endpoint = HostAndPort.fromParts(node.getHost(), port);
+    int failureCount = resolver.getFailureCount(endpoint);
     return new Bootstrap()
         .group(eventLoop)
         .resolver(resolver)
@@ -137,7 +149,7 @@ public final class ClientContext implements AutoCloseable {
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
-                resolver.recordFailure(node.getHost());
+                resolver.recordFailure(endpoint, failureCount);
               }
             });
   }

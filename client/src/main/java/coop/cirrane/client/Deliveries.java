@@ -2,38 +2,45 @@ package coop.cirrane.client;
 
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Counts the copies of one submission that a node may have accepted. While there is one, another
- * node's {@linkplain ErrorCode#isConditional conditional} or overload refusal does not settle the
- * result.
+ * Tracks the copies of one submission that a node may have accepted. While there is one, another
+ * node's {@linkplain ErrorCode#isConditional conditional}, overload or unconfirmed refusal does not
+ * settle the result.
  */
 final class Deliveries {
-  private int unrefusedCount;
+  /** One element per unrefused copy. */
+  private final List<URI> recipients = new ArrayList<>(1);
 
-  void recordSent() {
-    unrefusedCount++;
+  void recordSent(URI node) {
+    recipients.add(node);
   }
 
   boolean isUnsent() {
-    return unrefusedCount == 0;
+    return recipients.isEmpty();
   }
 
-  void recordUndelivered() {
-    unrefusedCount--;
+  boolean hasCopyOutside(URI node) {
+    return !recipients.stream().allMatch(node::equals);
+  }
+
+  void recordUndelivered(URI node) {
+    recipients.remove(node);
   }
 
   /** A node can answer UNAVAILABLE or INTERNAL after it has forwarded the submission. */
-  void recordError(ApiError error) {
+  void recordError(URI node, ApiError error) {
     if (error.code() != ErrorCode.UNAVAILABLE && error.code() != ErrorCode.INTERNAL) {
-      unrefusedCount--;
+      recipients.remove(node);
     }
   }
 
   /** Returns {@code error}, or UNAVAILABLE if another copy can still take effect. */
   ApiError qualifyRefusal(ApiError error) {
-    return (error.code().isConditional() || error.code() == ErrorCode.OVERLOADED)
-            && unrefusedCount > 0
+    return (error.code().isConditional() || error.code() == ErrorCode.OVERLOADED) && !isUnsent()
         ? new ApiError(
             ErrorCode.UNAVAILABLE,
             "the result is unknown, because a node may have accepted the submission that was refused with: "

@@ -1,7 +1,9 @@
 package coop.cirrane.client;
 
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.VerificationException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,13 +20,16 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends HTTP requests over reused connections. The state is confined to one event loop. */
@@ -51,7 +56,16 @@ final class HttpTransport {
     }
   }
 
-  record Response(int status, byte[] body) {}
+  record Response(int status, byte[] body) {
+    /** Throws {@link VerificationException} for the error page of a proxy. */
+    ApiError parseError() {
+      try {
+        return Json.parse(body, ApiError.class);
+      } catch (IllegalArgumentException e) {
+        throw new VerificationException("HTTP status " + status + " without a Cirrane error body");
+      }
+    }
+  }
 
   private final ClientContext context;
   private final EventLoop eventLoop;
@@ -62,8 +76,10 @@ final class HttpTransport {
     this.eventLoop = eventLoop;
   }
 
-  /** Cancelling the result closes its connection. */
-  CompletableFuture<Response> send(URI node, Request request) {
+  /**
+   * The result fails after {@code readTimeout} without a byte. Cancelling it closes its connection.
+   */
+  CompletableFuture<Response> send(URI node, Request request, Duration readTimeout) {
     CompletableFuture<Response> result = new CompletableFuture<>();
     Deque<Channel> idleChannels = idleChannelsByNode.computeIfAbsent(node, _ -> new ArrayDeque<>());
     idleChannels.removeIf(channel -> !channel.isActive());
@@ -77,10 +93,11 @@ final class HttpTransport {
             : idleChannels.pop().newSucceededFuture();
     Channel channel = connected.channel();
     ResponseHandler handler = new ResponseHandler(result);
+    var timeoutHandler = new ReadTimeoutHandler(readTimeout.toNanos(), TimeUnit.NANOSECONDS);
     connected.addListener(
         future -> {
           if (future.isSuccess()) {
-            channel.pipeline().addLast(handler);
+            channel.pipeline().addFirst(timeoutHandler).addLast(handler);
             channel.writeAndFlush(encodeRequest(node, request), channel.voidPromise());
           } else {
             result.completeExceptionally(future.cause());
@@ -90,7 +107,7 @@ final class HttpTransport {
     result.whenComplete(
         (_, failure) -> {
           if (failure == null && idleChannels.size() < MAX_IDLE_CONNECTIONS_PER_NODE) {
-            channel.pipeline().remove(handler);
+            channel.pipeline().remove(timeoutHandler).remove(handler);
             idleChannels.push(channel);
           } else {
             channel.close();
@@ -99,7 +116,7 @@ final class HttpTransport {
     return result;
   }
 
-  private static FullHttpRequest encodeRequest(URI node, Request request) {
+  private FullHttpRequest encodeRequest(URI node, Request request) {
     byte[] body = request.jsonBody();
     FullHttpRequest message =
         new DefaultFullHttpRequest(
@@ -107,7 +124,10 @@ final class HttpTransport {
             body == null ? HttpMethod.GET : HttpMethod.POST,
             ClientContext.prefixTarget(node, request.target()),
             body == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
-    message.headers().set(HttpHeaderNames.HOST, node.getRawAuthority());
+    message
+        .headers()
+        .set(HttpHeaderNames.HOST, node.getRawAuthority())
+        .add(context.createHeaders());
     if (body != null) {
       message
           .headers()

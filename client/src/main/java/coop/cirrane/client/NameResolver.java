@@ -1,9 +1,10 @@
 package coop.cirrane.client;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.netty.resolver.AbstractAddressResolver;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
-import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
@@ -16,12 +17,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Looks up names off the I/O threads, since a lookup can block for many seconds. A name can have
- * several addresses, so each failed connection moves it to its next one. Thread-safe.
+ * several addresses, so a failed connection moves its host and port to the next one. Thread-safe.
  */
 final class NameResolver extends AddressResolverGroup<InetSocketAddress> {
   private final Map<String, CompletableFuture<List<InetAddress>>> lookupsByHost =
       new ConcurrentHashMap<>();
-  private final Map<String, Integer> failureCountsByHost = new ConcurrentHashMap<>();
+  private final Map<HostAndPort, Integer> failureCountsByEndpoint = new ConcurrentHashMap<>();
   private final Lookup lookup;
 
   @FunctionalInterface
@@ -33,22 +34,29 @@ final class NameResolver extends AddressResolverGroup<InetSocketAddress> {
     this.lookup = lookup;
   }
 
-  void recordFailure(String host) {
-    failureCountsByHost.merge(host, 1, Integer::sum);
+  int getFailureCount(HostAndPort endpoint) {
+    return failureCountsByEndpoint.getOrDefault(endpoint, 0);
+  }
+
+  /**
+   * {@code earlierCount} is the count at the start of the attempt, so concurrent attempts count
+   * once.
+   */
+  void recordFailure(HostAndPort endpoint, int earlierCount) {
+    failureCountsByEndpoint.merge(endpoint, earlierCount + 1, Math::max);
   }
 
   /** Concurrent calls share one lookup. */
-  CompletableFuture<InetAddress> resolveHost(String host) {
-    if (InetAddresses.isUriInetAddress(host)) {
-      return CompletableFuture.completedFuture(InetAddresses.forUriString(host));
+  CompletableFuture<InetAddress> resolveHost(HostAndPort endpoint) {
+    String host = endpoint.getHost();
+    if (InetAddresses.isInetAddress(host)) {
+      return CompletableFuture.completedFuture(InetAddresses.forString(host));
     }
+    int failureCount = getFailureCount(endpoint);
     return lookupsByHost
         .compute(
             host, (_, running) -> running == null || running.isDone() ? startLookup(host) : running)
-        .thenApply(
-            addresses ->
-                addresses.get(
-                    Math.floorMod(failureCountsByHost.getOrDefault(host, 0), addresses.size())));
+        .thenApply(addresses -> addresses.get(Math.floorMod(failureCount, addresses.size())));
   }
 
   private CompletableFuture<List<InetAddress>> startLookup(String host) {
@@ -69,11 +77,16 @@ final class NameResolver extends AddressResolverGroup<InetSocketAddress> {
 
   @Override
   protected AddressResolver<InetSocketAddress> newResolver(EventExecutor executor) {
-    return new InetNameResolver(executor) {
+    return new AbstractAddressResolver<>(executor, InetSocketAddress.class) {
       @Override
-      protected void doResolve(String host, Promise<InetAddress> promise) {
-        resolveHost(host)
-            .thenAccept(promise::trySuccess)
+      protected boolean doIsResolved(InetSocketAddress address) {
+        return !address.isUnresolved();
+      }
+
+      @Override
+      protected void doResolve(InetSocketAddress address, Promise<InetSocketAddress> promise) {
+        resolveHost(HostAndPort.fromParts(address.getHostString(), address.getPort()))
+            .thenAccept(host -> promise.trySuccess(new InetSocketAddress(host, address.getPort())))
             .exceptionally(
                 failure -> {
                   promise.tryFailure(failure);
@@ -82,9 +95,10 @@ final class NameResolver extends AddressResolverGroup<InetSocketAddress> {
       }
 
       @Override
-      protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
+      protected void doResolveAll(
+          InetSocketAddress address, Promise<List<InetSocketAddress>> promise) {
         promise.setFailure(new UnsupportedOperationException("a connection uses one address"));
       }
-    }.asAddressResolver();
+    };
   }
 }

@@ -1,12 +1,14 @@
 package coop.cirrane.client;
 
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A proposal whose receipt a client waits for. Confined to the client's event loop. */
 final class PendingProposal {
   /** One call that waits. Several calls can wait for one proposal, each with its own timeout. */
-  record Caller(CompletableFuture<Optional<VerifiedReceipt>> result, long deadlineNs) {}
+  record Caller(CompletableFuture<VerifiedReceipt> result, long deadlineNs) {}
 
   final Digest id;
   final long creationTimeNs;
@@ -24,7 +26,7 @@ final class PendingProposal {
   final List<StreamConnection> holders = new ArrayList<>(1);
 
   /** The nodes that called the proposal invalid. */
-  final List<StreamConnection> refusers = new ArrayList<>(0);
+  final Map<StreamConnection, ErrorCode> refusers = new HashMap<>(0);
 
   final Deliveries deliveries = new Deliveries();
 

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,7 @@ final class ReceiptTracker implements StreamPool.Listener {
               (first, second) -> Long.signum(second.creationTimeNs - first.creationTimeNs));
 
   private final StreamPool pool;
+  private final OutcomePoller poller;
   private final StandbyMonitor standbyMonitor;
   private final EventLoop eventLoop;
   private final List<StreamConnection> connections;
@@ -63,8 +63,9 @@ final class ReceiptTracker implements StreamPool.Listener {
   private long lastScanNs = System.nanoTime();
   private List<StreamConnection> healthyConnections = List.of();
 
-  ReceiptTracker(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
-
+  ReceiptTracker(
+      ClientContext context, EventLoop eventLoop, List<URI> nodes, OutcomePoller poller) {
+    this.poller = poller;
     this.eventLoop = eventLoop;
     pool = new StreamPool(context, eventLoop, nodes, this);
     connections = pool.getConnections();
@@ -76,10 +77,8 @@ final class ReceiptTracker implements StreamPool.Listener {
     return pool.connect();
   }
 
-  /**
-   * Thread-safe. The result is empty if only plain HTTP reaches the nodes; nothing was sent then.
-   */
-  CompletableFuture<Optional<VerifiedReceipt>> track(
+  /** Thread-safe. */
+  CompletableFuture<VerifiedReceipt> track(
       Digest id, @Nullable SignedProposal proposal, Duration timeout) {
     var caller =
         new PendingProposal.Caller(
@@ -125,8 +124,8 @@ final class ReceiptTracker implements StreamPool.Listener {
       pending.holders.clear(); // They hold a subscription, but not the proposal.
     }
     budget.recordProposal();
-    route(pending, nowNs);
     scheduleTick(nowNs);
+    route(pending, nowNs);
   }
 
   private void scheduleTick(long nowNs) {
@@ -188,15 +187,16 @@ final class ReceiptTracker implements StreamPool.Listener {
   private ApiError describeTimeout(PendingProposal pending) {
     ApiError error = pending.lastError;
     boolean isHeld = pending.holders.stream().anyMatch(StreamConnection::isResponsive);
-    if (error != null
-        && !isHeld
-        && (error.code() == ErrorCode.OVERLOADED || !error.code().isRetryable())) {
+    if (error != null && !isHeld && error.code() == ErrorCode.OVERLOADED) {
       return pending.deliveries.qualifyRefusal(error);
     }
     String cause =
         isHeld
             ? "it can still be decided"
-            : error != null ? error.message() : pool.getLastConnectionFailure();
+            : error != null
+                ? (pending.refusers.isEmpty() ? "" : "a refusal is not confirmed: ")
+                    + error.message()
+                : pool.getLastConnectionFailure();
     return new ApiError(
         ErrorCode.UNAVAILABLE,
         "no outcome of proposal " + pending.id + " within the timeout: " + cause);
@@ -223,12 +223,17 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     StreamConnection connection = selectConnection(pending, nowNs);
+    if ((connection == null || connection.isSuspect()) && needsPlainHttp(pending)) {
+      if (isHedge) {
+        budget.spendToken(ResendBudget.Cause.HEDGE);
+      }
+      remove(pending);
+      pending.callers.forEach(caller -> poller.pollOutcome(pending, caller, 0));
+      return;
+    }
     if (connection == null) {
-      if (pending.deliveries.isUnsent()
-          && connections.stream().allMatch(StreamConnection::isSuspect)
-          && connections.stream().anyMatch(StreamConnection::lacksUpgrade)) {
-        remove(pending);
-        pending.callers.forEach(caller -> caller.result().complete(Optional.empty()));
+      if (pending.lastError != null && lacksSecondNode(pending)) {
+        fail(pending, pending.lastError);
       }
       return;
     }
@@ -256,6 +261,27 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (cause == null && pending.proposal != null) {
       standbyMonitor.onSubmitted(connection, pending, nowNs);
     }
+  }
+
+  /** Returns whether no further stream is healthy, and a node can be reached without one. */
+  private boolean needsPlainHttp(PendingProposal pending) {
+    return connections.stream().anyMatch(StreamConnection::lacksUpgrade)
+        && connections.stream()
+            .allMatch(
+                connection ->
+                    connection.isSuspect()
+                        || pending.holders.contains(connection)
+                        || pending.refusers.containsKey(connection));
+  }
+
+  /** Returns whether one node has refused, and no other is reachable or may hold a copy. */
+  private boolean lacksSecondNode(PendingProposal pending) {
+    return pending.refusers.size() == 1
+        && pending.refusers.keySet().stream()
+            .noneMatch(refuser -> pending.deliveries.hasCopyOutside(refuser.getNode()))
+        && connections.stream()
+            .allMatch(
+                connection -> connection.hasFailed() || pending.refusers.containsKey(connection));
   }
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
@@ -287,7 +313,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     for (int offset = 0; offset < connections.size(); offset++) {
       StreamConnection connection =
           connections.get((pending.firstNodeIndex + offset) % connections.size());
-      if (pending.holders.contains(connection) || pending.refusers.contains(connection)) {
+      if (pending.holders.contains(connection) || pending.refusers.containsKey(connection)) {
         continue;
       }
       pool.useConnection(connection, nowNs);
@@ -300,12 +326,6 @@ final class ReceiptTracker implements StreamPool.Listener {
           && pending.holders.stream().noneMatch(StreamConnection::isResponsive)) {
         fallback = connection;
       }
-    }
-    if (fallback == null
-        && pending.holders.isEmpty()
-        && !pending.refusers.isEmpty()
-        && pending.lastError != null) {
-      fail(pending, pending.lastError); // No other node is there to confirm the refusal.
     }
     return fallback;
   }
@@ -345,14 +365,14 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     long nowNs = System.nanoTime();
     standbyMonitor.onAnswered(connection, pending, nowNs);
-    pending.deliveries.recordError(error);
+    pending.deliveries.recordError(connection.getNode(), error);
     if (!error.code().isRetryable()) {
       // A refusal carries no proof, so a second node has to confirm it.
       pending.lastError = error;
-      pending.refusers.add(connection);
+      boolean isConfirmed = pending.refusers.containsValue(error.code());
+      pending.refusers.put(connection, error.code());
       budget.recordRefusal();
-      if (pending.refusers.size() >= 2
-          && (pending.holders.isEmpty() || !error.code().isConditional())) {
+      if (isConfirmed && (pending.holders.isEmpty() || !error.code().isConditional())) {
         fail(pending, error);
       } else {
         route(pending, nowNs);
@@ -391,7 +411,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     standbyMonitor.onReceipt(connection, pending, System.nanoTime());
     pending.holders.remove(connection);
     remove(pending);
-    pending.callers.forEach(caller -> caller.result().complete(Optional.of(receipt)));
+    pending.callers.forEach(caller -> caller.result().complete(receipt));
   }
 
   private void fail(PendingProposal pending, ApiError error) {

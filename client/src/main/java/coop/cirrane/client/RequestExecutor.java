@@ -1,14 +1,15 @@
 package coop.cirrane.client;
 
 import com.google.common.base.Throwables;
+import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.JsonTokens;
-import coop.cirrane.core.json.Json;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -16,57 +17,59 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs idempotent HTTP requests against several nodes until an answer verifies. A node that fails
- * is replaced at once, and one that is slow is joined by the next. The state is confined to one
- * event loop.
+ * Runs idempotent HTTP requests against several nodes until an answer is proved or a second node
+ * confirms it. A node that fails is replaced at once, and one that is slow is joined by the next.
+ * The state is confined to one event loop.
  */
 final class RequestExecutor {
   private static final long INITIAL_HEDGE_DELAY_NS = 400_000_000L;
   private static final long INITIAL_RETRY_DELAY_NS = 100_000_000L;
   private static final long MAX_DELAY_NS = 2_000_000_000L;
 
-  /** Longer than a failing read barrier takes. */
-  private static final long ATTEMPT_TIMEOUT_NS = 10_000_000_000L;
+  /** An attempt fails after this time without a byte. A failing read barrier takes less. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a value waits for a second node. A refusal waits for the timeout of its call. */
+  private static final long CONFIRMATION_TIMEOUT_NS = 5_000_000_000L;
 
   private final ClientContext context;
   private final EventLoop eventLoop;
-  private final List<URI> nodes;
+  private final NodeOrder nodeOrder;
   private final HttpTransport transport;
   private final Set<Call<?>> calls = new HashSet<>();
-  private final long[] answerCountsByNode;
-  private int preferredNodeIndex;
+  private final Map<URI, Long> answerCountsByNode = new HashMap<>();
   private boolean isClosed;
 
   RequestExecutor(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
     this.context = context;
     this.eventLoop = eventLoop;
-    this.nodes = nodes;
-    answerCountsByNode = new long[nodes.size()];
+    nodeOrder = new NodeOrder(nodes);
     transport = new HttpTransport(context, eventLoop);
+  }
+
+  /** Thread-safe. */
+  <T> CompletableFuture<T> execute(Query<T> query, Duration timeout) {
+    return execute(query, timeout, 0, new Deliveries());
   }
 
   /**
    * Thread-safe.
    *
-   * @param serverWait how long the request asks the node to hold its answer
-   * @param verifyBody runs on a verifier thread; any exception counts against the node
+   * @param nodeOffset how many nodes to skip at first, so that a repeat reaches another node
+   * @param deliveries the earlier copies of the same submission
    */
   <T> CompletableFuture<T> execute(
-      HttpTransport.Request request,
-      Duration serverWait,
-      Duration timeout,
-      Function<byte[], T> verifyBody) {
-    Call<T> call = new Call<>(request, serverWait.toNanos(), verifyBody);
-    eventLoop.execute(() -> call.start(timeout));
+      Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
+    Call<T> call = new Call<>(query, timeout, nodeOffset, deliveries);
+    eventLoop.execute(call::start);
     return call.result;
   }
 
@@ -82,57 +85,74 @@ final class RequestExecutor {
 
   private final class Call<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
-    private final HttpTransport.Request request;
-    private final long serverWaitNs;
-    private final Function<byte[], T> verifyBody;
-    private final Map<Integer, CompletableFuture<?>> attemptsByNodeIndex = new HashMap<>();
-    private final Deliveries deliveries = new Deliveries();
+    private final Query<T> query;
+    private final boolean isSubmission;
+    private final Duration timeout;
+    private final Deliveries deliveries;
+    private final Reports<T> reports;
+    private final Map<URI, CompletableFuture<?>> attemptsByNode = new HashMap<>();
+
+    /** The nodes whose last attempt gave no valid answer, not even an error. */
+    private final Set<URI> unreachableNodes = new HashSet<>();
+
+    private List<URI> nodes = List.of();
     private @Nullable Future<?> nextAttempt;
+    private @Nullable Future<?> confirmationTimer;
     private @Nullable ApiError lastError;
 
-    /** A permanent refusal, which may still wait for the other attempts. */
+    /** A confirmed conditional refusal of a submission, which waits for the other attempts. */
     private @Nullable ApiError refusal;
 
     private int nextNodeIndex;
     private int attemptCount;
     private final long startNs = System.nanoTime();
 
-    Call(HttpTransport.Request request, long serverWaitNs, Function<byte[], T> verifyBody) {
-      this.request = request;
-      this.serverWaitNs = serverWaitNs;
-      this.verifyBody = verifyBody;
+    Call(Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
+      this.query = query;
+      this.timeout = timeout;
+      this.deliveries = deliveries;
+      nextNodeIndex = nodeOffset;
+      isSubmission = query.createRequest().apply(Duration.ZERO).isSubmission();
+      reports = new Reports<>(query.confirmation());
     }
 
-    void start(Duration timeout) {
+    void start() {
       if (isClosed) {
         failAsClosed();
         return;
       }
       calls.add(this);
-      nextNodeIndex = preferredNodeIndex;
+      nodes = nodeOrder.listNodes();
       Future<?> timer =
           eventLoop.schedule(
-              () -> {
-                ApiError silence =
-                    new ApiError(
-                        ErrorCode.UNAVAILABLE,
-                        "no answer from "
-                            + nodes.get(preferredNodeIndex)
-                            + " within "
-                            + timeout.toMillis()
-                            + " ms");
-                fail(refusal != null ? refusal : Objects.requireNonNullElse(lastError, silence));
-              },
-              timeout.toNanos(),
-              TimeUnit.NANOSECONDS);
+              () -> fail(describeTimeout()), timeout.toNanos(), TimeUnit.NANOSECONDS);
       result.whenCompleteAsync(
           (_, _) -> {
             timer.cancel(false);
+            if (confirmationTimer != null) {
+              confirmationTimer.cancel(false);
+            }
             calls.remove(this);
-            List.copyOf(attemptsByNodeIndex.values()).forEach(attempt -> attempt.cancel(false));
+            List.copyOf(attemptsByNode.values()).forEach(attempt -> attempt.cancel(false));
           },
           eventLoop);
       startAttempt();
+    }
+
+    private ApiError describeTimeout() {
+      if (refusal != null) {
+        return refusal;
+      }
+      if (!reports.getNodes().isEmpty()) {
+        return new ApiError(
+            ErrorCode.UNAVAILABLE,
+            reports.describeReports() + (lastError == null ? "" : "; " + lastError.message()));
+      }
+      return lastError != null
+          ? lastError
+          : new ApiError(
+              ErrorCode.UNAVAILABLE,
+              "no answer from " + nodes.getFirst() + " within " + timeout.toMillis() + " ms");
     }
 
     void failAsClosed() {
@@ -141,38 +161,55 @@ final class RequestExecutor {
 
     private void fail(ApiError error) {
       result.completeExceptionally(
-          new ApiException(request.isSubmission() ? deliveries.qualifyRefusal(error) : error));
+          new ApiException(isSubmission ? deliveries.qualifyRefusal(error) : error));
+    }
+
+    private long getRemainingNs(Duration duration) {
+      return Math.max(0, duration.toNanos() - (System.nanoTime() - startNs));
+    }
+
+    private URI selectNode() {
+      while (true) {
+        URI node = nodes.get(Math.floorMod(nextNodeIndex++, nodes.size()));
+        if (!attemptsByNode.containsKey(node)) {
+          return node;
+        }
+      }
     }
 
     private void startAttempt() {
-      if (result.isDone() || refusal != null || attemptsByNodeIndex.size() == nodes.size()) {
+      if (result.isDone() || refusal != null || attemptsByNode.size() == nodes.size()) {
         return;
       }
-      while (attemptsByNodeIndex.containsKey(nextNodeIndex)) {
-        nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
-      }
-      int nodeIndex = nextNodeIndex;
-      nextNodeIndex = (nodeIndex + 1) % nodes.size();
+      URI node = selectNode();
       attemptCount++;
-      deliveries.recordSent();
+      deliveries.recordSent(node);
+      Duration serverWait = Duration.ofNanos(getRemainingNs(query.serverWait()));
+      List<URI> earlierNodes = List.copyOf(attemptsByNode.keySet());
       CompletableFuture<HttpTransport.Response> attempt =
-          transport.send(nodes.get(nodeIndex), request);
-      attemptsByNodeIndex.put(nodeIndex, attempt);
-      scheduleHedge(nodeIndex);
+          transport.send(
+              node, query.createRequest().apply(serverWait), serverWait.plus(READ_TIMEOUT));
+      attemptsByNode.put(node, attempt);
+      scheduleHedge(node);
       attempt
-          .orTimeout(serverWaitNs + ATTEMPT_TIMEOUT_NS, TimeUnit.NANOSECONDS)
           .thenApplyAsync(this::verifyResponse, context.getVerifierThreads())
           .whenCompleteAsync(
               (value, failure) -> {
-                attemptsByNodeIndex.remove(nodeIndex);
+                attemptsByNode.remove(node);
+                unreachableNodes.remove(node);
                 if (!attempt.isCompletedExceptionally()) {
-                  answerCountsByNode[nodeIndex]++;
+                  answerCountsByNode.merge(node, 1L, Long::sum);
+                }
+                if (result.isDone()) {
+                  return;
                 }
                 if (failure == null) {
-                  preferredNodeIndex = nodeIndex;
-                  result.complete(value);
-                } else if (!result.isDone()) {
-                  applyFailure(nodes.get(nodeIndex), failure);
+                  earlierNodes.stream()
+                      .filter(attemptsByNode::containsKey)
+                      .forEach(nodeOrder::recordFailure);
+                  applyValue(node, value);
+                } else {
+                  applyFailure(node, failure);
                 }
               },
               eventLoop);
@@ -181,18 +218,40 @@ final class RequestExecutor {
     private T verifyResponse(HttpTransport.Response response) {
       JsonTokens.checkCount(response.body(), ApiLimits.MAX_RESPONSE_TOKENS);
       if (response.status() / 100 == 2) {
-        return verifyBody.apply(response.body());
+        return query.verifyBody().apply(response.body());
       }
-      ApiError error;
-      try {
-        error = Json.parse(response.body(), ApiError.class);
-      } catch (IllegalArgumentException e) {
-        error =
-            new ApiError(
-                ErrorCode.UNAVAILABLE,
-                "HTTP status " + response.status() + " without a Cirrane error body");
+      throw new ApiException(response.parseError());
+    }
+
+    private void applyValue(URI node, T value) {
+      if (!query.confirmation().isRequired().test(value)) {
+        reports.getNodes().stream()
+            .filter(other -> !other.equals(node))
+            .forEach(nodeOrder::recordFailure);
+        result.complete(value);
+        return;
       }
-      throw new ApiException(error);
+      if (confirmationTimer == null) {
+        confirmationTimer =
+            eventLoop.schedule(
+                this::acceptUnconfirmedValue,
+                Math.min(
+                    getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
+                    getRemainingNs(timeout) / 4 * 3),
+                TimeUnit.NANOSECONDS);
+      }
+      applyReport(new Reports.Value<>(node, value));
+    }
+
+    private void acceptUnconfirmedValue() {
+      if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
+        streamOtherNodes(report).forEach(nodeOrder::recordMissedConfirmation);
+        applyResult(report);
+      }
+    }
+
+    private Stream<URI> streamOtherNodes(Reports.Report<T> report) {
+      return nodes.stream().filter(node -> !node.equals(report.node()));
     }
 
     private void applyFailure(URI node, Throwable failure) {
@@ -202,58 +261,104 @@ final class RequestExecutor {
               ? answer.getError()
               : new ApiError(
                   ErrorCode.UNAVAILABLE, node + ": " + StreamConnection.describeFailure(failure));
-      deliveries.recordError(error);
-      if (cause instanceof ConnectException || cause instanceof UnknownHostException) {
-        deliveries.recordUndelivered();
+      deliveries.recordError(node, error);
+      if (cause instanceof ConnectException
+          || cause instanceof UnknownHostException
+          || cause instanceof NoRouteToHostException) {
+        deliveries.recordUndelivered(node);
       }
-      if (!error.code().isRetryable()) {
-        refusal = error;
+      if (!(cause instanceof ApiException)) {
+        unreachableNodes.add(node);
       }
-      if (refusal != null) {
-        if (attemptsByNodeIndex.isEmpty()
-            || !request.isSubmission()
-            || !refusal.code().isConditional()) {
-          fail(refusal);
-        }
-        return;
+      RefusalRule rule = query.confirmation().refusalRule();
+      if (rule == RefusalRule.SINGLE_ATTEMPT) {
+        fail(error);
+      } else if (error.code().isRetryable()) {
+        applyError(node, error);
+      } else if (rule == RefusalRule.CONFIRM) {
+        applyReport(new Reports.Refusal<>(node, error));
+      } else if (rule == RefusalRule.ACCEPT) {
+        fail(error);
+      } else {
+        applyError(
+            node,
+            new ApiError(
+                ErrorCode.UNAVAILABLE,
+                node + " denies what a verified head proves: " + error.message()));
       }
+    }
+
+    private void applyError(URI node, ApiError error) {
+      nodeOrder.recordFailure(node);
       // The weights of a failed barrier explain more than another node's connection error.
       if (lastError == null
           || lastError.reachableWeight() == null
           || error.reachableWeight() != null) {
         lastError = error;
       }
-      boolean hasUntriedNode = attemptCount < nodes.size() && error.code() != ErrorCode.OVERLOADED;
-      scheduleAttempt(
-          this::startAttempt,
-          hasUntriedNode
-              ? 0
-              : Backoff.computeDelayNs(
-                  INITIAL_RETRY_DELAY_NS, MAX_DELAY_NS, attemptCount / nodes.size()));
+      continueCall(attemptCount < nodes.size() && error.code() != ErrorCode.OVERLOADED);
+    }
+
+    private void applyReport(Reports.Report<T> report) {
+      reports.addReport(report).ifPresent(this::applyResult);
+      // Two honest nodes differ if a commit lies between their answers, so a round has no delays.
+      continueCall(attemptCount % nodes.size() != 0);
+    }
+
+    private void applyResult(Reports.Report<T> report) {
+      switch (report) {
+        case Reports.Value<T> value -> result.complete(value.value());
+        case Reports.Refusal<T> confirmed -> refusal = confirmed.error();
+      }
+    }
+
+    private void continueCall(boolean isImmediate) {
+      reports.findUndisputed().filter(this::lacksSecondNode).ifPresent(this::applyResult);
+      if (refusal != null
+          && (attemptsByNode.isEmpty() || !isSubmission || !refusal.code().isConditional())) {
+        fail(refusal);
+      }
+      if (!result.isDone()) {
+        scheduleAttempt(
+            this::startAttempt,
+            isImmediate
+                ? 0
+                : Backoff.computeDelayNs(
+                    INITIAL_RETRY_DELAY_NS, MAX_DELAY_NS, attemptCount / nodes.size()));
+      }
+    }
+
+    /** Returns whether no other node can confirm or contradict {@code report}. */
+    private boolean lacksSecondNode(Reports.Report<T> report) {
+      return !(isSubmission && deliveries.hasCopyOutside(report.node()))
+          && streamOtherNodes(report)
+              .allMatch(
+                  node ->
+                      unreachableNodes.contains(node)
+                          || (report instanceof Reports.Value
+                              && nodeOrder.hasRecentlyMissedConfirmation(node)));
     }
 
     /**
      * A node that answers other requests meanwhile is busy, and a second copy would add load. The
      * wait is bounded, since it may hold this one on purpose.
      */
-    private void scheduleHedge(int nodeIndex) {
-      long answerCount = answerCountsByNode[nodeIndex];
+    private void scheduleHedge(URI node) {
+      long answerCount = answerCountsByNode.getOrDefault(node, 0L);
       scheduleAttempt(
           () -> {
-            if (request.isSubmission()
+            if (isSubmission
                 && !result.isDone()
                 && System.nanoTime() - startNs < MAX_DELAY_NS
-                && answerCountsByNode[nodeIndex] > answerCount) {
-              scheduleHedge(nodeIndex);
+                && answerCountsByNode.getOrDefault(node, 0L) > answerCount) {
+              scheduleHedge(node);
             } else {
               startAttempt();
             }
           },
-          serverWaitNs
+          getRemainingNs(query.serverWait())
               + Backoff.computeDelayNs(
-                  INITIAL_HEDGE_DELAY_NS,
-                  MAX_DELAY_NS,
-                  Math.max(0, attemptsByNodeIndex.size() - 1)));
+                  INITIAL_HEDGE_DELAY_NS, MAX_DELAY_NS, Math.max(0, attemptsByNode.size() - 1)));
     }
 
     private void scheduleAttempt(Runnable start, long delayNs) {

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.timeout.ReadTimeoutException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +33,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +110,11 @@ final class StreamConnection {
     return lacksUpgrade;
   }
 
+  /** Returns whether the last connection has failed, and no later one has opened. */
+  boolean hasFailed() {
+    return failureCount > 0;
+  }
+
   boolean isHealthy() {
     return isResponsive() && !isSuspect();
   }
@@ -163,6 +168,7 @@ final class StreamConnection {
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri(node.resolve(ClientContext.prefixTarget(node, ApiLimits.STREAM_PATH)))
             .subprotocol(ApiLimits.STREAM_SUBPROTOCOLS)
+            .customHeaders(context.createHeaders())
             .maxFramePayloadLength(ApiLimits.MAX_RESPONSE_BYTES)
             .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS)
             .generateOriginHeader(false)
@@ -192,7 +198,7 @@ final class StreamConnection {
 
   static String describeFailure(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
-    if (cause instanceof TimeoutException) {
+    if (cause instanceof ReadTimeoutException) {
       return "no answer";
     }
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());

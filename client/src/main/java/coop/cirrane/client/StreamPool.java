@@ -140,10 +140,10 @@ final class StreamPool implements StreamConnection.Listener {
   /** Makes {@code connection} a holder of {@code pending}. */
   void send(StreamConnection connection, PendingProposal pending) {
     pending.holders.add(connection);
-    pending.deliveries.recordSent();
     if (pending.proposal == null) {
       connection.enqueueSubscribe(pending.id);
     } else {
+      pending.deliveries.recordSent(connection.getNode());
       connection.enqueueProposal(pending.proposal);
     }
     scheduleFlush(connection);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.api.ApiException;
@@ -92,10 +93,11 @@ class ClientLimitsTest {
     Function<String, CompletableFuture<?>> submit =
         target ->
             requests.execute(
-                HttpTransport.Request.createPost(target, List.of(), true),
-                Duration.ZERO,
-                TIMEOUT,
-                body -> body);
+                new Query<>(
+                    HttpTransport.Request.createPost(target, List.of(), true),
+                    Duration.ZERO,
+                    body -> body),
+                TIMEOUT);
     fetchResponse(1, false).join(); // Loads the classes.
     CompletableFuture<?> held = submit.apply("/held");
     long maxGapNs = 0;
@@ -138,7 +140,8 @@ class ClientLimitsTest {
     EventLoop eventLoop = context.selectEventLoop();
     return CompletableFuture.completedFuture(HttpTransport.Request.createGet(path))
         .thenComposeAsync(
-            request -> new HttpTransport(context, eventLoop).send(url, request), eventLoop);
+            request -> new HttpTransport(context, eventLoop).send(url, request, TIMEOUT),
+            eventLoop);
   }
 
   @ParameterizedTest
@@ -150,5 +153,30 @@ class ClientLimitsTest {
         TooLongFrameException.class,
         assertThrows(CompletionException.class, fetchResponse(limit + 1, isChunked)::join)
             .getCause());
+  }
+
+  @Test
+  void completesADownloadThatOutlastsTheReadTimeout() {
+    server.createContext(
+        "/slow",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            for (int count = 0; count < 24; count++) {
+              exchange.getResponseBody().write(' ');
+              exchange.getResponseBody().flush();
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            }
+          }
+        });
+    var requests = new RequestExecutor(context, context.selectEventLoop(), List.of(url));
+    assertEquals(
+        24,
+        requests
+            .execute(
+                new Query<>(
+                    HttpTransport.Request.createGet("/slow"), Duration.ZERO, body -> body.length),
+                TIMEOUT)
+            .join());
   }
 }

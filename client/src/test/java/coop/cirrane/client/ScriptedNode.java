@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.Ed25519PrivateKey;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -100,5 +104,21 @@ final class ScriptedNode implements AutoCloseable {
         frames.add(frame);
       }
     }
+  }
+
+  static SignedProposal createProposal(Genesis genesis, long nonce) {
+    Ed25519PrivateKey key = Ed25519PrivateKey.fromSeed(new byte[Ed25519PrivateKey.SEED_LENGTH]);
+    return SignedProposal.sign(
+        genesis.ledgerId(),
+        new Proposal(
+            "member",
+            key.getPublicKey(),
+            "type",
+            "key",
+            "1",
+            System.currentTimeMillis() + 600_000,
+            Proposal.ANY_VERSION,
+            nonce),
+        key);
   }
 }

@@ -8,10 +8,8 @@ import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
-import coop.cirrane.crypto.Ed25519PrivateKey;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.URI;
@@ -53,19 +51,7 @@ class StandbyMonitorTest {
   }
 
   private SignedProposal createProposal() {
-    Ed25519PrivateKey key = Ed25519PrivateKey.fromSeed(new byte[Ed25519PrivateKey.SEED_LENGTH]);
-    return SignedProposal.sign(
-        genesis.ledgerId(),
-        new Proposal(
-            "member",
-            key.getPublicKey(),
-            "type",
-            "key",
-            "1",
-            System.currentTimeMillis() + 600_000,
-            Proposal.ANY_VERSION,
-            nextNonce++),
-        key);
+    return ScriptedNode.createProposal(genesis, nextNonce++);
   }
 
   private static StreamFrame createSubmission(SignedProposal proposal) {

@@ -60,7 +60,7 @@ public final class HistoryCommand implements Callable<Integer> {
                         keyOptions.key,
                         endIndex,
                         rowsByIndex.headMap(endIndex).size(),
-                        session.getTimeout()));
+                        session.getRemainingTime()));
         for (KeyHistory.Version version : page.versions()) {
           Optional.ofNullable(rowsByIndex.get(version.ledgerIndex()))
               .ifPresent(row -> addStatus(row, version));

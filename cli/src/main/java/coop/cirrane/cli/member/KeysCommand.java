@@ -71,7 +71,7 @@ public final class KeysCommand implements Callable<Integer> {
                     .filter(item -> item.latest() != null)
                     .map(KeysCommand::toKey)
                     .toList(),
-                session.getTimeout(),
+                session.getRemainingTime(),
                 output);
         for (KeyList.Item item : page.keys()) {
           rows.add(describeKey(item, schedules.getOrDefault(toKey(item), KeySchedule.EMPTY)));

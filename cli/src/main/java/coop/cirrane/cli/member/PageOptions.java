@@ -14,6 +14,7 @@ import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.TimeRange;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -67,15 +68,20 @@ final class PageOptions {
       UnaryOperator<List<List<ObjectNode>>> annotateRows) {
     EntryQuery query =
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
+    AtomicBoolean hasMatch = new AtomicBoolean();
     return printRows(
         session,
         "entries",
         output,
         (index, pageSize) -> {
+          EntryQuery pageQuery = hasMatch.get() ? query.withoutFirstBound() : query;
           EntryList list =
               session.call(
                   (client, timeout) ->
-                      client.listEntries(query.withRange(index, pageSize), timeout));
+                      client.listEntries(pageQuery.withRange(index, pageSize), timeout));
+          if (!list.entries().isEmpty()) {
+            hasMatch.set(true);
+          }
           return new Page(
               annotateRows.apply(
                   (isNewestFirst ? list.entries().reversed() : list.entries())

@@ -7,6 +7,7 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.node.disk.DurableFiles;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -54,6 +55,8 @@ public final class SignCommand implements Callable<Integer> {
         summaries.addAll(EntryFormat.listOpenRows(row.value(), _ -> true));
       }
     }
+    DurableFiles.sync(outputFile);
+    DurableFiles.syncParent(outputFile);
     output.printResult(proposalOptions.hasFile() ? summaries : summaries.get(0));
     return ExitCode.SUCCESS;
   }

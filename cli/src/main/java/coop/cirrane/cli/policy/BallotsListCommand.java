@@ -68,7 +68,9 @@ final class BallotsListCommand implements Callable<Integer> {
     String cursorQuery = after == null ? "" : "&after=" + BallotCursor.parse(after);
     OperatorOptions.Responses responses =
         operator.callAllNodes(
-            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery, null);
+            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery,
+            null,
+            AwaitingBallots::verifyListing);
     // Cursors are the same on all nodes. The page ends where the first node's page ends.
     Optional<BallotCursor> next =
         responses.answers().stream()
@@ -85,10 +87,16 @@ final class BallotsListCommand implements Callable<Integer> {
             && BallotCursor.parse(ballot.path("cursor").asText()).compareTo(next.get()) > 0) {
           continue;
         }
-        ballotsById
-            .computeIfAbsent(ballot.path("proposal_id").asText(), _ -> ballot.deepCopy())
-            .withArrayProperty("node_ids")
-            .add(answer.path("node_id"));
+        ObjectNode merged =
+            ballotsById.computeIfAbsent(
+                ballot.path("proposal_id").asText(), _ -> ballot.deepCopy());
+        merged.withArrayProperty("node_ids").add(answer.path("node_id"));
+        if (Stream.of("current_value", "current_version", "cancels")
+            .anyMatch(name -> !merged.findValues(name).equals(ballot.findValues(name)))) {
+          merged.put(
+              "conflict",
+              "the nodes report different current or scheduled values; `cirrane value` proves one");
+        }
       }
       nodes.add(((ObjectNode) answer).without(List.of("ballots", "next_cursor")));
     }

@@ -11,6 +11,7 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.node.config.SecretFiles;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,6 +75,12 @@ public final class OperatorOptions {
 
   /** Uses POST if there is a {@code body}. One node's failure does not affect the others. */
   public Responses callAllNodes(String target, @Nullable JsonNode body) throws IOException {
+    return callAllNodes(target, body, _ -> {});
+  }
+
+  /** An {@link IllegalArgumentException} of {@code verifyAnswer} becomes that node's error. */
+  Responses callAllNodes(String target, @Nullable JsonNode body, Consumer<JsonNode> verifyAnswer)
+      throws IOException {
     List<URI> nodeUrls = connection.getNodeUrls();
     nodeUrls.forEach(
         url -> Urls.checkConfidential("--node receives the operator token, so it", url));
@@ -101,7 +109,15 @@ public final class OperatorOptions {
       var responses = new Responses(new ArrayList<>(), new LinkedHashMap<>());
       for (int index = 0; index < calls.size(); index++) {
         try {
-          responses.answers().add(ClientSession.await(calls.get(index)));
+          JsonNode answer = ClientSession.await(calls.get(index));
+          verifyAnswer.accept(answer);
+          responses.answers().add(answer);
+        } catch (IllegalArgumentException e) {
+          responses
+              .errors()
+              .put(
+                  nodeUrls.get(index),
+                  new ApiError(ErrorCode.UNAVAILABLE, "invalid answer: " + e.getMessage()));
         } catch (ApiException e) {
           responses.errors().put(nodeUrls.get(index), e.getError());
         } finally {

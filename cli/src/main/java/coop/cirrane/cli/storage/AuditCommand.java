@@ -95,8 +95,15 @@ public final class AuditCommand implements Callable<Integer> {
           lastStatus = status;
         }
       } while (duration == null || stopwatch.elapsed().compareTo(duration) < 0);
-      if (!monitor.awaitLastHeads()) {
+      boolean hasAnswer = monitor.awaitLastHeads();
+      output.printProgress("nodes that failed during this run: " + monitor.getLastFailuresByUrl());
+      if (!hasAnswer) {
         throw new CommandException(ExitCode.UNAVAILABLE, "no node answered");
+      }
+      if (!monitor.getUnauditedUrls().isEmpty()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "the audit has not reached the verified heads of " + monitor.getUnauditedUrls());
       }
       return auditor.awaitChecks();
     }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -11,6 +12,7 @@ import coop.cirrane.node.audit.Auditor;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +22,11 @@ final class HeadMonitor {
   private final Auditor auditor;
   private final Map<URI, HeadRequest> requestsByUrl = new LinkedHashMap<>();
   private final Map<URI, String> failuresByUrl = new TreeMap<>();
+  private final Map<URI, String> lastFailuresByUrl = new TreeMap<>();
+
+  /** Each node's first verified head whose blocks no node has served. */
+  private final Map<URI, Head> unauditedHeadsByUrl = new TreeMap<>();
+
   private boolean hasAnswer;
 
   /**
@@ -45,6 +52,17 @@ final class HeadMonitor {
                 requestHead(url, checkAnswer(url, request) ? request.verifier() : createVerifier());
               }
             });
+    checkUnauditedHeads();
+  }
+
+  private void checkUnauditedHeads() {
+    Map.copyOf(unauditedHeadsByUrl)
+        .forEach(
+            (url, head) -> {
+              if (head.header().height() < auditor.getNextHeight() && tryAuditThrough(url, head)) {
+                unauditedHeadsByUrl.remove(url);
+              }
+            });
   }
 
   /**
@@ -52,35 +70,53 @@ final class HeadMonitor {
    */
   boolean awaitLastHeads() {
     requestsByUrl.forEach(this::checkAnswer);
+    checkUnauditedHeads();
     return hasAnswer;
   }
 
   /** Returns whether the node showed a prefix of the audited chain. */
   @CanIgnoreReturnValue
   private boolean checkAnswer(URI url, HeadRequest request) {
-    long height = 0;
+    HeadResponse response;
     try {
-      HeadResponse response = ClientSession.await(request.response());
-      response
-          .transitions()
-          .forEach(transition -> remote.auditThrough(auditor, transition.closingHead(), url));
-      if (response.head() != null) {
-        remote.auditThrough(auditor, response.head(), url);
-        height = response.head().header().height();
-      }
+      response = ClientSession.await(request.response());
     } catch (ApiException e) {
-      failuresByUrl.put(url, String.valueOf(e.getMessage()));
+      recordFailure(url, e.getError().message());
       return false;
-    } catch (VerificationException e) {
-      throw new VerificationException("while checking " + url + ": " + e.getMessage());
     }
     hasAnswer = true;
+    Head head = response.head();
+    if (!response.transitions().stream()
+            .allMatch(transition -> tryAuditThrough(url, transition.closingHead()))
+        || (head != null && !tryAuditThrough(url, head))) {
+      return false;
+    }
+    long height = head == null ? 0 : head.header().height();
     if (height < request.auditedHeight()) {
-      failuresByUrl.put(url, "its head at height " + height + " is stale");
+      recordFailure(url, "its head at height " + height + " is stale");
     } else {
       failuresByUrl.remove(url);
     }
     return true;
+  }
+
+  /** Returns false if no node serves the blocks of {@code head}. */
+  private boolean tryAuditThrough(URI url, Head head) {
+    try {
+      remote.auditThrough(auditor, head, url);
+      return true;
+    } catch (ApiException e) {
+      unauditedHeadsByUrl.putIfAbsent(url, head);
+      recordFailure(url, "no node serves the blocks of its head: " + e.getMessage());
+      return false;
+    } catch (VerificationException e) {
+      throw new VerificationException("while checking " + url + ": " + e.getMessage());
+    }
+  }
+
+  private void recordFailure(URI url, String reason) {
+    failuresByUrl.put(url, reason);
+    lastFailuresByUrl.put(url, reason);
   }
 
   private void requestHead(URI url, ReceiptVerifier verifier) {
@@ -96,5 +132,15 @@ final class HeadMonitor {
   /** Returns the nodes whose last answer was missing, invalid or stale, with the reason. */
   Map<URI, String> getFailuresByUrl() {
     return failuresByUrl;
+  }
+
+  /** Returns the last failure of each node that has had one, even if it has answered since. */
+  Map<URI, String> getLastFailuresByUrl() {
+    return lastFailuresByUrl;
+  }
+
+  /** Returns the nodes that showed a valid head which the audit has not reached. */
+  Set<URI> getUnauditedUrls() {
+    return unauditedHeadsByUrl.keySet();
   }
 }

@@ -77,7 +77,7 @@ final class RemoteLedger implements AutoCloseable {
           ClientSession.await(
               prefetched != null
                   ? prefetched
-                  : client.getBlocks(auditedHeight + 1, epoch, timeout));
+                  : client.getBlocks(auditedHeight + 1, epoch, height, timeout));
       checkSameBranch(
           auditedHeight == 0
               || segment
@@ -92,7 +92,7 @@ final class RemoteLedger implements AutoCloseable {
       prefetched =
           last.closesEpoch() || last.height() >= height
               ? null
-              : client.getBlocks(last.height() + 1, epoch, timeout);
+              : client.getBlocks(last.height() + 1, epoch, height, timeout);
       auditor.addSegment(segment);
       segment.blocks().forEach(this::recordHash);
       auditedUrl = url;
@@ -115,7 +115,8 @@ final class RemoteLedger implements AutoCloseable {
     if (hash == null) {
       Epoch epoch = auditor.getEpoch(boundaryHashes.headMap(height).size());
       hash =
-          ClientSession.await(getFailoverClient(auditedUrl).getBlocks(height, epoch, timeout))
+          ClientSession.await(
+                  getFailoverClient(auditedUrl).getBlocks(height, epoch, height, timeout))
               .blocks()
               .getFirst()
               .hash();

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DispatcherExampleTest {
   @TempDir private Path directory;
 
-  private Process startDispatcher(ApiCluster cluster, Path journal, String... options)
+  static Process startDispatcher(ApiCluster cluster, String urls, Path journal, String... options)
       throws IOException {
     List<String> command =
         Lists.newArrayList(
@@ -41,11 +41,11 @@ class DispatcherExampleTest {
             Path.of(System.getProperty("cirrane.root"), "examples", "Dispatcher.java").toString(),
             cluster.getGenesisFile().toString(),
             journal.toString(),
-            cluster.getUrl(0) + "," + cluster.getUrl(1));
+            urls);
     command.addAll(List.of(options));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("log").toFile())
+        .redirectOutput(journal.resolveSibling("log").toFile())
         .start();
   }
 
@@ -55,13 +55,14 @@ class DispatcherExampleTest {
     List<String> expectedKeys = new ArrayList<>();
     try (ApiCluster cluster = new ApiCluster(Files.createDirectory(directory.resolve("cluster")));
         CirraneClient client = cluster.createClient(cluster.getUrl(0))) {
+      String urls = cluster.getUrl(0) + "," + cluster.getUrl(1);
       MemberSigner signer = MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0));
       for (int round = 0; round < 2; round++) {
         // The second round's earlier time cancels the changes of the first.
         Instant effectiveTime =
             Instant.parse(round == 0 ? "2130-07-01T00:00:00Z" : "2130-04-01T00:00:00Z");
         long oldLength = Files.size(journal);
-        Process process = startDispatcher(cluster, journal);
+        Process process = startDispatcher(cluster, urls, journal);
         try {
           for (List<String> keys : List.of(List.of("a"), List.of("no"), List.of("b", "c"))) {
             List<KeyChange> changes =
@@ -82,6 +83,12 @@ class DispatcherExampleTest {
               "the journal has grown",
               () -> journal.toFile().length() > oldLength || !process.isAlive());
           assertTrue(process.isAlive(), Files.readString(directory.resolve("log")));
+          assertEquals(
+              1,
+              new ProcessBuilder("flock", "--nonblock", journal.toString(), "true")
+                  .start()
+                  .waitFor(),
+              "the lock of dispatcher.mjs is held");
         } finally {
           process.destroyForcibly().waitFor();
         }
@@ -90,7 +97,7 @@ class DispatcherExampleTest {
       }
       assertEquals(
           0,
-          startDispatcher(cluster, journal, "--once").waitFor(),
+          startDispatcher(cluster, urls, journal, "--once").waitFor(),
           Files.readString(directory.resolve("log")));
     }
 

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -196,5 +198,29 @@ class SubmissionResultsTest {
     } finally {
       Locale.setDefault(original);
     }
+  }
+
+  @Test
+  void syncsASavedReceiptAndItsDirectory() throws IOException {
+    Path file = signTable("type,key,value\ndispatch_rule,synced,1\n");
+    Path receiptFile = directory.toRealPath().resolve("receipt.json");
+    Path eventFile = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      runCommand(cluster.getUrl(0), "submit", file, "--timeout=90s", "--receipt", receiptFile)
+          .assertExitCode(0);
+      recording.dump(eventFile);
+    }
+    assertTrue(
+        RecordingFile.readAllEvents(eventFile).stream()
+            .map(event -> event.getString("path"))
+            .toList()
+            .containsAll(List.of(receiptFile.toString(), directory.toRealPath().toString())));
+  }
+
+  @Test
+  void namesAnUnderscoreInAHostName() {
+    runCommand("http://ledger_node:7401", "head").assertBadInput("underscore");
   }
 }

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,6 +194,71 @@ class AuditFollowTest {
             return monitor.getFailuresByUrl().keySet().equals(Set.of(URI.create(laggingUrl)));
           });
       assertEquals(2, auditor.awaitChecks().ledgerSize());
+    }
+  }
+
+  /** The node answers {@code /v1/head} with {@code head}, and has no blocks. */
+  private String startBlocklessNode(HeadResponse head) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/v1/head", exchange -> sendResponse(exchange, 200, Json.toBytes(head)));
+    server.createContext(
+        "/v1/blocks",
+        exchange ->
+            sendResponse(
+                exchange, 404, Json.toBytes(new ApiError(ErrorCode.NOT_FOUND, "no such block"))));
+    server.start();
+    servers.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static HeadResponse readHead(TestChain chain) {
+    return HeadResponse.create(chain.store().findLatestHead().orElseThrow(), List.of());
+  }
+
+  @Test
+  void auditsAHeadWhoseBlocksOtherNodesDeny() throws IOException {
+    TestChain chain = createBranch(2, false);
+    List<URI> urls =
+        Stream.of(
+                startBlocklessNode(HeadResponse.EMPTY),
+                startBlocklessNode(HeadResponse.EMPTY),
+                startNode(chain))
+            .map(URI::create)
+            .toList();
+    try (RemoteLedger remote =
+            new RemoteLedger(new ClientContext(network.genesis()), urls, Duration.ofSeconds(60));
+        Auditor auditor = Auditor.create(network.genesis(), network.scheme(), (_, _) -> {})) {
+      remote.auditThrough(auditor, chain.store().findLatestHead().orElseThrow(), urls.getFirst());
+      assertEquals(2, auditor.awaitChecks().ledgerSize());
+    }
+  }
+
+  @Test
+  void reportsNoSuccessBelowAVerifiedHead() throws IOException {
+    TestChain chain = createBranch(1, false);
+    CommandResult result =
+        followNodes("3s", startNode(chain), startBlocklessNode(readHead(createBranch(3, false))));
+    assertEquals(ExitCode.UNAVAILABLE, result.exitCode(), result.toString());
+  }
+
+  @Test
+  void namesANodeAfterItsFirstInvalidHead() throws IOException {
+    HeadResponse valid = readHead(createBranch(1, false));
+    URI url =
+        URI.create(
+            startBlocklessNode(
+                new HeadResponse(7, valid.ledgerRoot(), 0, valid.head(), List.of())));
+    try (RemoteLedger remote =
+            new RemoteLedger(
+                new ClientContext(network.genesis()), List.of(url), Duration.ofDays(1));
+        Auditor auditor = Auditor.create(network.genesis(), network.scheme(), (_, _) -> {})) {
+      HeadMonitor monitor = new HeadMonitor(remote, auditor);
+      TestSupport.waitUntil(
+          "the forging node is named",
+          () -> {
+            monitor.pollHeads();
+            return monitor.getFailuresByUrl().containsKey(url);
+          });
     }
   }
 }

@@ -25,6 +25,9 @@ public final class ApiLimits {
   /** The longest time for which one HTTP request waits for an outcome. */
   public static final int MAX_WAIT_MS = 60_000;
 
+  /** An optional request header with the ledger ID that the client expects, in hex. */
+  public static final String LEDGER_ID_HEADER = "cirrane-ledger-id";
+
   public static final String STREAM_PATH = "/v1/stream";
 
   /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */

@@ -5,9 +5,24 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.InetAddresses;
 import java.net.URI;
 
-/** The rule for URLs that receive a token or whose answers cast ballots. */
+/** The rules for the URLs of nodes and webhooks. */
 public final class Urls {
   private Urls() {}
+
+  /** Throws {@link IllegalArgumentException} unless an HTTP client can connect to {@code url}. */
+  public static void checkServerUrl(String name, URI url) {
+    checkArgument(
+        url.getHost() != null || !String.valueOf(url.getRawAuthority()).contains("_"),
+        "%s has an underscore in its host name, which RFC 1123 does not allow; use an alias without one, or an IP address",
+        name);
+    checkArgument(
+        url.getHost() != null
+            && ("http".equals(url.getScheme()) || "https".equals(url.getScheme())),
+        "%s must have the scheme http or https and a host, such as http://127.0.0.1:7401",
+        name);
+    checkArgument(
+        url.getPort() <= 65_535, "the port of %s must be <= 65535, got %s", name, url.getPort());
+  }
 
   /** Throws {@link IllegalArgumentException} if the network could read or alter a request. */
   public static void checkConfidential(String name, URI url) {

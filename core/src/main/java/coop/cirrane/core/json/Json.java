@@ -1,5 +1,7 @@
 package coop.cirrane.core.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -21,11 +23,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -145,6 +149,19 @@ public final class Json {
   public static void writeFile(Path file, Object value) throws IOException {
     Files.writeString(
         file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    syncFile(file);
+  }
+
+  /** Makes a written file and its directory entry durable. A pipe or a device needs neither. */
+  private static void syncFile(Path file) throws IOException {
+    if (Files.isRegularFile(file)) {
+      Path realFile = file.toRealPath();
+      for (Path path : List.of(realFile, requireNonNull(realFile.getParent()))) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
+      }
+    }
   }
 
   /** Returns the JSON name of an enum constant. */

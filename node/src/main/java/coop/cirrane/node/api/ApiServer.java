@@ -21,7 +21,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -92,6 +91,7 @@ public final class ApiServer implements AutoCloseable {
             SecretFiles.read(config.operatorTokenFile()).strip());
     httpServices =
         new HttpConnection.Services(
+            node.genesis().ledgerId(),
             router,
             accessPolicy,
             new FairLimiter<>(MAX_REQUEST_COUNT),
@@ -139,11 +139,7 @@ public final class ApiServer implements AutoCloseable {
                   protected void initChannel(SocketChannel channel) {
                     ConnectionGuard guard =
                         new ConnectionGuard(connectionTotals, channel.remoteAddress().getAddress());
-                    channel
-                        .pipeline()
-                        .addLast(
-                            guard,
-                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                    channel.pipeline().addLast(guard, new IdleDetector(IDLE_TIMEOUT_MS));
                     if (tlsContext != null) {
                       channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
                     }

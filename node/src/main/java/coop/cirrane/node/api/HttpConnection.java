@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -35,6 +36,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** What all connections of a server share. */
   record Services(
+      Digest ledgerId,
       Router router,
       AccessPolicy accessPolicy,
       FairLimiter<InetAddress> requestLimiter,
@@ -85,6 +88,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     checkArgument(
         message.decoderResult().isSuccess(),
         "the request is not valid HTTP/1.1, or its first line or headers are too long");
+    checkLedgerId(message.headers().get(ApiLimits.LEDGER_ID_HEADER));
     QueryStringDecoder target =
         QueryStringDecoder.builder().semicolonIsNormalChar(true).build(message.uri());
     if (target.rawPath().equals(ApiLimits.STREAM_PATH)) {
@@ -128,6 +132,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 services.requestLimiter().release(clientAddress, cost);
               }
             });
+  }
+
+  private void checkLedgerId(@Nullable String expectedId) {
+    checkArgument(
+        expectedId == null || expectedId.equals(services.ledgerId().toHex()),
+        "the node has the ledger ID %s, but the client's genesis has %s",
+        services.ledgerId(),
+        expectedId);
   }
 
   /**

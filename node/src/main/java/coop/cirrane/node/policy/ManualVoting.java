@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,6 +132,8 @@ public final class ManualVoting {
               .put(
                   "awaiting",
                   (item.state() == State.OPERATOR ? Action.MANUAL : Action.WEBHOOK).toString())
+              .put("member_key", proposal.proposal().memberKey().toHex())
+              .put("nonce", HexFormat.of().toHexDigits(proposal.proposal().nonce()))
               .put("reason", item.reason())
               .put("cursor", last.toString());
       ballots.add(ballot);

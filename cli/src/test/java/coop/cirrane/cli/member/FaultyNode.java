@@ -1,0 +1,147 @@
+package coop.cirrane.cli.member;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+
+/** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
+final class FaultyNode implements AutoCloseable {
+  enum Fault {
+    /** Forwards, and records the answers for {@link #REPLAY}. */
+    NONE,
+    /** Changes values, versions and IDs in the answers. */
+    FORGE,
+    /** Gives authentic answers of an earlier time. */
+    REPLAY,
+    /** Ends each list of entries at once, and finds nothing else. */
+    OMIT,
+    /** Forwards each request, and then refuses it. */
+    REFUSE,
+    /** Never answers. */
+    STALL,
+    /** Acknowledges submissions without forwarding them, and closes the connection otherwise. */
+    DROP
+  }
+
+  private record Answer(int status, byte[] body) {}
+
+  private final ApiCluster cluster;
+  private final HttpServer server;
+  private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
+  private volatile Fault fault = Fault.NONE;
+
+  FaultyNode(ApiCluster cluster) throws IOException {
+    this.cluster = cluster;
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.start();
+  }
+
+  URI getUrl() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  void setFault(Fault newFault) {
+    fault = newFault;
+  }
+
+  private void serveRequest(HttpExchange exchange) throws IOException {
+    if (fault == Fault.STALL) {
+      return;
+    }
+    try (exchange) {
+      Answer answer = createAnswer(exchange, exchange.getRequestBody().readAllBytes());
+      exchange.sendResponseHeaders(answer.status, answer.body.length);
+      exchange.getResponseBody().write(answer.body);
+    }
+  }
+
+  private Answer createAnswer(HttpExchange exchange, byte[] body) throws IOException {
+    String target = exchange.getRequestURI().toString();
+    return switch (fault) {
+      case NONE, STALL -> {
+        Answer answer = forwardRequest(exchange, body);
+        if (body.length == 0) {
+          answersByTarget.put(target, answer);
+        }
+        yield answer;
+      }
+      case FORGE -> {
+        Answer answer = forwardRequest(exchange, body);
+        yield new Answer(
+            answer.status,
+            new String(answer.body, StandardCharsets.ISO_8859_1)
+                .replaceAll("\"value\":\"\\d+\"", "\"value\":\"666\"")
+                .replaceAll("\"(current_version|ledger_size)\":", "$0" + 6)
+                .replace("\"in_force\",", "\"cancelled\",")
+                .replaceAll("(\"received\",\"proposal_id\":\")\\w+", "$1" + "6".repeat(64))
+                .getBytes(StandardCharsets.ISO_8859_1));
+      }
+      case REPLAY ->
+          Optional.ofNullable(answersByTarget.get(target))
+              .orElseGet(() -> forwardRequest(exchange, body));
+      case OMIT ->
+          target.startsWith("/v1/entries")
+              ? new Answer(
+                  200,
+                  "{\"entries\":[],\"next_index\":null,\"proof\":null}"
+                      .getBytes(StandardCharsets.UTF_8))
+              : createRefusal(ErrorCode.NOT_FOUND);
+      case REFUSE -> {
+        var _ = forwardRequest(exchange, body);
+        yield createRefusal(ErrorCode.INVALID_VALUE);
+      }
+      case DROP ->
+          new Answer(
+              202,
+              Json.toBytes(
+                  SubmissionResult.create(
+                      switch (target) {
+                        case "/v1/proposals" -> Json.parse(body, SignedProposal.class).id();
+                        case "/v1/withdrawals" -> Json.parse(body, Withdrawal.class).proposalId();
+                        case "/v1/evidence" -> null;
+                        default -> throw new IOException("the request is dropped");
+                      },
+                      Optional.empty())));
+    };
+  }
+
+  private static Answer createRefusal(ErrorCode code) {
+    return new Answer(code.getHttpStatus(), Json.toBytes(new ApiError(code, "a false refusal")));
+  }
+
+  private Answer forwardRequest(HttpExchange exchange, byte[] body) {
+    HttpRequest.Builder request =
+        cluster
+            .startRequest(0, exchange.getRequestURI().toString())
+            .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
+    Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
+        .ifPresent(value -> request.header("Authorization", value));
+    HttpResponse<byte[]> response = cluster.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    return new Answer(response.statusCode(), response.body());
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,285 @@
+package coop.cirrane.cli.member;
+
+import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.cli.member.FaultyNode.Fault;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.ApiCluster;
+import coop.cirrane.node.api.TcpProxy;
+import coop.cirrane.node.config.SecretFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs the commands and the Java dispatcher with a faulty node before two honest ones. */
+class FaultyNodeTest {
+  private static ApiCluster cluster;
+  private static FaultyNode faultyNode;
+  private static CirraneClient honestClient;
+  private static Path evidenceFile;
+  private static Path oldHeadFile;
+  private static SignedProposal decided;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws IOException {
+    cluster = new ApiCluster(clusterDirectory);
+    faultyNode = new FaultyNode(cluster);
+    honestClient = cluster.createClient(cluster.getUrl(1));
+    evidenceFile = clusterDirectory.resolve("evidence.json");
+    oldHeadFile = clusterDirectory.resolve("head.json");
+    Json.writeFile(evidenceFile, cluster.createEvidence());
+    passProposal(cluster.createProposal("price", "1"));
+    runCommand(cluster.getUrl(1), "head", "--output", oldHeadFile).assertExitCode(0);
+    decided = cluster.createProposal("price", "2");
+    listQueries(clusterDirectory).stream()
+        .filter(query -> !query.startsWith("receipt") && !query.startsWith("watch"))
+        .forEach(query -> runQuery(faultyNode.getUrl(), query));
+    passProposal(decided);
+    runCommand(cluster.getUrl(1), "evidence", "submit", evidenceFile).assertExitCode(0);
+    TestSupport.waitUntil(
+        "each node's ballot is recorded",
+        () ->
+            honestClient.getTally(decided.id(), TIMEOUT).join().votes().stream()
+                .allMatch(vote -> vote.choice() == Choice.YES || vote.lateChoice() != null));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    faultyNode.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void clearFault() {
+    faultyNode.setFault(Fault.NONE);
+  }
+
+  private static void passProposal(SignedProposal proposal) {
+    assertEquals(Outcome.PASSED, honestClient.propose(proposal, TIMEOUT).join().outcome());
+  }
+
+  private static SignedProposal openProposal(String key) {
+    SignedProposal open = cluster.createProposal("open-" + key, "1");
+    honestClient.submit(open, TIMEOUT).join();
+    TestSupport.waitUntil(
+        "the proposal is open",
+        () -> cluster.get(1, "/v1/proposals/" + open.id() + "/tally").statusCode() == 200);
+    return open;
+  }
+
+  private static String joinUrls() {
+    return faultyNode.getUrl() + "," + cluster.getUrl(1) + "," + cluster.getUrl(2);
+  }
+
+  private static CommandResult runCommand(Object urls, Object... arguments) {
+    return CommandResult.runCommand(
+        List.of(arguments), "--node", urls, "--genesis", cluster.getGenesisFile(), "--timeout=90s");
+  }
+
+  private static CommandResult runAsMember(Object... arguments) {
+    return runCommand(
+        joinUrls(),
+        Stream.concat(Stream.of(arguments), Stream.of("--member-key", cluster.getMemberKeyFile(0)))
+            .toArray());
+  }
+
+  /** Returns the exit code and the output, without the fields that differ between two runs. */
+  private static String runQuery(Object urls, String query) {
+    CommandResult result = runCommand(urls, (Object[]) query.split(" ", -1));
+    JsonNode output = Json.parse(result.stdout(), JsonNode.class);
+    if (output instanceof ObjectNode object) {
+      object.retain(
+          object
+              .propertyStream()
+              .map(Map.Entry::getKey)
+              .filter(name -> !name.matches(".*(height|block_count|elapsed_ms|per_second|error)"))
+              .toList());
+    }
+    return result.exitCode() + " " + output;
+  }
+
+  private static List<String> listQueries(Path outputDirectory) {
+    return List.of(
+        "head",
+        "value --type=dispatch_rule --key=price",
+        "value --type=dispatch_rule --key=unset",
+        "history --type=dispatch_rule --key=price",
+        "list",
+        "list --newest-first",
+        "list --since=2020-01-01",
+        "list --key=price --newest-first",
+        "tally " + decided.id(),
+        "tally " + "0".repeat(64),
+        "receipt " + decided.id(),
+        "watch --from=0 --count=3",
+        "weights current",
+        "evidence list",
+        "evidence export 0 --output=" + outputDirectory.resolve("none.json"),
+        "evidence export 2 --output=" + outputDirectory.resolve("offense.json"),
+        "consistency " + oldHeadFile + " --output=" + outputDirectory.resolve("proof.json"),
+        "propose --dry-run --type=dispatch_rule --key=price --value=3 --member-key="
+            + cluster.getMemberKeyFile(0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void answersQueriesLikeAnHonestNode(Fault fault) {
+    faultyNode.setFault(fault);
+    assertAll(
+        listQueries(directory).stream()
+            .map(
+                query ->
+                    () ->
+                        assertEquals(
+                            runQuery(cluster.getUrl(1), query),
+                            runQuery(joinUrls(), query),
+                            query)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void readsTheWholeLedger(Fault fault) throws IOException, InterruptedException {
+    faultyNode.setFault(fault);
+    long ledgerSize = honestClient.getHead(TIMEOUT).join().ledgerSize();
+    Path journal = directory.resolve("journal.jsonl");
+    Process dispatcher =
+        DispatcherExampleTest.startDispatcher(cluster, joinUrls(), journal, "--once");
+    try {
+      assertEquals(
+          ledgerSize, runCommand(joinUrls(), "audit").getJson().get("ledger_size").longValue());
+      assertEquals(0, dispatcher.waitFor());
+    } finally {
+      dispatcher.destroyForcibly();
+    }
+    assertEquals(
+        ledgerSize,
+        Json.parse(Files.readAllLines(journal).getLast(), JsonNode.class)
+            .get("next_index")
+            .longValue());
+  }
+
+  /** The lists of keys and of open proposals, and the status, are one node's report. */
+  @ParameterizedTest
+  @EnumSource(names = {"OMIT", "REFUSE", "STALL", "DROP"})
+  void getsUnprovedReportsFromAnotherNode(Fault fault) {
+    faultyNode.setFault(fault);
+    for (String query : List.of("keys", "list --open")) {
+      assertEquals(runQuery(cluster.getUrl(1), query), runQuery(joinUrls(), query), query);
+    }
+    assertTrue(runQuery(joinUrls(), "status").contains("node-1"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void submitsThroughTheHonestNodes(Fault fault) throws IOException {
+    SignedProposal open = openProposal(fault.name());
+    faultyNode.setFault(fault);
+    assertEquals("withdrawn", runAsMember("withdraw", open.id()).getJson().get("outcome").asText());
+    Path table =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "type,key,value,expected_version\ndispatch_rule,%s,1,current\ndispatch_rule,%s,2,current\n"
+                .formatted(fault, fault));
+    assertEquals(
+        List.of("passed", "passed"),
+        runAsMember("propose", "--file", table, "--receipt-dir", directory)
+            .getJson()
+            .findValuesAsText("status"));
+    SignedProposal signed = cluster.createProposal("signed", "1");
+    Path signedFile = Files.write(directory.resolve("signed.jsonl"), Json.toBytes(signed));
+    assertEquals(
+        signed.id().toHex(),
+        runCommand(joinUrls(), "submit", signedFile, "--no-wait")
+            .getJson()
+            .get("proposal_id")
+            .asText());
+    assertEquals(
+        "passed", runCommand(joinUrls(), "submit", signedFile).getJson().get("outcome").asText());
+    runCommand(joinUrls(), "evidence", "submit", evidenceFile).assertExitCode(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void decidesAProposalOverPlainHttp(Fault fault) throws IOException {
+    faultyNode.setFault(fault);
+    try (FaultyNode honestProxy = new FaultyNode(cluster)) {
+      assertEquals(
+          Outcome.PASSED,
+          cluster
+              .createClient(faultyNode.getUrl(), honestProxy.getUrl())
+              .propose(cluster.createProposal("plain", "1"), TIMEOUT)
+              .join()
+              .outcome());
+    }
+  }
+
+  @Test
+  void movesAProposalFromASilentStreamToPlainHttp() throws IOException {
+    try (TcpProxy proxy = new TcpProxy(cluster.getUrl(1))) {
+      CirraneClient client = cluster.createClient(proxy.getUrl(), faultyNode.getUrl());
+      assertTrue(client.connect().join());
+      proxy.startHalfOpenSilence();
+      assertEquals(
+          Outcome.PASSED,
+          client.propose(cluster.createProposal("moved", "1"), TIMEOUT).join().outcome());
+    }
+  }
+
+  @Test
+  void listsNoBallotWithForgedContent() throws IOException {
+    SignedProposal open = openProposal("ballot");
+    Path firstToken = directory.resolve("first.token");
+    Path secondToken = directory.resolve("second.token");
+    SecretFiles.write(firstToken, cluster.readOperatorToken(0));
+    SecretFiles.write(secondToken, cluster.readOperatorToken(2));
+    Supplier<CommandResult> listBallots =
+        () ->
+            runCommand(
+                faultyNode.getUrl() + "," + cluster.getUrl(2),
+                "ballots",
+                "list",
+                "--token-file",
+                firstToken + "," + secondToken);
+    TestSupport.waitUntil(
+        "both nodes await a ballot",
+        () -> listBallots.get().getJson().at("/ballots/0/node_ids").size() == 2);
+    faultyNode.setFault(Fault.FORGE);
+    JsonNode result = listBallots.get().assertExitCode(3);
+    assertEquals(List.of("1"), result.get("ballots").findValuesAsText("value"));
+    runAsMember("withdraw", open.id()).assertExitCode(0);
+  }
+
+  @Test
+  void refusesTheNodesOfAnotherLedger() throws IOException {
+    Path otherGenesis = Path.of(System.getProperty("cirrane.root"), "test-vectors", "genesis.json");
+    for (String query : List.of("keys", "status", "list --open", "tally " + "0".repeat(64))) {
+      CommandResult.runCommand(
+              List.of(query.split(" ", -1)), "--node", cluster.getUrl(1), "--genesis", otherGenesis)
+          .assertBadInput("ledger ID");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package coop.cirrane.client;
+
+import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link RequestExecutor} asks the nodes, and how it judges their answers.
+ *
+ * @param createRequest gets the part of {@code serverWait} that remains at the start of an attempt
+ * @param serverWait how long a node may hold its answer
+ * @param verifyBody runs on a verifier thread; any exception counts against the node
+ */
+record Query<T>(
+    Function<Duration, HttpTransport.Request> createRequest,
+    Duration serverWait,
+    Function<byte[], T> verifyBody,
+    Confirmation<T> confirmation) {
+  /** Creates a query that the first valid answer or a confirmed refusal ends. */
+  Query(HttpTransport.Request request, Duration serverWait, Function<byte[], T> verifyBody) {
+    this(
+        _ -> request,
+        serverWait,
+        verifyBody,
+        Confirmation.forRefusals(Confirmation.RefusalRule.CONFIRM));
+  }
+
+  Query<T> withConfirmation(Confirmation<T> newConfirmation) {
+    return new Query<>(createRequest, serverWait, verifyBody, newConfirmation);
+  }
+
+  static Query<SubmissionResult> createSubmission(SignedProposal proposal) {
+    return createSubmission("/v1/proposals", proposal, proposal.id());
+  }
+
+  /** {@code proposalId} is the ID that the acknowledgment must name. */
+  static Query<SubmissionResult> createSubmission(
+      String path, Object body, @Nullable Digest proposalId) {
+    return new Query<>(
+        HttpTransport.Request.createPost(path, body, true),
+        Duration.ZERO,
+        bytes ->
+            AnswerVerifier.verifyAcknowledgment(
+                Json.parse(bytes, SubmissionResult.class), proposalId));
+  }
+}

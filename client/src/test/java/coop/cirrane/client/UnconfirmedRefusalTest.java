@@ -1,0 +1,81 @@
+package coop.cirrane.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The first node refuses a valid proposal on its stream. */
+class UnconfirmedRefusalTest {
+  private final ScriptedNode first = new ScriptedNode();
+  private final ScriptedNode second = new ScriptedNode();
+  private final ClientContext context;
+  private final SignedProposal proposal;
+  private final CompletableFuture<?> result;
+
+  UnconfirmedRefusalTest() throws IOException, InterruptedException {
+    Genesis genesis =
+        Json.readFile(
+            Path.of(System.getProperty("cirrane.root"), "test-vectors", "genesis.json"),
+            Genesis.class);
+    context = new ClientContext(genesis);
+    proposal = ScriptedNode.createProposal(genesis, 0);
+    CirraneClient client = new CirraneClient(context, List.of(first.getUrl(), second.getUrl()));
+    CompletableFuture<Boolean> connected = client.connect();
+    first.sendFrame(new StreamFrame.Pong(true, 0));
+    connected.join();
+    result = client.propose(proposal, Duration.ofSeconds(5));
+    refuseProposal(first, ErrorCode.INVALID_VALUE);
+  }
+
+  private void refuseProposal(ScriptedNode node, ErrorCode code) throws InterruptedException {
+    assertInstanceOf(StreamFrame.Submit.class, node.takeFrame());
+    node.sendFrame(new StreamFrame.Refused(List.of(proposal.id()), new ApiError(code, "refused")));
+  }
+
+  private void assertUnknownResult() {
+    Throwable failure = result.handle((_, cause) -> cause).join();
+    assertEquals(
+        ErrorCode.UNAVAILABLE, assertInstanceOf(ApiException.class, failure).getError().code());
+  }
+
+  @AfterEach
+  void closeResources() {
+    context.close();
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void waitsForTheHandshakeOfTheSecondNode() {
+    assertUnknownResult();
+  }
+
+  @Test
+  void reportsNoRefusalAfterTheSecondNodeClosesWithACopy() throws InterruptedException {
+    second.sendFrame(new StreamFrame.Pong(true, 0));
+    assertInstanceOf(StreamFrame.Submit.class, second.takeFrame());
+    second.close();
+    assertUnknownResult();
+  }
+
+  @Test
+  void reportsNoRefusalIfTheCodesDiffer() throws InterruptedException {
+    second.sendFrame(new StreamFrame.Pong(true, 0));
+    refuseProposal(second, ErrorCode.DEADLINE_PASSED);
+    assertUnknownResult();
+  }
+}
