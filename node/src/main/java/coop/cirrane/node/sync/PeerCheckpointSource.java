@@ -1,10 +1,12 @@
 package coop.cirrane.node.sync;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
 import coop.cirrane.ledger.checkpoint.CheckpointSource;
 import coop.cirrane.ledger.checkpoint.RowRequest;
+import coop.cirrane.node.transport.PeerTransport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerCheckpointSource implements CheckpointSource {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCheckpointSource.class);
+
+  /** A peer may see this node as a guest. The rest of the frame is for the message's header. */
+  private static final int MAX_REQUEST_BYTES = PeerTransport.MAX_GUEST_PAYLOAD_BYTES - 64;
 
   private final SyncClient client;
   private final String offeringPeerId;
@@ -128,13 +133,25 @@ final class PeerCheckpointSource implements CheckpointSource {
 
   /** Asks for as many of {@code requests} as fit in one message. */
   private Call sendRequest(String peerId, List<RowRequest> requests) {
-    List<RowRequest> share =
-        requests.subList(0, Math.min(requests.size(), SyncMessage.MAX_ROW_COUNT));
+    List<RowRequest> share = requests.subList(0, countFittingRequests(requests));
     return new Call(
         peerId,
         share,
         client.sendRequest(
             peerId, new SyncMessage.RowsRequest(height, share), SyncMessage.Rows.class));
+  }
+
+  private static int countFittingRequests(Iterable<RowRequest> requests) {
+    int count = 0;
+    int byteCount = 0;
+    for (RowRequest request : Iterables.limit(requests, SyncMessage.MAX_ROW_COUNT)) {
+      byteCount += request.encode().length;
+      if (byteCount > MAX_REQUEST_BYTES) {
+        break;
+      }
+      count++;
+    }
+    return count;
   }
 
   private void logProgress() {
@@ -150,7 +167,7 @@ final class PeerCheckpointSource implements CheckpointSource {
 
   private static List<RowRequest> takeRequests(Deque<RowRequest> queue, int count) {
     return Stream.generate(queue::remove)
-        .limit(Math.min(Math.min(count, queue.size()), SyncMessage.MAX_ROW_COUNT))
+        .limit(Math.min(count, countFittingRequests(queue)))
         .toList();
   }
 

@@ -36,7 +36,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(60);
 
   private static final int MAX_HELLO_BYTES = 256;
-  static final int MAX_GUEST_PAYLOAD_BYTES = 64 << 10;
 
   private final PeerTransport transport;
   private final ReplicaThread thread;
@@ -186,7 +185,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer == null) {
       return MAX_HELLO_BYTES;
     }
-    return peer.isGuest() ? MAX_GUEST_PAYLOAD_BYTES : Frame.MAX_PAYLOAD_BYTES;
+    return peer.isGuest() ? PeerTransport.MAX_GUEST_PAYLOAD_BYTES : Frame.MAX_PAYLOAD_BYTES;
   }
 
   private void acceptHello(FrameDecoder.Payload payload) throws IOException {

@@ -47,6 +47,8 @@ public final class PeerTransport implements AutoCloseable {
   /** The limit of each of: all outbound queues, all incomplete frames, all inbound backlogs. */
   static final long MAX_BUFFERED_BYTES = 48 << 20;
 
+  public static final int MAX_GUEST_PAYLOAD_BYTES = 64 << 10;
+
   /** A broadcast or a large frame is written at once. Others wait for the end of the task. */
   private static final int BROADCAST_PEER_COUNT = 8;
 

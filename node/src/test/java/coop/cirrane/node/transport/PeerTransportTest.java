@@ -297,9 +297,9 @@ class PeerTransportTest {
     Endpoint guest = fixture.start(4);
     guest.waitForPeers(1);
 
-    guest.send("n0", new byte[Connection.MAX_GUEST_PAYLOAD_BYTES]);
+    guest.send("n0", new byte[PeerTransport.MAX_GUEST_PAYLOAD_BYTES]);
     waitUntil("the frame arrives", () -> node.received.size() == 1);
-    guest.send("n0", new byte[Connection.MAX_GUEST_PAYLOAD_BYTES + 1]);
+    guest.send("n0", new byte[PeerTransport.MAX_GUEST_PAYLOAD_BYTES + 1]);
     waitUntil("the guest has connected again", () -> node.getMetric("handshakes") > 1);
     assertEquals(1, node.received.size());
   }
