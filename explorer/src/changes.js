@@ -1,5 +1,5 @@
 import { createElement, createGroup, createInlineProse, createLink, createNote } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatInteger, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
 /** @import { Proposal } from "./api.js" */
@@ -7,6 +7,8 @@ import { createTable } from "./table.js";
 
 const MAX_SUMMARY_LENGTH = 80;
 export const SHOWN_CHANGE_COUNT = 3;
+/** A value of these types changes the snapshot once. A decision under another key can undo it, so it is never called in force. */
+export const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change", "charter_change"];
 
 /**
  * @param {Proposal} proposal
@@ -70,6 +72,20 @@ export function createValueBlock(value) {
     "code",
     { className: "value" },
     ...value.split(/\r\n?|\n/).map((line) => createGroup(...splitStrings(line.replaceAll("\t", "  ")))),
+  );
+}
+
+/**
+ * Relates the last decision on a key of a governance type to the current epoch.
+ *
+ * @param {{type: string, key: string}} change
+ * @param {import("./api.js").EpochResponse} currentEpoch
+ */
+export function createGovernanceNote({ type, key }, { snapshot }) {
+  if (type !== "weight_change") return createGroup(createLink("weights", {}, "Current nodes and thresholds"));
+  const node = snapshot.nodes.find(({ node_id }) => node_id === key);
+  return createNote(
+    node ? `The node's current weight is ${formatInteger(node.weight)}.` : "The current epoch has no such node.",
   );
 }
 

@@ -9,6 +9,8 @@ const RIGHT_TO_LEFT_LETTER =
 const PHRASE = `${RIGHT_TO_LEFT_LETTER}(?:(?:(?!${RIGHT_TO_LEFT_LETTER})\\P{L})*${RIGHT_TO_LEFT_LETTER})*`;
 /** Right-to-left words with the numbers and punctuation between them, and after them if the text ends there. */
 const RIGHT_TO_LEFT_PHRASE = new RegExp(`(${PHRASE}(?:\\P{L}+$)?)`, "u");
+/** An escape of escapeText, or of a JSON string. */
+const ESCAPE = /(\\u\{[0-9a-f]+\}|\\u[0-9a-fA-F]{4}|\\["\\/bfnrt])/;
 
 /**
  * With {@link createProse}, the only way in which text enters the page. Strings become text nodes with their control characters
@@ -23,7 +25,7 @@ export function createElement(tagName, properties, ...children) {
   const element = document.createElement(tagName);
   Object.assign(element, properties);
   for (const child of children) {
-    if (typeof child === "string") element.append(createText(escapeText(child)));
+    if (typeof child === "string") element.append(createText(child));
     else if (typeof child === "number") element.append(formatInteger(child));
     else if (child) element.append(child);
   }
@@ -33,14 +35,26 @@ export function createElement(tagName, properties, ...children) {
 /** @param {string} text */
 function createText(text) {
   const parts = text.split(RIGHT_TO_LEFT_PHRASE);
-  if (parts.length === 1) return text;
+  if (parts.length === 1) return escapeText(text);
   const span = document.createElement("span");
   span.append(
-    ...parts.map((part, index) =>
-      index % 2 === 0 ? part : Object.assign(document.createElement("bdi"), { textContent: part }),
-    ),
+    ...parts.map((part, index) => (index % 2 === 0 ? escapeText(part) : createIsolate("bdi", escapeText(part)))),
   );
   return span;
+}
+
+/**
+ * Returns an element in the direction of its first letter, in which each escape reads from left to right.
+ *
+ * @param {"bdi" | "div"} tagName
+ * @param {string} escapedText
+ */
+function createIsolate(tagName, escapedText) {
+  const element = createElement(tagName, { dir: "auto" });
+  escapedText.split(ESCAPE).forEach((part, index) => {
+    if (part) element.append(index % 2 === 0 ? part : createElement("bdi", { dir: "ltr", textContent: part }));
+  });
+  return element;
 }
 
 /**
@@ -49,7 +63,7 @@ function createText(text) {
  * @param {string} line
  */
 export function createInlineProse(line) {
-  return createElement("bdi", { textContent: escapeProse(line) });
+  return createIsolate("bdi", escapeProse(line));
 }
 
 /**
@@ -60,11 +74,7 @@ export function createInlineProse(line) {
 export function createProse(text) {
   if (!text) return undefined;
   const lines = text.replaceAll("\t", "  ").split(/\r\n?|\n/);
-  return createElement(
-    "div",
-    { className: "prose" },
-    ...lines.map((line) => createElement("div", { dir: "auto", textContent: escapeProse(line) })),
-  );
+  return createElement("div", { className: "prose" }, ...lines.map((line) => createIsolate("div", escapeProse(line))));
 }
 
 /**

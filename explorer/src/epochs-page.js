@@ -1,5 +1,5 @@
 import { fetchEntries, fetchEpoch } from "./api.js";
-import { createValueSummary, getTitle, listChanges } from "./changes.js";
+import { createValueSummary, getTitle, GOVERNANCE_TYPES, listChanges } from "./changes.js";
 import { createControls, createElement, createGroup, createHeading, createLink, createSection } from "./dom.js";
 import { createPager } from "./form.js";
 import { formatInteger, formatTime } from "./format.js";
@@ -12,7 +12,6 @@ import { createLiveRegion } from "./view.js";
 
 const PAGE_SIZE = 10;
 const SHOWN_ITEM_COUNT = 8;
-const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change", "charter_change"];
 /** @type {(keyof Node)[]} */
 const NODE_KEY_FIELDS = ["bls_key", "ed25519_key", "tls_key_hash"];
 

@@ -1,6 +1,12 @@
-import { fetchHistory, fetchKeys, fetchOpenProposals } from "./api.js";
-import { createScheduleList, createValueBlock, createValueSummary } from "./changes.js";
-import { createStepChart } from "./chart.js";
+import { fetchEpoch, fetchHistory, fetchKeys, fetchOpenProposals } from "./api.js";
+import {
+  createGovernanceNote,
+  createScheduleList,
+  createValueBlock,
+  createValueSummary,
+  GOVERNANCE_TYPES,
+} from "./changes.js";
+import { createStepChart, readNumbers } from "./chart.js";
 import {
   createBadge,
   createControls,
@@ -26,6 +32,7 @@ const MAX_CHART_COUNT = 4;
 /** @type {import("./main.js").Page} */
 export function createKeyPage(query, signal) {
   const [type, key] = [query.get("type") ?? "", query.get("key") ?? ""];
+  const isGovernance = GOVERNANCE_TYPES.includes(type);
   const pager = createPager("key", query);
 
   async function render() {
@@ -40,8 +47,8 @@ export function createKeyPage(query, signal) {
       [
         ["Index", ({ proposal_id, ledger_index }) => createLink("proposal", { id: proposal_id }, ledger_index)],
         ["Value", ({ value }) => createValueSummary(value), "wrapped"],
-        ["Status", ({ status }) => createBadge(status)],
-        ["In force", describePeriod, "wrapped"],
+        ["Status", ({ status }) => createBadge(isGovernance ? "passed" : status)],
+        isGovernance ? ["Decided", ({ start_ms }) => formatTime(start_ms)] : ["In force", describePeriod, "wrapped"],
         ["Member", ({ member_id }) => member_id],
         ["Rationale", ({ rationale }) => createProse(rationale), "wrapped"],
       ],
@@ -49,15 +56,26 @@ export function createKeyPage(query, signal) {
     );
     const fields = {
       Type: type,
-      "Value in force": in_force ? createValueBlock(in_force.value) : "None",
+      [isGovernance ? "Last decided" : "Value in force"]: in_force ? createValueBlock(in_force.value) : "None",
       Version: in_force?.version,
       Scheduled: createScheduleList(schedule),
     };
-    const charts = createCharts(versions);
+    // A line would claim that a governance value held until the next one.
+    const charts = isGovernance ? [] : createCharts(versions);
     const isPartial = pager.cursor !== undefined || next_index !== null;
     return [
-      createSection("Now", createFields(fields)),
-      openList.proposals.length > 0 && createSection("Open proposals", createOpenProposalTable(openList.proposals)),
+      createSection(
+        "Now",
+        createFields(fields),
+        isGovernance && createGovernanceNote({ type, key }, await fetchEpoch("current")),
+      ),
+      openList.proposals.length > 0 &&
+        createSection(
+          "Open proposals",
+          createOpenProposalTable(openList.proposals),
+          openList.next_cursor !== null &&
+            createControls(createLink("open", { type, key_contains: key }, "Further open proposals")),
+        ),
       createSection(
         "History, newest first",
         createElement("div", { className: "columns" }, ...charts),
@@ -90,12 +108,7 @@ function createCharts(versions) {
   const lastPeriod = periods.at(-1);
   if (!lastPeriod) return [];
   const endTimeMs = lastPeriod.end_ms ?? Math.max(Date.now(), lastPeriod.start_ms);
-  const numbersByPeriod = periods.map(({ value }) => {
-    const parsed = JSON.parse(value);
-    /** @type {[string, number][]} */
-    const fields = typeof parsed === "object" && parsed ? Object.entries(parsed) : [["Value", parsed]];
-    return new Map(fields.filter(([, field]) => Number.isFinite(field)));
-  });
+  const numbersByPeriod = periods.map(({ value }) => readNumbers(value));
   return [...new Set(numbersByPeriod.toReversed().flatMap((numbers) => [...numbers.keys()]))]
     .filter((name) => numbersByPeriod.filter((numbers) => numbers.has(name)).length > 1)
     .slice(0, MAX_CHART_COUNT)

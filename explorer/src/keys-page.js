@@ -1,6 +1,12 @@
-import { fetchKeys } from "./api.js";
-import { createKeyLink, createScheduleList, createValueSummary } from "./changes.js";
-import { createHeading, createSection } from "./dom.js";
+import { fetchEpoch, fetchKeys } from "./api.js";
+import {
+  createGovernanceNote,
+  createKeyLink,
+  createScheduleList,
+  createValueSummary,
+  GOVERNANCE_TYPES,
+} from "./changes.js";
+import { createGroup, createHeading, createSection } from "./dom.js";
 import { createPager, createQueryForm } from "./form.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -15,7 +21,7 @@ export function createKeysPage(query, signal) {
   async function render() {
     const parameters = { contains: query.get("part") ?? "", type: query.get("type") ?? "" };
     const { keys, next_cursor } = await fetchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
-    return [createSection("Values in force", createKeyTable(keys), pager.createControls(keys.length, next_cursor))];
+    return [createSection("Values", await createKeyTable(keys), pager.createControls(keys.length, next_cursor))];
   }
 
   const region = createLiveRegion(signal, render);
@@ -28,12 +34,23 @@ export function createKeysPage(query, signal) {
 }
 
 /** @param {Awaited<ReturnType<typeof fetchKeys>>["keys"]} keys */
-export function createKeyTable(keys) {
+export async function createKeyTable(keys) {
+  const currentEpoch = keys.some(({ type }) => GOVERNANCE_TYPES.includes(type)) && (await fetchEpoch("current"));
+
+  /** @param {import("./api.js").Key} item */
+  function describeValue(item) {
+    if (!item.in_force) return "Not in force yet";
+    const summary = createValueSummary(item.in_force.value);
+    return currentEpoch && GOVERNANCE_TYPES.includes(item.type)
+      ? createGroup("Last decided: ", summary, createGovernanceNote(item, currentEpoch))
+      : summary;
+  }
+
   return createTable(
     keys,
     [
       ["Key", createKeyLink, "wrapped"],
-      ["Value", ({ in_force }) => (in_force ? createValueSummary(in_force.value) : "Not in force yet"), "wrapped"],
+      ["Value", describeValue, "wrapped"],
       ["Scheduled", ({ schedule }) => createScheduleList(schedule), "wrapped"],
       ["Type", ({ type }) => type],
       ["Version", ({ in_force }) => in_force?.version, "numeric"],

@@ -1,5 +1,5 @@
 import { createKeyLink, createValueSummary, listChanges, SHOWN_CHANGE_COUNT } from "./changes.js";
-import { createBadge, createCode, createGroup, createLink } from "./dom.js";
+import { createBadge, createCode, createElement, createGroup, createLink } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
@@ -8,24 +8,29 @@ import { createTable } from "./table.js";
 
 /** @type {Column<{proposal?: Proposal}>[]} */
 const PROPOSAL_COLUMNS = [
-  ["Key", ({ proposal }) => proposal && createChangeLines(proposal, createKeyLink), "wrapped"],
-  [
-    "Value",
-    ({ proposal }) => proposal && createChangeLines(proposal, ({ value }) => createValueSummary(value)),
-    "wrapped",
-  ],
+  ["Key, value", ({ proposal }) => proposal && createChangePairs(proposal), "wrapped"],
   ["Type", ({ proposal }) => proposal && [...new Set(listChanges(proposal).map(({ type }) => type))].join(", ")],
   ["Member", ({ proposal }) => proposal && createLink("search", { member_id: proposal.member_id }, proposal.member_id)],
 ];
 
 /**
+ * Each key shares an element with its value, so that line wrapping cannot separate them.
+ *
  * @param {Proposal} proposal
- * @param {(change: import("./changes.js").Change) => HTMLElement} createLine
  */
-function createChangeLines(proposal, createLine) {
+function createChangePairs(proposal) {
   const changes = listChanges(proposal);
   return createGroup(
-    ...changes.slice(0, SHOWN_CHANGE_COUNT).map((change) => createGroup(createLine(change))),
+    ...changes
+      .slice(0, SHOWN_CHANGE_COUNT)
+      .map((change) =>
+        createElement(
+          "div",
+          { className: "change" },
+          createGroup(createKeyLink(change)),
+          createGroup(createValueSummary(change.value)),
+        ),
+      ),
     changes.length > SHOWN_CHANGE_COUNT && `and ${changes.length - SHOWN_CHANGE_COUNT} more`,
   );
 }

@@ -1,14 +1,23 @@
 import { addScheduledVersion } from "../../verifier-js/src/schedule.js";
 import { fetchHistory, fetchReceipt, fetchSchedules, fetchTally, fetchTypes } from "./api.js";
 import { createTallyChart } from "./bars.js";
-import { createChangeTable, createKeyLink, createScheduleList, getTitle, listChanges } from "./changes.js";
+import {
+  createChangeTable,
+  createKeyLink,
+  createScheduleList,
+  getTitle,
+  GOVERNANCE_TYPES,
+  listChanges,
+} from "./changes.js";
 import {
   createAlert,
   createBadge,
   createCode,
   createControls,
   createDownloadButton,
+  createElement,
   createFields,
+  createGroup,
   createHeading,
   createLink,
   createNote,
@@ -21,6 +30,9 @@ import { createLiveRegion } from "./view.js";
 import { createVoteTable } from "./votes.js";
 
 /** @import { TallyResponse } from "./api.js" */
+
+/** Each costs the node a request per update. */
+const MAX_HISTORY_COUNT = 20;
 
 /** @type {import("./main.js").Page} */
 export function createProposalPage(query, signal) {
@@ -72,16 +84,51 @@ async function createCancellationNotice({ receipt, open_ballots }) {
     );
     return rows.length > 0 && createSection("If it passes, these scheduled values never come into force", table);
   }
-  if (receipt?.entry.outcome !== "passed" || !("key" in receipt.proposal)) return undefined;
-  const { type, key } = receipt.proposal;
-  // The notice is optional on a node that lacks the later entries.
-  const history = await fetchHistory({ type, key, before: receipt.entry.index + 1, limit: 1 }).catch(() => undefined);
   return (
-    history?.versions[0]?.status === "cancelled" &&
-    createAlert(
-      "cancelled",
-      "This value is never in force: a later decision set the key for the same or an earlier time.",
-    )
+    receipt?.entry.outcome === "passed" &&
+    createCancelledValueNotice(listChanges(receipt.proposal), receipt.entry.index)
+  );
+}
+
+/**
+ * @param {import("./changes.js").Change[]} changes of a passed proposal
+ * @param {number} index of its entry
+ */
+async function createCancelledValueNotice(changes, index) {
+  const values = changes.filter(({ type }) => !GOVERNANCE_TYPES.includes(type));
+  // A node that lacks the later entries refuses both requests, and the page then says so.
+  const schedules = await fetchSchedules(values).catch(() => []);
+  const unscheduled = values.filter(
+    (_, position) => !schedules[position]?.versions.some(({ ledger_index }) => ledger_index === index),
+  );
+  const statuses = await Promise.all(
+    unscheduled.slice(0, MAX_HISTORY_COUNT).map(({ type, key }) =>
+      fetchHistory({ type, key, before: index + 1, limit: 1 }).then(
+        ({ versions }) => versions[0]?.status,
+        () => undefined,
+      ),
+    ),
+  );
+  const cancelled = unscheduled.filter((_, position) => statuses[position] === "cancelled");
+  const uncheckedCount = unscheduled.length - statuses.filter(Boolean).length;
+  const alert =
+    changes.length === 1
+      ? createAlert(
+          "cancelled",
+          "This value is never in force: a later decision set the key for the same or an earlier time.",
+        )
+      : createElement(
+          "p",
+          { className: "alert cancelled", role: "alert" },
+          "The values of these keys are never in force, because later decisions set them for the same or an earlier time: ",
+          ...cancelled.flatMap((change, position) => [position > 0 && ", ", createKeyLink(change)]),
+        );
+  return createGroup(
+    cancelled.length > 0 && alert,
+    uncheckedCount > 0 &&
+      createNote(
+        `Values not checked for cancellation by a later decision: ${uncheckedCount} of ${values.length}. Each key's page has the status.`,
+      ),
   );
 }
 

@@ -117,7 +117,7 @@ export function createLookupPage(query, signal) {
         ),
       createSection(
         "Keys",
-        (keyList.keys.length > 0 || keyList.next_cursor === null) && createKeyTable(keyList.keys),
+        (keyList.keys.length > 0 || keyList.next_cursor === null) && (await createKeyTable(keyList.keys)),
         createControls(
           keyList.next_cursor !== null && createLink("keys", { part: text }, "Search further keys"),
           createLink("search", { key: text }, "Decisions on exactly this key"),

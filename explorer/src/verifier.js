@@ -1,19 +1,31 @@
 /** @import { Request, Response } from "./verify-worker.js" */
 
 // The worker loads with the explorer, so that verifying local files needs no further answer from the node.
-const worker = new Worker(new URL("verify-worker.js", import.meta.url), { type: "module" });
-/** @type {Promise<Response>} */
-const loadFailure = new Promise((resolve) => {
-  worker.onerror = () =>
-    resolve({ status: "unverified", summary: "Not verified: the verifier's code could not be loaded from the node." });
-});
+let current = startWorker();
+
+function startWorker() {
+  const worker = new Worker(new URL("verify-worker.js", import.meta.url), { type: "module" });
+  /** @type {Promise<undefined>} */
+  const loadFailure = new Promise((resolve) => (worker.onerror = () => resolve(undefined)));
+  return { worker, loadFailure };
+}
 
 /**
+ * Rejects if the worker's code could not be loaded. The next call then uses a new worker.
+ *
  * @param {Request} request
  * @returns {Promise<Response>}
  */
-export function verifyInWorker(request) {
+export async function verifyInWorker(request) {
+  const { worker, loadFailure } = current;
   const { port1, port2 } = new MessageChannel();
   worker.postMessage(request, [port2]);
-  return Promise.race([loadFailure, new Promise((resolve) => (port1.onmessage = (event) => resolve(event.data)))]);
+  const response = await Promise.race([
+    loadFailure,
+    new Promise((resolve) => (port1.onmessage = (event) => resolve(event.data))),
+  ]);
+  if (response) return response;
+  worker.terminate();
+  if (current.worker === worker) current = startWorker();
+  throw new Error("Not verified: the verifier's code could not be loaded from the node.");
 }

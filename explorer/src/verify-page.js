@@ -12,6 +12,7 @@ import {
 } from "./dom.js";
 import { describeProof } from "./proof-facts.js";
 import { verifyInWorker } from "./verifier.js";
+import { POLL_INTERVAL_MS } from "./view.js";
 
 /** @import { Response } from "./verify-worker.js" */
 /** @typedef {{name: string, bytes: Promise<Uint8Array>}} LoadedFile */
@@ -54,10 +55,12 @@ function createFileInput(multiple, onChosen) {
 /** @type {import("./main.js").Page} */
 export function createVerifyPage(query, signal) {
   const proposalId = query.get("id");
-  let proofs = proposalId ? [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, fetchReceipt(proposalId))] : [];
+  /** @type {LoadedFile[] | undefined} the user's files, which replace the receipt of `proposalId` */
+  let chosenProofs;
   /** @type {LoadedFile | undefined} */
   let genesis;
   let runCount = 0;
+  let retryTimer = 0;
   const output = createElement("div", { ariaLive: "polite" });
   const hashInput = createElement("input", {
     className: "hash-input",
@@ -69,7 +72,7 @@ export function createVerifyPage(query, signal) {
 
   /** @param {File[]} files */
   function setProofs(files) {
-    proofs = files.map((file) => loadFile(file.name, file));
+    chosenProofs = files.map((file) => loadFile(file.name, file));
     verifyInputs();
   }
 
@@ -81,15 +84,33 @@ export function createVerifyPage(query, signal) {
     verifyInputs();
   }
 
-  async function verifyInputs() {
+  /** @returns {Promise<LoadedFile[]>} */
+  async function loadProofs() {
+    if (chosenProofs || !proposalId) return chosenProofs ?? [];
+    return [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, await fetchReceipt(proposalId))];
+  }
+
+  function verifyInputs() {
     const runNumber = ++runCount;
+    clearTimeout(retryTimer);
     enteredHash = hashInput.value;
     const ledgerId = enteredHash.replace(/\s/g, "").toLowerCase();
-    const problem = findInputProblem(ledgerId, proofs.length);
+    const problem = findInputProblem(ledgerId, chosenProofs?.length ?? (proposalId ? 1 : 0));
     output.replaceChildren(createAlert("open", problem ?? "Verifying…"));
-    if (problem) return;
+    if (!problem) showVerdicts(ledgerId, runNumber);
+  }
+
+  /**
+   * Repeats itself while the node fails to supply the genesis, the receipt or the verifier's code.
+   *
+   * @param {string} ledgerId
+   * @param {number} runNumber
+   */
+  async function showVerdicts(ledgerId, runNumber) {
+    if (signal.aborted) return;
     try {
       const genesisBytes = await (genesis ?? loadFile("genesis", fetchBlob("genesis"))).bytes;
+      const proofs = await loadProofs();
       const results = [];
       for (const { name, bytes } of proofs) {
         const response = await bytes.then(
@@ -110,7 +131,11 @@ export function createVerifyPage(query, signal) {
       output.replaceChildren(createResults(results));
       output.querySelector(".alert")?.scrollIntoView({ block: "nearest" });
     } catch (error) {
-      if (runNumber === runCount) output.replaceChildren(createErrorAlert(error));
+      if (runNumber !== runCount) return;
+      const alert = createErrorAlert(error);
+      // A screen reader announces each replacement.
+      if (output.textContent !== alert.textContent) output.replaceChildren(alert);
+      retryTimer = window.setTimeout(showVerdicts, POLL_INTERVAL_MS, ledgerId, runNumber);
     }
   }
 

@@ -3,7 +3,7 @@ import { formatTime } from "./format.js";
 
 /** @import { Content } from "./dom.js" */
 
-const POLL_INTERVAL_MS = 2000;
+export const POLL_INTERVAL_MS = 2000;
 /** The window's event for the first content of a live region. */
 export const CONTENT_EVENT = "pagecontent";
 
@@ -109,5 +109,5 @@ export function createLiveRegion(
   document.addEventListener("visibilitychange", () => document.hidden || refresh(), { signal });
   freshness.update(createNote("Loading…"));
   refresh();
-  return { element: createGroup(freshness.element, content.element), refresh };
+  return { element: createElement("div", { className: "live-region" }, freshness.element, content.element), refresh };
 }

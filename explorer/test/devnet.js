@@ -63,8 +63,16 @@ export async function startDevnet() {
       ...options,
     );
 
+  /** @type {(rows: object[], ...options: string[]) => Promise<{proposal_id: string}>} */
+  function submitRows(rows, ...options) {
+    const path = join(rootDirectory, "changes.json");
+    writeFileSync(path, JSON.stringify(rows));
+    return propose(`--file=${path}`, ...options);
+  }
+
   return {
     url,
+    submitRows,
     /** @type {(type: string, key: string, value: string, ...options: string[]) => Promise<{proposal_id: string}>} */
     submitProposal: (type, key, value, ...options) =>
       propose(`--type=${type}`, `--key=${key}`, `--value=${value}`, ...options),
@@ -72,11 +80,7 @@ export async function startDevnet() {
      * @param {{type: string, key: string, value: unknown}[]} changes
      * @param {string[]} options
      */
-    submitChanges(changes, ...options) {
-      const path = join(rootDirectory, "changes.json");
-      writeFileSync(path, JSON.stringify(changes));
-      return propose(`--file=${path}`, "--atomic", ...options);
-    },
+    submitChanges: (changes, ...options) => submitRows(changes, "--atomic", ...options),
     /**
      * @param {number} nodeIndex
      * @param {string} proposalId

@@ -71,6 +71,56 @@ async function openVerifyPageWithVectorGenesis() {
   await page.getByLabel("Genesis hash").fill(readJsonVector("encodings.json").ledger_id);
 }
 
+let screenshotCount = 0;
+
+/** @param {() => Promise<void>} check runs at the widths of a desktop and of a phone */
+async function checkAtBothWidths(check) {
+  try {
+    for (const width of [1280, 390]) {
+      await page.setViewportSize({ width, height: 600 });
+      await check();
+      const directory = process.env.CIRRANE_SCREENSHOTS;
+      if (directory) await page.screenshot({ path: join(directory, `width-${width}-${++screenshotCount}.png`) });
+    }
+  } finally {
+    await page.setViewportSize({ width: 1280, height: 800 });
+  }
+}
+
+/**
+ * Waits until the previous page is replaced, so that no locator matches its content.
+ *
+ * @param {string} route
+ */
+async function loadPage(route) {
+  await page.goto("about:blank");
+  await openPage(route);
+}
+
+/**
+ * Returns the box of each character of the first occurrence of `text` within one text node.
+ *
+ * @param {import("playwright-core").Locator} locator
+ * @param {string} text
+ */
+function measureCharacters(locator, text) {
+  return locator.evaluate((element, text) => {
+    const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+    for (let node; (node = walker.nextNode());) {
+      const [textNode, offset] = [node, node.nodeValue?.indexOf(text) ?? -1];
+      if (offset < 0) continue;
+      return text.split("").map((_, index) => {
+        const range = new Range();
+        range.setStart(textNode, offset + index);
+        range.setEnd(textNode, offset + index + 1);
+        const { x, width, top, bottom } = range.getBoundingClientRect();
+        return { x, width, top, bottom };
+      });
+    }
+    throw new Error(`no text node contains ${text}`);
+  }, text);
+}
+
 test("serves only its own files, with a content security policy", async () => {
   const response = await page.goto(devnet.url);
   assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'; script-src 'self';/);
@@ -443,6 +493,166 @@ test("explains an empty result, and finds a rejected proposal by part of its key
     await waitForText(text);
   }
   assert.equal(await page.getByText("Updated").count(), 0, "a past epoch is not updated");
+});
+
+test("keeps each value of an atomic proposal beside its key", async () => {
+  const keys = [`manual/${"k".repeat(53)}`, "pair/b", "pair/c"];
+  const changes = keys.map((key, index) => ({ type: "dispatch_rule", key, value: 71001 + index }));
+  const { proposal_id } = await devnet.submitChanges(changes, "--no-wait", "--deadline=1h");
+  /** @param {string} route */
+  const checkPairs = (route) =>
+    checkAtBothWidths(async () => {
+      await loadPage(route);
+      const row = findRow("pair/b").first();
+      const keyTops = [];
+      for (const key of keys) keyTops.push((await measureCharacters(row, key))[0].top);
+      for (const [index, { value }] of changes.entries()) {
+        const [{ top, bottom }] = await measureCharacters(row, String(value));
+        const precedingKeyIndex = keyTops.findLastIndex((keyTop) => keyTop < (top + bottom) / 2);
+        assert.equal(precedingKeyIndex, index, `${route}: ${value}`);
+      }
+    });
+  await checkPairs("open?key_contains=pair");
+  for (const nodeIndex of [0, 1, 2, 3]) await devnet.castBallot(nodeIndex, proposal_id, "yes");
+  await checkPairs("search?key=pair/b");
+});
+
+test("labels and scales a chart with the signed digits", async () => {
+  for (const value of ["9007199254740993", "9007199254740995", "9007199254740992.50"])
+    await devnet.submitProposal("tariff_parameter", "large", value);
+  await checkAtBothWidths(async () => {
+    await loadPage("key?type=tariff_parameter&key=large");
+    await page.locator(".chart").waitFor();
+    assert.deepEqual(await page.locator(".vertical > span").allTextContents(), [
+      "9007199254740995",
+      "9007199254740992.50",
+    ]);
+    assert.match((await page.locator(".chart path").getAttribute("d")) ?? "", /^M0 80 H\S+ V0 H\S+ V100 H100$/);
+  });
+});
+
+test("names the cancelled values of an atomic proposal", async () => {
+  const changes = ["atomic/a", "atomic/b"].map((key) => ({ type: "tariff_parameter", key, value: 1 }));
+  const { proposal_id } = await devnet.submitChanges(changes, "--effective=2130-07-01");
+  for (const [index, { type, key }] of changes.entries()) {
+    await devnet.submitProposal(type, key, "2", "--effective=2130-06-01");
+    await checkAtBothWidths(async () => {
+      await loadPage(`proposal?id=${proposal_id}`);
+      const keys = changes.slice(0, index + 1).map(({ key }) => key);
+      await page
+        .locator(".alert.cancelled", { hasText: new RegExp(`never in force.*: ${keys.join(", ")}$`) })
+        .waitFor();
+    });
+  }
+});
+
+test("does not show the weight of a banned node as in force", async () => {
+  await devnet.submitChanges(["small-3", "small-4"].map((key) => ({ type: "weight_change", key, value: 2 })));
+  await devnet.submitProposal("node_ban", "small-3", '"signed twice"');
+  await checkAtBothWidths(async () => {
+    await loadPage("keys?type=weight_change");
+    await findRow("small-3").filter({ hasText: "Last decided: 2The current epoch has no such node" }).waitFor();
+    await findRow("small-4").filter({ hasText: "Last decided: 2The node's current weight is 2" }).waitFor();
+    await loadPage("key?type=weight_change&key=small-3");
+    await findRow("birch").waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /in force/i);
+    await waitForText("The current epoch has no such node");
+  });
+});
+
+test("clips neither a long schedule nor a long value", async () => {
+  const [type, key] = ["tariff_parameter", "monthly"];
+  await devnet.submitProposal(type, key, JSON.stringify(Array(40).fill(1), null, 1));
+  await devnet.submitRows(
+    Array.from({ length: 24 }, (_, index) => ({ type, key, value: index, effective: `${2130 + index}-01-01` })),
+  );
+  await checkAtBothWidths(async () => {
+    await loadPage(`key?type=${type}&key=${key}`);
+    await page.locator(".fields").getByText("23 from 2153-01-01").waitFor();
+    const clippedNames = await page
+      .locator(".fields dd, .fields .value")
+      .evaluateAll((all) =>
+        all.filter((each) => each.scrollHeight > each.clientHeight + 1).map((each) => each.tagName),
+      );
+    assert.deepEqual(clippedNames, []);
+  });
+});
+
+test("keeps the notice of stale data on the screen", async (context) => {
+  context.after(() => page.unroute("**/v1/**"));
+  await checkAtBothWidths(async () => {
+    for (const route of ["live", "weights", "weights?node=small"]) {
+      await loadPage(route);
+      await page.locator(".freshness").waitFor();
+      await page.route("**/v1/**", (route) => route.abort());
+      const notice = page.locator(".alert", { hasText: "Not current" });
+      for (const scrollTop of [0, 100_000]) {
+        const isOnScreen = await notice.evaluate((element, scrollTop) => {
+          scrollTo(0, scrollTop);
+          const { x, y, width, height } = element.getBoundingClientRect();
+          return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+        }, scrollTop);
+        assert.ok(isOnScreen, `${route} at ${scrollTop}`);
+      }
+      await page.unroute("**/v1/**");
+    }
+  });
+});
+
+test("verifies a proposal's receipt once the node answers again", async (context) => {
+  const { proposal_id } = await devnet.submitProposal("dispatch_rule", "retry", "1");
+  context.after(() => page.unrouteAll());
+  await checkAtBothWidths(async () => {
+    for (const pattern of ["**/receipt?*", "**/genesis?*", "**/verify-worker.js"]) {
+      await page.route(pattern, (route) => route.abort());
+      await loadPage(`verify?id=${proposal_id}`);
+      await page.getByLabel("Genesis hash").fill(ledgerId);
+      await page.locator(".alert.invalid").waitFor();
+      await page.unroute(pattern);
+      await waitForText("Valid receipt");
+    }
+  });
+});
+
+test("keeps spaces, and the order of an escape in right-to-left text", async () => {
+  const persian = "\u0633\u0644\u0627\u0645\u200f\u062f\u0646\u06cc\u0627";
+  const rationale = `--rationale=\u6771\u3000\u897f\n${persian}`;
+  const spaced = await devnet.submitProposal("dispatch_rule", "space/a   b", '"c   d"', rationale);
+  const marked = await devnet.submitProposal("dispatch_rule", persian, '"\u0633\\n\u0644"');
+  /** @type {(selector: string, text: string) => Promise<void>} */
+  async function assertLeftToRight(selector, text) {
+    const boxes = await measureCharacters(page.locator(selector).first(), text);
+    assert.ok(
+      boxes.every(({ x, width }, index) => width > 0 && (index === 0 || x > boxes[index - 1].x)),
+      `${text} in ${selector}`,
+    );
+  }
+  await checkAtBothWidths(async () => {
+    await loadPage("keys?part=space/");
+    await assertLeftToRight("tbody tr", "a   b");
+    await assertLeftToRight("tbody tr", "c   d");
+    await loadPage(`proposal?id=${spaced.proposal_id}`);
+    assert.equal(await page.locator(".prose > div").first().textContent(), "\u6771\u3000\u897f");
+    await assertLeftToRight(".prose", "\\u{200f}");
+    await loadPage(`proposal?id=${marked.proposal_id}`);
+    await assertLeftToRight(".value", "\\n");
+    await assertLeftToRight("h1", "\\u{200f}");
+    const [[first], [second]] = await Promise.all(
+      ["\u0633", "\u062f"].map((letter) => measureCharacters(page.locator("h1"), letter)),
+    );
+    assert.ok(first.x > second.x, "the first word of the key is on the right");
+  });
+});
+
+test("says that an unrelated file with a proof's field name is not a proof", async () => {
+  await checkAtBothWidths(async () => {
+    for (const name of ["unrelated-head", "unrelated-entry"]) {
+      await loadPage("verify");
+      await openVerifyPageWithVectorGenesis();
+      await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath(`commands/${name}.json`));
+      assert.equal(await page.locator(".alert:not(.open)").textContent(), "Not verified: this file is not a proof.");
+    }
+  });
 });
 
 test("interrupts a chart at a value that is no number", async () => {

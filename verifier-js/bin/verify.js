@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { escapeText } from "../src/text.js";
+import { escapeText, formatJson } from "../src/text.js";
 
 const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [OPTIONS]
 Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
@@ -56,7 +56,7 @@ function printResult(result, isJson) {
       ? [`${name}:`, ...value.map((row) => `  ${escapeText(JSON.stringify(row))}`)]
       : [`${name}: ${escapeText(value ?? "-")}`],
   );
-  console.log(isJson ? JSON.stringify(result, null, 2) : lines.join("\n"));
+  console.log(isJson ? formatJson(result) : lines.join("\n"));
 }
 
 function runCommand() {

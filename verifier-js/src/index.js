@@ -18,6 +18,31 @@ export { addScheduledVersion } from "./schedule.js";
 
 /** A document without any of these fields is no proof, and gets no verdict. */
 const PROOF_FIELDS = ["evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers"];
+/** Unrelated files use those names too, so a proof also has one of these. Each kind has two, and an altered one keeps its verdict. */
+const PROOF_POINTERS = [
+  "/transitions",
+  "/proof/transitions",
+  "/body_hash",
+  "/boundary_hash",
+  "/head/body_hash",
+  "/new_head/body_hash",
+  "/proof/head/body_hash",
+  "/opening_header",
+  "/evidence/first",
+];
+
+/**
+ * @param {any} document
+ * @param {string} pointer a JSON pointer without escapes
+ */
+function hasValueAt(document, pointer) {
+  return (
+    pointer
+      .split("/")
+      .slice(1)
+      .reduce((value, name) => value?.[name], document) !== undefined
+  );
+}
 
 /** @param {Uint8Array} bytes the content of any kind of proof */
 export function parseTransitions(bytes) {
@@ -47,7 +72,10 @@ export function parseConsistencyProof(bytes) {
  */
 export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
   const document = parseObject(parseStrictJson(bytes), "the document");
-  if (!PROOF_FIELDS.some((name) => name in document))
+  if (
+    !PROOF_FIELDS.some((name) => name in document) ||
+    !PROOF_POINTERS.some((pointer) => hasValueAt(document, pointer))
+  )
     throw new NotAProofError(
       "not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
     );

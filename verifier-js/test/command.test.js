@@ -95,3 +95,11 @@ test("states what was decided, and on request who voted how", () => {
     "yes yes yes yes yes blank blank",
   );
 });
+
+test("escapes bidirectional and invisible characters in JSON, and keeps their value", () => {
+  const fileName = "absent\u202e\u{e0041}.json";
+  const commandArguments = [COMMAND_PATH, "--json", "--genesis", getVectorPath("genesis.json"), fileName];
+  const { stdout } = spawnSync(process.execPath, commandArguments, { encoding: "utf8" });
+  assert.doesNotMatch(stdout, /\P{ASCII}/u);
+  assert.ok(JSON.parse(stdout).error.startsWith(fileName));
+});

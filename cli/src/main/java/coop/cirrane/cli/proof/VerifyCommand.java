@@ -56,6 +56,22 @@ public final class VerifyCommand implements Callable<Integer> {
       ImmutableList.of(
           "evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers");
 
+  /**
+   * Unrelated files use those names too, so a proof also has one of these. Each kind has two, and
+   * an altered one keeps its verdict.
+   */
+  private static final ImmutableList<String> PROOF_POINTERS =
+      ImmutableList.of(
+          "/transitions",
+          "/proof/transitions",
+          "/body_hash",
+          "/boundary_hash",
+          "/head/body_hash",
+          "/new_head/body_hash",
+          "/proof/head/body_hash",
+          "/opening_header",
+          "/evidence/first");
+
   @Parameters(paramLabel = "FILE", description = "The JSON file to verify.")
   private Path file;
 
@@ -119,7 +135,8 @@ public final class VerifyCommand implements Callable<Integer> {
     JsonNode document = ProofFiles.read(file, JsonNode.class);
     checkArgument(document.isObject(), "%s must hold a JSON object", file);
     checkArgument(
-        PROOF_FIELDS.stream().anyMatch(document::has),
+        PROOF_FIELDS.stream().anyMatch(document::has)
+            && PROOF_POINTERS.stream().anyMatch(pointer -> !document.at(pointer).isMissingNode()),
         "%s is not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
         file);
     readOtherFiles();
