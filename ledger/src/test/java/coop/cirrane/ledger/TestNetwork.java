@@ -187,7 +187,11 @@ public final class TestNetwork {
         blsSigner.getPublicKey(),
         blsSigner.provePossession(),
         getEd25519Signer(nodeId).getPublicKey(),
-        Digest.fromBytes(deriveSeed("tls/" + nodeId)));
+        getTlsKeyHash(nodeId));
+  }
+
+  public Digest getTlsKeyHash(String nodeId) {
+    return Digest.fromBytes(deriveSeed("tls/" + nodeId));
   }
 
   /** Returns a proposal of member 0 with a new nonce. */

@@ -137,7 +137,9 @@ public final class CirraneNode implements AutoCloseable {
                 ? new LocalSigner(
                     SigningKeys.read(config.signingKeyFile()), directory.getJournalFile())
                 : RemoteSigner.connect(config.signer(), tlsKey, this::fail));
-    identity = new NodeIdentity(config.nodeId(), signer.getEd25519Key(), signer.getBlsKey());
+    identity =
+        new NodeIdentity(
+            config.nodeId(), signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash());
     storage = resources.add(LedgerStorage.open(directory.getRoot(), genesis, scheme, this::fail));
     BlockLog blockLog = resources.add(new BlockLog(directory.getBlockLogDirectory()));
     List<SignedBlock> storedBlocks = blockLog.load();

@@ -51,7 +51,7 @@ record ReplicaEventHandler(
     }
     if (identity.findIndex(epoch.snapshot()) < 0) {
       LOG.warn(
-          "epoch {} does not hold node {} with these signing keys, so it does not vote",
+          "epoch {} does not hold node {} with these signing and TLS keys, so it does not vote",
           epoch.number(),
           identity.nodeId());
     }

@@ -47,7 +47,8 @@ final class LeaderFixture {
                 });
     ReplicaContext replica =
         new ReplicaContext(
-            new NodeIdentity(leader.nodeId(), leader.ed25519Key(), leader.blsKey()),
+            new NodeIdentity(
+                leader.nodeId(), leader.ed25519Key(), leader.blsKey(), leader.tlsKeyHash()),
             ReplicaConfig.DEFAULT,
             scheme,
             chain.ledger(),

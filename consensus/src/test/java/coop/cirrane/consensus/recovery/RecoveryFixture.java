@@ -102,7 +102,8 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
             new NodeIdentity(
                 nodeId,
                 network.getEd25519Signer(nodeId).getPublicKey(),
-                network.getBlsSigner(nodeId).getPublicKey()),
+                network.getBlsSigner(nodeId).getPublicKey(),
+                network.getTlsKeyHash(nodeId)),
             ReplicaConfig.DEFAULT,
             network.scheme(),
             chain.ledger(),

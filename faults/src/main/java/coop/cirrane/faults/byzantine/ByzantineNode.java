@@ -102,13 +102,8 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
     storage = LedgerStorage.open(directory.getRoot(), genesis, getScheme(), failure::complete);
     BlockLog blockLog = new BlockLog(directory.getBlockLogDirectory());
     List<SignedBlock> storedBlocks = blockLog.load();
-    transport =
-        new PeerTransport(
-            thread,
-            genesis.ledgerId(),
-            nodeId,
-            TlsKey.read(config.tlsKeyFile()),
-            failure::complete);
+    TlsKey tlsKey = TlsKey.read(config.tlsKeyFile());
+    transport = new PeerTransport(thread, genesis.ledgerId(), nodeId, tlsKey, failure::complete);
     host =
         new NodeHost(
             InstantSource.system(),
@@ -122,7 +117,8 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             failure::complete);
     replica =
         new Replica(
-            new NodeIdentity(nodeId, signer.getEd25519Key(), signer.getBlsKey()),
+            new NodeIdentity(
+                nodeId, signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash()),
             config.toReplicaConfig(),
             getScheme(),
             storage.getLedger(),

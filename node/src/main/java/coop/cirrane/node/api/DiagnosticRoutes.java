@@ -3,6 +3,7 @@ package coop.cirrane.node.api;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.NodeDiagnostics;
@@ -83,6 +84,10 @@ final class DiagnosticRoutes {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
           "node " + node.nodeId() + " withholds ballots, because " + ballotFault.get());
+    }
+    Optional<ApiError> quorumError = monitor.checkQuorum().join();
+    if (quorumError.isPresent()) {
+      throw new ApiException(quorumError.get());
     }
     return describePhase(status);
   }

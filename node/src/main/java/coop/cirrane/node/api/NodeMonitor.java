@@ -1,8 +1,12 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.consensus.read.Reachability;
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.BallotRecord;
@@ -18,22 +22,29 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Follows the replica's progress, so that other threads can read it or wait for it. */
 final class NodeMonitor implements ReplicaListener {
   private static final long PHASE_REFRESH_INTERVAL_NS = 100_000_000L;
+
+  /** The age of the latest commit or read barrier at which a pong starts another barrier. */
+  private static final long QUORUM_REFRESH_INTERVAL_NS = 2_000_000_000L;
 
   /** The newest commit, and the ballots of all commits since the process started. */
   record Progress(long commitTimeMs, long blockTimeMs, long recordedBallotCount) {}
 
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
+  private final AtomicBoolean isCheckingQuorum = new AtomicBoolean();
   private volatile CountDownLatch nextHead = new CountDownLatch(1);
   private volatile Epoch epoch;
   private volatile Progress progress = new Progress(0, 0, 0);
   private volatile boolean isHalted;
   private volatile boolean isReady;
   private volatile long phaseRefreshTimeNs = System.nanoTime();
+  private volatile boolean reachesQuorum = true;
+  private volatile long quorumRefreshTimeNs = System.nanoTime();
 
   NodeMonitor(NodeAccess node, ReplicaGateway gateway) {
     archive = node.archive();
@@ -66,6 +77,8 @@ final class NodeMonitor implements ReplicaListener {
     }
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
+    reachesQuorum = true;
+    quorumRefreshTimeNs = System.nanoTime();
     if (head.isPresent()) {
       // The waiters wake one another, so this thread's cost does not grow with their number.
       CountDownLatch previous = nextHead;
@@ -110,7 +123,35 @@ final class NodeMonitor implements ReplicaListener {
       phaseRefreshTimeNs = nowNs;
       fetchStatus();
     }
-    return isReady;
+    boolean isStale = !reachesQuorum || nowNs - quorumRefreshTimeNs >= QUORUM_REFRESH_INTERVAL_NS;
+    if (isReady && isStale && isCheckingQuorum.compareAndSet(false, true)) {
+      quorumRefreshTimeNs = nowNs;
+      var _ = checkQuorum().whenComplete((_, _) -> isCheckingQuorum.set(false));
+    }
+    return isReady && reachesQuorum;
+  }
+
+  /**
+   * Runs a read barrier, and returns the error of a node that cannot follow the commit quorum. A
+   * node that a quorum answers and that commits meanwhile passes, even if load delays the barrier
+   * past its timeout.
+   */
+  CompletableFuture<Optional<ApiError>> checkQuorum() {
+    Progress startProgress = progress;
+    return gateway
+        .<BarrierResult>callWithCallback(Replica::startBarrier)
+        .thenApply(
+            result -> {
+              Reachability reachability = result.reachability();
+              boolean hasPassed =
+                  result.isComplete()
+                      || (reachability.getWeight() >= reachability.epoch().getCommitQuorum()
+                          && !progress.equals(startProgress));
+              reachesQuorum = hasPassed;
+              return hasPassed
+                  ? Optional.empty()
+                  : Optional.of(ReplicaGateway.describeFailure(reachability));
+            });
   }
 
   /** Returns whether the archive holds the entry at {@code ledgerIndex} within {@code waitMs}. */

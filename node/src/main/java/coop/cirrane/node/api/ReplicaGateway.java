@@ -104,7 +104,7 @@ public final class ReplicaGateway {
             });
   }
 
-  private static ApiError describeFailure(Reachability reachability) {
+  static ApiError describeFailure(Reachability reachability) {
     long reachableWeight = reachability.getWeight();
     long requiredWeight = reachability.epoch().getCommitQuorum();
     long totalWeight = reachability.epoch().snapshot().totalWeight();

@@ -19,7 +19,11 @@ public record Keys(Ed25519Signer ed25519, BlsSigner bls) {
         bls.getPublicKey(),
         bls.provePossession(),
         ed25519.getPublicKey(),
-        hashText(ed25519.getPublicKey().toHex()));
+        computeTlsKeyHash());
+  }
+
+  public Digest computeTlsKeyHash() {
+    return hashText(ed25519.getPublicKey().toHex());
   }
 
   static Digest hashText(String text) {

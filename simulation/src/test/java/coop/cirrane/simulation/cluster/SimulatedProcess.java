@@ -92,7 +92,10 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     replica =
         new Replica(
             new NodeIdentity(
-                node.getId(), keys.ed25519().getPublicKey(), keys.bls().getPublicKey()),
+                node.getId(),
+                keys.ed25519().getPublicKey(),
+                keys.bls().getPublicKey(),
+                keys.computeTlsKeyHash()),
             node.getLatestRulesVersion() == RulesVersion.FIRST
                 ? aggregateAllBallots(options.config)
                 : options.config,

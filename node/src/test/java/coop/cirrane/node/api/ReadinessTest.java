@@ -1,0 +1,103 @@
+package coop.cirrane.node.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.TlsKey;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReadinessTest {
+  @TempDir Path directory;
+
+  private static void commitProposal(ApiCluster cluster, String type, String key, String value) {
+    cluster
+        .createClient(cluster.getUrl(0))
+        .propose(
+            cluster.createProposal(cluster.getMemberKey(0), type, key, value, 600_000),
+            ApiCluster.TIMEOUT)
+        .join();
+  }
+
+  private static void waitUntilReady(ApiCluster cluster, int index) {
+    TestSupport.waitUntil(
+        "node " + index + " is ready", () -> cluster.get(index, "/v1/ready").statusCode() == 200);
+  }
+
+  /** Returns a monitor that computes the pongs of the node's streams. */
+  private static NodeMonitor createMonitor(ApiCluster cluster, int index) {
+    NodeAccess node = cluster.getNode(index).createNodeAccess();
+    NodeMonitor monitor = new NodeMonitor(node, new ReplicaGateway(node));
+    cluster.getNode(index).addListener(monitor);
+    return monitor;
+  }
+
+  @Test
+  void nodeWithoutAQuorumIsUnreadyUntilThePeersReturn() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      NodeMonitor monitor = createMonitor(cluster, 4);
+      TestSupport.waitUntil("the pong is ready", monitor::pollReadiness);
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      HttpResponse<String> response = cluster.get(4, "/v1/ready");
+      assertEquals(503, response.statusCode());
+      assertTrue(response.body().contains("does not reach a commit quorum"), response.body());
+      assertEquals(200, cluster.get(4, "/v1/health").statusCode());
+      TestSupport.waitUntil("the pong is not ready", () -> !monitor.pollReadiness());
+
+      cluster.startNodes(0, 1);
+      waitUntilReady(cluster, 4);
+      TestSupport.waitUntil("the pong is ready again", monitor::pollReadiness);
+    }
+  }
+
+  @Test
+  void rollingRestartLeavesTheOtherNodesReady() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      commitProposal(cluster, ProposalType.DISPATCH_RULE, "key", "1");
+      for (int stoppedIndex = 0; stoppedIndex < 5; stoppedIndex++) {
+        cluster.stopNode(stoppedIndex);
+        for (int index = 0; index < 5; index++) {
+          if (index != stoppedIndex) {
+            waitUntilReady(cluster, index);
+          }
+        }
+        cluster.startNodes(stoppedIndex);
+      }
+    }
+  }
+
+  @Test
+  void nodeWithARetiredTlsKeyObservesUntilItHasTheNewOne() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      TlsKey newKey = TlsKey.generate();
+      commitProposal(
+          cluster,
+          ProposalType.MEMBERSHIP_CHANGE,
+          "node-4",
+          "{\"action\":\"update_node\",\"node\":{\"tls_key_hash\":\"%s\"}}"
+              .formatted(newKey.computeKeyHash().toHex()));
+      TestSupport.waitUntil(
+          "node-4 is in epoch 1",
+          () -> cluster.get(4, "/v1/diagnostics").body().contains("\"epoch\":1"));
+      HttpResponse<String> response = cluster.get(4, "/v1/ready");
+      assertEquals(503, response.statusCode());
+      assertTrue(response.body().contains("is observing"), response.body());
+
+      Path keyFile = cluster.getNode(4).getConfig().tlsKeyFile();
+      cluster.stopNode(4);
+      Files.delete(keyFile);
+      newKey.write(keyFile);
+      cluster.startNodes(4);
+      // Without node-1, the commit quorum needs node-4.
+      cluster.stopNode(1);
+      commitProposal(cluster, ProposalType.DISPATCH_RULE, "key", "1");
+    }
+  }
+}
