@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -190,5 +191,33 @@ class Version3RulesTest {
             "{\"action\":\"add_member\",\"key\":\"%s\"}"
                 .formatted(chain.network().getEd25519Signer("next").getPublicKey())));
     assertEquals(Outcome.SUPERSEDED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  private SignedProposal createNodeAddition(String nodeId, int weight) {
+    String value =
+        TestNetwork.formatNodeAddition(
+            chain.network().createNode(nodeId, TestNetwork.getMemberId(0), weight, "east"));
+    return createProposal(new KeyChange(MEMBERSHIP_CHANGE, nodeId, value));
+  }
+
+  /** Member 0 has 20 of 100, and a third with a further 20. */
+  @ParameterizedTest(name = "rulesVersion={0}, crossesBoundary={1}")
+  @CsvSource({"2, false, PASSED", "3, false, SUPERSEDED", "3, true, SUPERSEDED"})
+  void twoOpenChangesDoNotGiveAMemberAThirdTogether(
+      int rulesVersion, boolean crossesBoundary, Outcome expected) {
+    chain = createChain(rulesVersion);
+    Digest first = chain.openBatch(createNodeAddition("a", 10));
+    Digest second = chain.openBatch(createNodeAddition("b", 10));
+    assertEquals(Outcome.PASSED, getOutcome(chain.approveBatch(first)));
+    if (crossesBoundary) {
+      chain.commitEmptyBlock();
+      chain.restart();
+    }
+    assertEquals(expected, getOutcome(chain.approveBatch(second)));
+  }
+
+  @Test
+  void aChangeThatGivesAMemberAThirdByItselfCanPass() {
+    assertEquals(Outcome.PASSED, getOutcome(chain.approveProposals(createNodeAddition("a", 20))));
   }
 }

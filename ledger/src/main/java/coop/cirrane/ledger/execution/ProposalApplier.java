@@ -54,6 +54,10 @@ record ProposalApplier(
               .checkSubjects(changes, openingEpoch)
               .or(
                   () ->
+                      pendingChanges.checkDominance(
+                          changes, () -> overlay.getEpoch(openingEpoch).snapshot()))
+              .or(
+                  () ->
                       pendingChanges.applyChanges(
                           changes, index -> slots[index].previous.version()));
       if (refusal.isPresent()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.KeyChange;
@@ -12,8 +13,10 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,26 @@ public final class PendingChanges {
     } catch (IllegalArgumentException e) {
       return Optional.of(requireNonNull(e.getMessage()));
     }
+  }
+
+  /**
+   * Returns why an approved proposal is superseded, from rules version 3 on, if it gives a member a
+   * third of the weight only together with changes that passed after its opening epoch began. Its
+   * voters could not see that.
+   */
+  public Optional<String> checkDominance(
+      List<KeyChange> keyChanges, Supplier<Snapshot> getOpeningSnapshot) {
+    if (current.rulesVersion() < RulesVersion.THIRD
+        || keyChanges.stream().noneMatch(Dominance::mayChangeWeights)) {
+      return Optional.empty();
+    }
+    NavigableSet<String> memberIds = Dominance.listNewDominantMembers(getSnapshot(), keyChanges);
+    if (!memberIds.isEmpty()) {
+      memberIds.removeAll(Dominance.listNewDominantMembers(getOpeningSnapshot.get(), keyChanges));
+    }
+    return memberIds.stream()
+        .findFirst()
+        .map(id -> "member_id " + id + " would have a third of the weight, with other changes");
   }
 
   /**

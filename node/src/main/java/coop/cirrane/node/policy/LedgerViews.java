@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.table.KeyValue;
@@ -41,6 +42,11 @@ final class LedgerViews {
           .map(NodeInfo::nodeId)
           .filter(state::hasOffense)
           .toList();
+    }
+
+    @Override
+    public Optional<Snapshot> findSnapshot() {
+      return Optional.of(state.epoch().snapshot());
     }
 
     @Override
@@ -85,6 +91,11 @@ final class LedgerViews {
     @Override
     public List<String> listOffenders() {
       return offenders;
+    }
+
+    @Override
+    public Optional<Snapshot> findSnapshot() {
+      return Optional.of(replica.finalizedState().get().epoch().snapshot());
     }
 
     @Override

@@ -131,6 +131,28 @@ class PolicyEngineTest {
   }
 
   @Test
+  void onlyTheOperatorVotesYesOnAThirdOfTheWeightForOneMember() throws IOException {
+    fixture.reload("version: 2\ndefault: yes");
+    SignedProposal single = fixture.commitProposal(createNodeAddition(5));
+    fixture.commitProposal(new KeyChange(PolicyFixture.TYPE, "key", "1"), createNodeAddition(5));
+    assertEquals(Map.of(), fixture.ballots);
+    assertEquals(
+        "would be yes, but member member-1 would hold a third of the weight",
+        fixture.listAwaiting().getFirst().path("reason").asText());
+    assertEquals(Result.ACCEPTED, fixture.castVote(single, Choice.YES));
+    assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal(createNodeAddition(4))));
+  }
+
+  /** Member 1 has 30 of 100. */
+  private KeyChange createNodeAddition(int weight) {
+    return new KeyChange(
+        ProposalType.MEMBERSHIP_CHANGE,
+        "extra",
+        TestNetwork.formatNodeAddition(
+            fixture.network.createNode("extra", TestNetwork.getMemberId(1), weight, "east")));
+  }
+
+  @Test
   void ruleCapsAWeightStepFromTheGenesisOn() throws IOException {
     fixture.reload(
         """

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy.rules;
 
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,11 @@ public interface LedgerView {
 
   /** Returns the IDs of the nodes against which the ledger holds evidence. */
   List<String> listOffenders();
+
+  /** Returns the current snapshot. A sample of {@code policy test} has none. */
+  default Optional<Snapshot> findSnapshot() {
+    return Optional.empty();
+  }
 
   /** Returns the time of the newest block. No later block has an earlier time. */
   long getTimeMs();

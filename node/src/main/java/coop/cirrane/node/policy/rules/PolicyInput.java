@@ -19,6 +19,7 @@ public final class PolicyInput {
   private final String type;
   private final String key;
   private final long expectedVersion;
+  private final boolean isFirstChange;
 
   /** Null until the value of a single change is read. Most rules do not read it. */
   private @Nullable String value;
@@ -34,9 +35,16 @@ public final class PolicyInput {
     type = proposal.type();
     key = proposal.key();
     expectedVersion = proposal.expectedVersion();
+    isFirstChange = true;
   }
 
-  private PolicyInput(Proposal proposal, Digest proposalId, KeyChange change, LedgerView ledger) {
+  private PolicyInput(
+      Proposal proposal,
+      Digest proposalId,
+      KeyChange change,
+      boolean isFirstChange,
+      LedgerView ledger) {
+    this.isFirstChange = isFirstChange;
     this.proposal = proposal;
     this.proposalId = proposalId;
     this.ledger = ledger;
@@ -53,7 +61,7 @@ public final class PolicyInput {
     }
     List<PolicyInput> inputs = new ArrayList<>(proposal.changeCount());
     for (KeyChange change : proposal.changes()) {
-      inputs.add(new PolicyInput(proposal, id, change, ledger));
+      inputs.add(new PolicyInput(proposal, id, change, inputs.isEmpty(), ledger));
     }
     return inputs;
   }
@@ -65,6 +73,10 @@ public final class PolicyInput {
 
   Proposal getProposal() {
     return proposal;
+  }
+
+  boolean isFirstChange() {
+    return isFirstChange;
   }
 
   Digest getProposalId() {

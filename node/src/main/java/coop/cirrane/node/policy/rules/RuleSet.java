@@ -5,6 +5,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.governance.Dominance;
 import coop.cirrane.ledger.governance.GovernedValues;
 import java.util.List;
 import java.util.Optional;
@@ -102,6 +103,9 @@ public final class RuleSet {
       Optional<Verdict> versionObstacle = checkRulesVersion(change);
       yesObstacle = versionObstacle.isPresent() ? versionObstacle : yesObstacle;
     }
+    if (mayBeYes && yesObstacle.isEmpty() && input.isFirstChange()) {
+      yesObstacle = checkDominance(input);
+    }
     // An answer to this version must not be taken for one to the later version that is expected.
     boolean isAhead =
         yesObstacle.isPresent() && input.getExpectedVersion() > input.getCurrentVersion();
@@ -125,6 +129,23 @@ public final class RuleSet {
             Verdict.createManual(
                 "would be yes, but this software does not implement rules_version "
                     + rulesVersion));
+  }
+
+  /** Returns a manual verdict if the whole proposal would give a member a third of the weight. */
+  private static Optional<Verdict> checkDominance(PolicyInput input) {
+    Proposal proposal = input.getProposal();
+    if (proposal.changeCount() == 1
+        && !ProposalType.isGovernance(input.getType(), RulesVersion.LATEST)) {
+      return Optional.empty();
+    }
+    return input.getLedger().findSnapshot().stream()
+        .flatMap(
+            snapshot -> Dominance.listNewDominantMembers(snapshot, proposal.changes()).stream())
+        .findFirst()
+        .map(
+            id ->
+                Verdict.createManual(
+                    "would be yes, but member " + id + " would hold a third of the weight"));
   }
 
   /** Returns false if this node must not vote yes on {@code proposal}, whoever asks it to. */
