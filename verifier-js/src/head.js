@@ -1,5 +1,5 @@
 import { verifyEpochChain } from "./epoch.js";
-import { checkEqual, MissingProofError } from "./errors.js";
+import { checkEqual, checkFormat, MissingProofError } from "./errors.js";
 import { EPOCH_CHAIN } from "./formats.js";
 import { checkConsistency } from "./merkle.js";
 import { formatTime } from "./proposal.js";
@@ -13,7 +13,13 @@ import { formatTime } from "./proposal.js";
 
 /** @param {Record<string, unknown>} document a head file, or a document with the field head */
 export function parseChain({ transitions = [], ...fields }) {
-  return EPOCH_CHAIN.parse({ head: fields.head ?? fields, transitions }, "chain");
+  if (!("head" in fields)) return EPOCH_CHAIN.parse({ head: fields, transitions }, "chain");
+  const chain = EPOCH_CHAIN.parse({ head: fields.head, transitions }, "chain");
+  // A reader of the file may compare these fields, and not the nested ones, with the minutes.
+  for (const [name, value] of Object.entries(/** @type {object} */ (fields.head))) {
+    checkFormat(!(name in fields) || fields[name] === value, `${name} differs from head.${name}`);
+  }
+  return chain;
 }
 
 /**
@@ -23,7 +29,7 @@ export function parseChain({ transitions = [], ...fields }) {
  * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
  */
 export function completeChain({ head, transitions }, transitionLists) {
-  const known = transitionLists.find((list) => list && list.length >= head.epoch) ?? [];
+  const known = transitionLists.find((list) => list?.[0]?.closing_head.epoch === 0 && list.length >= head.epoch) ?? [];
   return { head, transitions: transitions.length > 0 ? transitions : known.slice(0, head.epoch) };
 }
 

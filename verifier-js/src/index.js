@@ -47,7 +47,10 @@ function hasValueAt(document, pointer) {
 /** @param {Uint8Array} bytes the content of any kind of proof */
 export function parseTransitions(bytes) {
   const document = parseObject(parseStrictJson(bytes), "the document");
-  return TRANSITIONS.parse(parseObject(document.proof ?? document, "proof").transitions, "transitions");
+  return TRANSITIONS.parse(
+    parseObject("proof" in document ? document.proof : document, "proof").transitions,
+    "transitions",
+  );
 }
 
 /** @param {Uint8Array} bytes the content of a head file */

@@ -2,6 +2,7 @@ import { checkFormat, FormatError } from "./errors.js";
 
 export const MAX_DOCUMENT_BYTES = 256 << 20;
 const MAX_DEPTH = 64;
+const MAX_NUMBER_DIGIT_COUNT = 1000;
 const ENCODING_BY_MARK = new Map([
   [0xfffe, "utf-16le"],
   [0xfeff, "utf-16be"],
@@ -59,6 +60,8 @@ function checkTokens(text) {
       checkFormat(fieldNamesByDepth.push(new Set()) <= MAX_DEPTH, `nesting exceeds ${MAX_DEPTH} levels`);
     } else if (token === "}" || token === "]") {
       fieldNamesByDepth.pop();
+    } else if (token.length > MAX_NUMBER_DIGIT_COUNT && token.replaceAll(/\D/g, "").length > MAX_NUMBER_DIGIT_COUNT) {
+      throw new FormatError(`a number exceeds ${MAX_NUMBER_DIGIT_COUNT} digits`);
     } else if (/[.eE]/.test(token)) {
       copiedText += text.slice(copiedEndOffset, match.index) + "null";
       copiedEndOffset = TOKEN.lastIndex;

@@ -36,6 +36,16 @@ public final class HeadFiles {
 
   static EpochChain parse(JsonNode document) {
     checkArgument(document.isObject(), "a head must be a JSON object");
+    // A reader of the file may compare these fields, and not the nested ones, with the minutes.
+    document
+        .path("head")
+        .forEachEntry(
+            (name, value) ->
+                checkArgument(
+                    !document.has(name) || document.get(name).equals(value),
+                    "%s differs from head.%s",
+                    name,
+                    name));
     ObjectNode chain = Json.MAPPER.createObjectNode();
     chain.set(
         "head",

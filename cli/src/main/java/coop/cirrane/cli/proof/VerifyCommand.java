@@ -99,7 +99,7 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--trusted-head",
       paramLabel = "FILE",
       description =
-          "A head that you trust. Keys that were retired before its epoch are not relied on.")
+          "A head that you trust. Keys that were retired before its epoch are not relied on: what rests on them gets no verdict, and their late ballots are omitted.")
   private @Nullable Path trustedHeadFile;
 
   @Option(
@@ -175,18 +175,32 @@ public final class VerifyCommand implements Callable<Integer> {
   /** Gives a head without transitions those of another file. Release 0.1.0 saved heads so. */
   private EpochChain completeChain(EpochChain chain) {
     long epoch = chain.head().header().epoch();
-    return transitionLists.stream()
-        .filter(_ -> chain.transitions().isEmpty())
-        .map(
-            list ->
-                list.stream()
-                    .takeWhile(item -> item.closingHead().header().epoch() < epoch)
-                    .toList())
+    return chain.transitions().isEmpty()
+        ? new EpochChain(
+            chain.head(),
+            findTransitionsTo(epoch, snapshotFile == null ? 0 : epoch, transitionLists))
+        : chain;
+  }
+
+  /**
+   * Returns the transitions to {@code epoch} of the first list that reaches it from {@code
+   * maxFirstEpoch} or earlier, or none.
+   */
+  private static List<EpochTransition> findTransitionsTo(
+      long epoch, long maxFirstEpoch, List<List<EpochTransition>> lists) {
+    return lists.stream()
+        .map(list -> list.stream().takeWhile(item -> getClosedEpoch(item) < epoch).toList())
         .filter(
-            list -> !list.isEmpty() && list.getLast().closingHead().header().epoch() == epoch - 1)
+            list ->
+                !list.isEmpty()
+                    && getClosedEpoch(list.getFirst()) <= maxFirstEpoch
+                    && getClosedEpoch(list.getLast()) == epoch - 1)
         .findFirst()
-        .map(list -> new EpochChain(chain.head(), list))
-        .orElse(chain);
+        .orElse(List.of());
+  }
+
+  private static long getClosedEpoch(EpochTransition transition) {
+    return transition.closingHead().header().epoch();
   }
 
   private ReceiptVerifier verifyDocument(Genesis genesis, JsonNode document, ObjectNode result)
@@ -346,17 +360,15 @@ public final class VerifyCommand implements Callable<Integer> {
     if (trustedHeadFile == null) {
       return genesisVerifier;
     }
-    Head head = HeadFiles.read(trustedHeadFile).head();
+    EpochChain trusted = HeadFiles.read(trustedHeadFile);
+    Head head = trusted.head();
     Snapshot snapshot =
         snapshotFile != null
             ? ProofFiles.read(snapshotFile, Snapshot.class)
             : genesisVerifier
                 .verifyTransitions(
-                    transitions.stream()
-                        .takeWhile(
-                            transition ->
-                                transition.closingHead().header().epoch() < head.header().epoch())
-                        .toList())
+                    findTransitionsTo(
+                        head.header().epoch(), 0, List.of(transitions, trusted.transitions())))
                 .snapshot();
     ReceiptVerifier verifier =
         new ReceiptVerifier(NativeSignatureScheme.INSTANCE, new Epoch(genesis, snapshot));
@@ -367,7 +379,7 @@ public final class VerifyCommand implements Callable<Integer> {
   /** Drops the transitions that lead to a trusted epoch, unless the proved fact is older. */
   private static List<EpochTransition> selectTransitions(
       ReceiptVerifier verifier, List<EpochTransition> transitions, long provedEpoch) {
-    long trustedEpoch = verifier.getLatestEpoch().number();
+    long trustedEpoch = verifier.getTrustedEpochNumber();
     return provedEpoch < trustedEpoch
         ? transitions
         : transitions.stream()

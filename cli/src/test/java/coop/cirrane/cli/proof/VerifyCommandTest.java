@@ -73,6 +73,33 @@ class VerifyCommandTest {
     verifyFile(file, "--trusted-head", headFile, "--snapshot", snapshotFile).assertExitCode(1);
   }
 
+  /** Retired keys could have signed each of these, as they could a whole earlier epoch. */
+  @Test
+  void trustedHeadVouchesForNothingThatRestsOnEarlierKeys() {
+    Path headFile = VECTORS.resolve("valid/receipt-epoch-2.json");
+    Path evidenceFile = VECTORS.resolve("valid/evidence-double-notarize.json");
+    verifyFile(evidenceFile).assertExitCode(0);
+    verifyFile(evidenceFile, "--trusted-head", headFile).assertBadInput("before the trusted epoch");
+
+    Path genesisFile = VECTORS.resolve("upgrade/genesis.json");
+    Path carriedFile = VECTORS.resolve("upgrade/valid/receipt-carried.json");
+    CommandResult.runCommand(
+            "verify", carriedFile, "--genesis", genesisFile, "--trusted-head", carriedFile)
+        .assertBadInput("carried proposal");
+
+    Path lateFile = VECTORS.resolve("upgrade/reused-node-id.json");
+    List<Object> arguments = List.of("verify", lateFile, "--genesis", genesisFile, "--votes");
+    assertEquals(1, countLateChoices(CommandResult.runCommand(arguments)));
+    assertEquals(
+        0, countLateChoices(CommandResult.runCommand(arguments, "--trusted-head", lateFile)));
+  }
+
+  private static long countLateChoices(CommandResult result) {
+    return result.assertExitCode(0).findValues("late_choice").stream()
+        .filter(JsonNode::isTextual)
+        .count();
+  }
+
   @Test
   void verifyRefusesAFileWithTooManyTokens(@TempDir Path directory) throws IOException {
     Path file =

@@ -127,7 +127,11 @@ public final class Json {
                   .toString()
                   .getBytes(StandardCharsets.UTF_8)
               : bytes;
-      if (!Utf8.isWellFormed(utf8) || Bytes.contains(utf8, (byte) 0)) {
+      boolean hasSecondMark =
+          (mark == 0xfeff || mark == 0xfffe)
+              && bytes.length >= 4
+              && ByteBuffer.wrap(bytes).getChar(2) == mark;
+      if (hasSecondMark || !Utf8.isWellFormed(utf8) || Bytes.contains(utf8, (byte) 0)) {
         throw new CharacterCodingException();
       }
       return utf8;

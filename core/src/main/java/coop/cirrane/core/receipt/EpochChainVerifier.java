@@ -43,6 +43,10 @@ final class EpochChainVerifier {
     this.trustedEpoch = trustedEpoch;
   }
 
+  long getTrustedEpochNumber() {
+    return trustedEpoch.number();
+  }
+
   Epoch getLatestEpoch() {
     Map.Entry<Long, DerivedEpoch> latest = derivedEpochs.lastEntry();
     return latest == null ? trustedEpoch : latest.getValue().epoch();

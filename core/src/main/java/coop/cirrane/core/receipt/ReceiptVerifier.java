@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
@@ -53,7 +54,11 @@ public final class ReceiptVerifier {
     this(scheme, Epoch.createFirst(genesis));
   }
 
-  /** Trusts {@code trustedEpoch}, and accepts only heads of that epoch or of its successors. */
+  /**
+   * Trusts {@code trustedEpoch}, and accepts only heads of that epoch or of its successors. What
+   * rests only on the keys of an earlier epoch gets no verdict, which is an {@link
+   * IllegalArgumentException}.
+   */
   public ReceiptVerifier(SignatureScheme scheme, Epoch trustedEpoch) {
     this.scheme = scheme;
     genesis = trustedEpoch.genesis();
@@ -70,6 +75,21 @@ public final class ReceiptVerifier {
     return epochChain.getLatestEpoch();
   }
 
+  /** Returns 0 for a verifier that starts from the genesis. */
+  public long getTrustedEpochNumber() {
+    return epochChain.getTrustedEpochNumber();
+  }
+
+  /** Retired keys can sign a chain of other snapshots that returns to the trusted one. */
+  private void requireTrusted(long epochNumber, String subject) {
+    checkArgument(
+        epochNumber >= getTrustedEpochNumber(),
+        "no verdict: %s rests on the keys of epoch %s, before the trusted epoch %s; verify it from the genesis, or verify a page with its entry",
+        subject,
+        epochNumber,
+        getTrustedEpochNumber());
+  }
+
   /** Returns the first epoch, the trusted epoch, or one of the 64 highest verified epochs. */
   public Optional<Epoch> findEpoch(long epochNumber) {
     return epochChain.findEpoch(epochNumber);
@@ -78,10 +98,12 @@ public final class ReceiptVerifier {
   /** Checks consecutive transitions that start in a known epoch, and returns the last epoch. */
   @CanIgnoreReturnValue
   public Epoch verifyTransitions(List<EpochTransition> transitions) {
-    return transitions.isEmpty()
-        ? getLatestEpoch()
-        : epochChain.followTransitions(
-            transitions, transitions.getLast().closingHead().header().epoch() + 1, _ -> {});
+    if (transitions.isEmpty()) {
+      return getLatestEpoch();
+    }
+    long lastNumber = transitions.getLast().closingHead().header().epoch() + 1;
+    requireTrusted(lastNumber, "the snapshot");
+    return epochChain.followTransitions(transitions, lastNumber, _ -> {});
   }
 
   /** Checks {@code head}, given the transitions from a known epoch, and returns its epoch. */
@@ -96,6 +118,7 @@ public final class ReceiptVerifier {
    * Checks {@code evidence}, given the transitions from a known epoch, and returns the offenders.
    */
   public List<NodeInfo> verifyEvidence(Evidence evidence, List<EpochTransition> transitions) {
+    requireTrusted(evidence.epoch(), "the evidence");
     Epoch epoch = epochChain.followTransitions(transitions, evidence.epoch(), _ -> {});
     check(
         evidence.verify(scheme, epoch),
@@ -115,7 +138,8 @@ public final class ReceiptVerifier {
 
   /**
    * Checks the signatures of ballots that a verified receipt does not count, and returns the
-   * counted or else the late choice of each node of its snapshot.
+   * counted or else the late choice of each node of its snapshot. It omits the ballots of the
+   * epochs before the trusted one.
    */
   @CanIgnoreReturnValue
   public ChoiceVector verifyLateBallots(VerifiedReceipt verified, List<LateBallot> lateBallots) {
@@ -146,7 +170,7 @@ public final class ReceiptVerifier {
         verified.choicesByNode(),
         verified.snapshot(),
         verified.decision(),
-        lateBallots,
+        lateBallots.stream().filter(late -> late.epoch() >= getTrustedEpochNumber()).toList(),
         number -> requireNonNull(epochs.get(number)));
   }
 
@@ -217,6 +241,9 @@ public final class ReceiptVerifier {
             : opening.epoch() < epoch.number() && !epoch.isVersion1(),
         "the opening header does not name the snapshot of epoch %s",
         epoch.number());
+    if (opening.epoch() < epoch.number()) {
+      requireTrusted(epoch.number(), "the snapshot of a carried proposal");
+    }
     for (BallotProof record : group.ballots()) {
       check(
           record instanceof BallotRecord || !epoch.isVersion1(),

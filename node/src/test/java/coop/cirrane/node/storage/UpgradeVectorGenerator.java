@@ -141,6 +141,8 @@ final class UpgradeVectorGenerator {
             .mapToObj(index -> network.signLateBallots(epoch, index, 0, proposal.id(), Choice.YES))
             .map(record -> new LateBallot(epoch.number(), null, record))
             .toList();
+    changeCharter(RULE, "{\"threshold_percent\":88}");
+    chain.commitEmptyBlock();
     addFile("reused-node-id.json", new ReceiptFile(getReceipt(proposal), lateBallots).toJson());
   }
 
