@@ -603,10 +603,11 @@ final class EpochInstance {
   }
 
   /**
-   * Returns false while this node recovers, replays, or waits for the nullification of a window.
+   * Returns false while this node replays, waits for the nullification of a window, or recovers
+   * without new commits, each of which adds claims.
    */
-  boolean isFollowingQuorum() {
-    return getPhase() != ReplicaStatus.Phase.RECOVERING
+  boolean isFollowingQuorum(boolean hasCommitted) {
+    return (hasCommitted || getPhase() != ReplicaStatus.Phase.RECOVERING)
         && !context.isReplaying()
         && !voter.hasNullifiedCurrentView();
   }
@@ -649,7 +650,7 @@ final class EpochInstance {
     if (!recovery.isComplete()) {
       return ReplicaStatus.Phase.RECOVERING;
     }
-    return CatchUpRules.isLagging(certificates)
+    return CatchUpRules.isLagging(certificates) || recovery.isLedgerBehindJournal()
         ? ReplicaStatus.Phase.CATCHING_UP
         : ReplicaStatus.Phase.READY;
   }

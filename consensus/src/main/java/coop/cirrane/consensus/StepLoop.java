@@ -42,6 +42,7 @@ final class StepLoop {
   private boolean isHalted;
   private long tickMs;
   private long maintenanceMs;
+  private long maintenanceHeight = Long.MAX_VALUE;
 
   StepLoop(
       ReplicaContext given, List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {
@@ -248,7 +249,9 @@ final class StepLoop {
     shared.forkDetector.tick(instance.context);
     if (nowMs - maintenanceMs >= Tuning.MAINTENANCE_INTERVAL_MS) {
       maintenanceMs = nowMs;
-      if (instance.isFollowingQuorum()) {
+      long previousHeight = maintenanceHeight;
+      maintenanceHeight = replica.getFinalizedState().height();
+      if (instance.isFollowingQuorum(maintenanceHeight > previousHeight)) {
         shared.retentionClock.addElapsedTime(Tuning.MAINTENANCE_INTERVAL_MS);
       }
       shared.outbox.runMaintenance();

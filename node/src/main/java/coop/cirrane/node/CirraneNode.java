@@ -136,7 +136,7 @@ public final class CirraneNode implements AutoCloseable {
             config.signer() == null
                 ? new LocalSigner(
                     SigningKeys.read(config.signingKeyFile()), directory.getJournalFile())
-                : RemoteSigner.connect(config.signer(), tlsKey, this::fail));
+                : RemoteSigner.connect(config.signer(), tlsKey, genesis.ledgerId(), this::fail));
     identity =
         new NodeIdentity(
             config.nodeId(), signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash());

@@ -4,11 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedDisk;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +61,56 @@ class RestoredDiskTest extends ClusterTest {
     restored.readUntilComplete(TIMEOUT);
     assertProposalPasses();
     assertTrue(restored.isReady());
+  }
+
+  @Test
+  void aLedgerBelowItsJournalsViewIsNotReadyAndNamesTheCause() {
+    start(createOptions(1, 4));
+    assertProposalPasses();
+    advanceSeconds(2);
+    SimulatedDisk backup = cluster.getNode(0).getDisk().copy();
+    for (int windowCount = 0; windowCount < 3; windowCount++) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(1);
+      assertProposalPasses();
+      advanceSeconds(2);
+    }
+    cluster.getNode(3).crash();
+    List<SimulatedNode> restoredNodes = cluster.getNodes(0, 1, 2);
+    restoredNodes.forEach(node -> node.restoreLedger(backup));
+    advanceSeconds(1); // The last messages of the stopped processes hold later finalizations.
+    restoredNodes.forEach(SimulatedNode::start);
+    advanceSeconds(20);
+
+    for (SimulatedNode node : restoredNodes) {
+      assertFalse(node.isReady());
+      String description =
+          node.getProcess().getReplica().findRecoveryStatus().orElseThrow().description();
+      assertTrue(description.contains("a peer that has the later blocks"), description);
+    }
+    cluster.getNode(3).start();
+    cluster.runUntilReady(TIMEOUT);
+    assertProposalPasses();
+  }
+
+  @Test
+  void aNodeThatFollowsTheChainInRecoveryPrunesItsClaims() {
+    start(createOptions(1, 4));
+    SimulatedNode node = cluster.getNode(0);
+    node.crash();
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.RecoveryReply));
+    node.start();
+    List<Long> byteCounts = new ArrayList<>();
+    for (int count = 0; count < 300; count++) {
+      SignedProposal proposal =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      cluster.getNode(1).execute(replica -> replica.submitProposal(proposal));
+      cluster.advanceTime(Duration.ofMillis(500));
+      byteCounts.add(node.getDisk().countClaimBytes());
+    }
+
+    assertFalse(node.isReady());
+    assertTrue(byteCounts.getLast() < 1.5 * Collections.max(byteCounts.subList(0, 150)));
   }
 
   /** No commit is synced at a boundary, so only the journal's floor may hold a node back. */

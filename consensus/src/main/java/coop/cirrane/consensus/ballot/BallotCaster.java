@@ -180,7 +180,9 @@ public final class BallotCaster {
       backlog = Collections.emptyIterator();
     }
     signer.signIfDue();
-    lateSender.signIfDue();
+    if (!ballots.getLateChoices().isEmpty() && !recovery.requestRejoinIfMissing()) {
+      lateSender.signIfDue();
+    }
   }
 
   /** Fills at most a quarter of a step, so that new batches do not wait. */

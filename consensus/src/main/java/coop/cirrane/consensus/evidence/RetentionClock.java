@@ -4,7 +4,8 @@ import coop.cirrane.consensus.host.Tuning;
 
 /**
  * Measures how long a node has held a claim that may become evidence. It stands still while the
- * node is paused, recovering or without a quorum, because the claim may then be unable to leave.
+ * node is paused, recovers without commits or lacks a quorum, because the claim may then be unable
+ * to leave.
  */
 public final class RetentionClock {
 

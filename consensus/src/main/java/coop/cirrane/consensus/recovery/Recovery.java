@@ -29,7 +29,9 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
 import java.math.RoundingMode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -57,8 +59,8 @@ public final class Recovery {
   private SigningHistory history;
   private @Nullable Attempt attempt;
 
-  /** The epoch of the floor that the journal had at the start. */
-  private final long journalEpoch;
+  /** The floor that the journal had at the start. The node had committed up to it. */
+  private final EpochView journalFloor;
 
   /** Holds while {@link #history} is that of a new key, and the signer has no journal yet. */
   private boolean isFirstStart;
@@ -69,14 +71,20 @@ public final class Recovery {
   /** The epoch of {@link #lastEarlierView}. */
   private long completedEpoch = -1;
 
+  /** Whether the chain holds a rejoin nonce of this process. */
+  private boolean hasRejoined;
+
+  /** Whether a choice waits for that, although the node has resumed. */
+  private boolean isRejoinRequested;
+
   public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
     this.replica = replica;
     history = new SigningHistory(journalRecords);
-    journalEpoch =
+    journalFloor =
         Streams.stream(Iterables.filter(journalRecords, JournalRecord.Floor.class))
-            .mapToLong(record -> record.floor().epoch())
-            .max()
-            .orElse(0);
+            .map(JournalRecord.Floor::floor)
+            .max(Comparator.naturalOrder())
+            .orElse(EpochView.FIRST);
   }
 
   /** Returns whether this node may cast ballots and answer read barriers. */
@@ -85,9 +93,18 @@ public final class Recovery {
     return getPermission(basis, history.isUsable()) == Permission.SIGN_AND_ANSWER;
   }
 
+  /**
+   * Returns whether the ledger lacks blocks that an earlier process had committed. The node may
+   * still vote, because after a power loss those blocks can need a new finalization.
+   */
+  public boolean isLedgerBehindJournal() {
+    LedgerState finalized = replica.getFinalizedState();
+    return new EpochView(finalized.epoch().number(), finalized.view() + 1).isBefore(journalFloor);
+  }
+
   private Permission getPermission(Basis basis, boolean isJournalUsable) {
     return RestartRules.decidePermission(
-        basis, isJournalUsable, journalEpoch, replica.getFinalizedState().epoch().number());
+        basis, isJournalUsable, journalFloor.epoch(), replica.getFinalizedState().epoch().number());
   }
 
   /** Returns what this node signed before it started. */
@@ -104,13 +121,28 @@ public final class Recovery {
             .orElseGet(() -> ChoiceVector.createBlank(batch.size()));
   }
 
-  /** Returns whether a new choice could still contradict one that a peer has yet to expose. */
+  /**
+   * Returns whether a new choice must wait, because it could contradict one that a peer has yet to
+   * expose, or needs {@link #requestRejoinIfMissing}.
+   */
   public boolean isAwaitingSheets(Batch batch) {
-    return replica.getFinalizedState().epoch().number() == completedEpoch
-        && (batch.openingHeader().epoch() < completedEpoch
-            || batch.openingHeader().view() <= lastEarlierView)
-        && requireNonNull(attempt).answers.isAnswerOutstanding()
-        && getSignedChoices(batch).countBallots() < batch.size();
+    return !new EpochView(completedEpoch, lastEarlierView)
+            .isBefore(batch.openingHeader().epochView())
+        && getSignedChoices(batch).countBallots() < batch.size()
+        && (requestRejoinIfMissing()
+            || (replica.getFinalizedState().epoch().number() == completedEpoch
+                && requireNonNull(attempt).answers.isAnswerOutstanding()));
+  }
+
+  /**
+   * Returns whether a new choice on a proposal from before the start must wait for a rejoin record,
+   * which is then submitted. A resumed node's journal may lack a choice, and only a committed
+   * rejoin excuses another one in a later epoch or a late record.
+   */
+  public boolean requestRejoinIfMissing() {
+    boolean hasEarlierBlocks = completedEpoch > 0 || lastEarlierView > Views.BASE_VIEW;
+    isRejoinRequested = hasEarlierBlocks && !hasRejoined;
+    return isRejoinRequested;
   }
 
   /** Returns the value of {@link Message.RecoveryReply#highestWindow} for this node. */
@@ -121,11 +153,11 @@ public final class Recovery {
   }
 
   public Optional<RecoveryStatus> findStatus() {
-    return attempt == null || isComplete()
+    return attempt == null || (isComplete() && !isLedgerBehindJournal())
         ? Optional.empty()
         : Optional.of(
             RecoveryStatus.create(
-                state, attempt.parts, attempt.answers, history.isUsable(), journalEpoch));
+                state, attempt.parts, attempt.answers, history.isUsable(), journalFloor.epoch()));
   }
 
   /**
@@ -237,6 +269,8 @@ public final class Recovery {
     if (!attempt.rejoins.isCommitted() || head.isEmpty()) {
       return;
     }
+    hasRejoined = true;
+    isRejoinRequested = false;
     attempt.audit.onRejoinFinalized(head.get().header().view());
     if (!(state instanceof Complete || state instanceof Rejoined)) {
       state = new Rejoined(head.get().header().epochView());
@@ -300,7 +334,7 @@ public final class Recovery {
           case Forced _, Complete _ -> OptionalLong.empty();
         };
     // After the record is final, another one makes a leader end the window.
-    if (!isComplete()
+    if ((!isComplete() || isRejoinRequested)
         && current.answers.hasQuorumAnswered()
         && (!(state instanceof Querying)
             || !RestartRules.isStallProved(

@@ -81,7 +81,9 @@ public record RecoveryStatus(
       case RecoveryState.Rejoined rejoined ->
           "The rejoin record is final. The node waits for the end of window %s."
               .formatted(Views.getWindow(rejoined.rejoinView().view()));
-      case RecoveryState.Complete _ -> "The recovery is complete.";
+      case RecoveryState.Complete _ ->
+          "The signing journal follows final blocks that the ledger of height %s lacks. The node waits for a peer that has the later blocks; keep that peer's data."
+              .formatted(parts.context().replica.getFinalizedState().height());
     };
   }
 

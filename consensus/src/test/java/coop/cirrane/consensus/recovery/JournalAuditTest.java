@@ -220,6 +220,7 @@ class JournalAuditTest {
     Batch chosen = node.storeBatch();
     Batch earlier = node.storeBatch();
     start(true, createSheetRecord(chosen, "yn"));
+    node.commitLastRejoin();
     Batch later = node.openBatch();
     assertFalse(node.recovery.isAwaitingSheets(chosen));
     assertFalse(node.recovery.isAwaitingSheets(later));
@@ -235,6 +236,7 @@ class JournalAuditTest {
     Batch batch = node.openBatch();
     node.closeEpoch();
     node.stall(SMALL_QUORUM);
+    node.commitLastRejoin();
     assertTrue(node.recovery.isAwaitingSheets(batch));
     IntStream.of(4, 5, 6).forEach(index -> node.answer(index, true, 0));
     assertFalse(node.recovery.isAwaitingSheets(batch));
@@ -274,7 +276,7 @@ class JournalAuditTest {
   }
 
   @ParameterizedTest(name = "extraViewCount={0} view={1}")
-  @CsvSource({"0, 31, true", "1, 31, false", "1, 33, true", "1, 64, false"})
+  @CsvSource({"0, 31, true", "1, 31, false", "1, 32, false", "1, 33, true", "1, 64, false"})
   void theAuditDropsItsOldestViewAtTheLimit(int extraViewCount, long view, boolean expected) {
     start(true);
     for (long window = 1; window <= 4_096 + extraViewCount; window++) {
@@ -321,18 +323,53 @@ class JournalAuditTest {
     assertStale(false);
   }
 
-  @Test
-  void aLaterEpochAwaitsNoSheets() {
-    Batch batch = node.storeBatch();
-    node.start(NEW_JOURNAL).runRounds(1);
+  private void resumeWithAllNodes() {
+    node.start(NEW_JOURNAL);
+    answerAsRecovering();
+    assertTrue(node.recovery.isComplete());
+  }
+
+  private void answerAsRecovering() {
+    node.runRounds(1);
     IntStream.of(ALL_NODES).forEach(index -> node.answer(index, false, 0));
     node.tick();
+  }
+
+  @ParameterizedTest(name = "closesEpoch={0}")
+  @ValueSource(booleans = {false, true})
+  void aResumedNodeMakesNoNewChoiceOnAnEarlierBatchBeforeItsRejoin(boolean closesEpoch) {
+    Batch batch = node.storeBatch();
+    resumeWithAllNodes();
+    if (closesEpoch) {
+      node.closeEpoch();
+      answerAsRecovering();
+    }
+    assertFalse(node.recovery.isAwaitingSheets(node.openBatch()));
+    node.runRounds(4);
+    assertEquals(List.of(), node.submissions);
+
+    assertTrue(node.recovery.isAwaitingSheets(batch));
+    node.tick();
+    node.commitLastRejoin();
+    node.runRounds(20);
+    assertEquals(1, node.submissions.size());
+    assertFalse(node.recovery.isAwaitingSheets(batch));
+    node.closeEpoch();
     node.closeEpoch();
     assertFalse(node.recovery.isAwaitingSheets(batch));
-    node.advanceTime(CLOCK_LAG_MS);
-    node.closeEpoch();
-    node.closeEpoch();
-    assertFalse(node.recovery.isAwaitingSheets(batch));
+  }
+
+  @Test
+  void aNodeThatStartedWithTheLedgerNeedsNoRejoin() {
+    resumeWithAllNodes();
+    assertFalse(node.recovery.requestRejoinIfMissing());
+  }
+
+  @Test
+  void aNodeThatResumesAtTheStartOfALaterEpochNeedsARejoin() {
+    node.start(NEW_JOURNAL).closeEpoch();
+    resumeWithAllNodes();
+    assertTrue(node.recovery.requestRejoinIfMissing());
   }
 
   @Test

@@ -180,6 +180,14 @@ class ResumeTest {
   }
 
   @Test
+  void aResumedNodeReportsTheBlocksThatItsJournalFollows() {
+    node.resume(new JournalRecord.Floor(new EpochView(0, 1)));
+    assertTrue(node.getStatus().description().contains("the later blocks"));
+    node.commitBlock(_ -> {});
+    assertEquals(Optional.empty(), node.recovery.findStatus());
+  }
+
+  @Test
   void reportsALongRecoveryEvery30Seconds() {
     node.start(NEW_JOURNAL).runRounds(11);
     assertEquals(List.of(), node.delayReports);

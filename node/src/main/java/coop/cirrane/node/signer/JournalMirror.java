@@ -14,6 +14,7 @@ import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.Ed25519Signer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -64,6 +65,7 @@ final class JournalMirror {
   }
 
   private final Signer signer;
+  private Optional<SigningRequest> forceRequest = Optional.empty();
 
   JournalMirror(SignerChannel.Greeting greeting) {
     signer =
@@ -75,6 +77,18 @@ final class JournalMirror {
 
   void applyRequests(List<SigningRequest> requests) {
     signer.process(requests);
+    for (SigningRequest request : requests) {
+      if (request instanceof SigningRequest.ForceVoting) {
+        forceRequest = Optional.of(request);
+      } else if (request instanceof SigningRequest.RaiseFloor) {
+        forceRequest = Optional.empty();
+      }
+    }
+  }
+
+  /** Returns the request that has forced voting, until a new floor ends that. */
+  Optional<SigningRequest> findForceRequest() {
+    return forceRequest;
   }
 
   Set<ByteBuffer> encodeContent() {

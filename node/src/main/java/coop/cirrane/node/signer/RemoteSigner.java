@@ -1,5 +1,6 @@
 package coop.cirrane.node.signer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closeables;
@@ -8,6 +9,7 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.node.config.Addresses;
@@ -19,9 +21,11 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +60,7 @@ public final class RemoteSigner implements SigningService {
 
   private final String address;
   private final SSLContext tlsContext;
+  private final Digest ledgerId;
   private final Timeouts timeouts;
   private final SignerChannel.Greeting firstGreeting;
   private final JournalMirror mirror;
@@ -63,10 +68,11 @@ public final class RemoteSigner implements SigningService {
   private volatile SignerChannel channel;
   private volatile boolean isConnected = true;
 
-  private RemoteSigner(String address, SSLContext tlsContext, Timeouts timeouts)
+  private RemoteSigner(String address, SSLContext tlsContext, Digest ledgerId, Timeouts timeouts)
       throws IOException {
     this.address = address;
     this.tlsContext = tlsContext;
+    this.ledgerId = ledgerId;
     this.timeouts = timeouts;
     Session session = openFirstSession();
     channel = session.channel();
@@ -76,16 +82,24 @@ public final class RemoteSigner implements SigningService {
 
   /** {@code onFailure} gets the error of an idle probe, after which the signer is unusable. */
   public static RemoteSigner connect(
-      RemoteSignerConfig config, TlsKey nodeKey, Consumer<Throwable> onFailure) throws IOException {
-    return connect(config, nodeKey, Timeouts.DEFAULT, onFailure);
+      RemoteSignerConfig config, TlsKey nodeKey, Digest ledgerId, Consumer<Throwable> onFailure)
+      throws IOException {
+    return connect(config, nodeKey, ledgerId, Timeouts.DEFAULT, onFailure);
   }
 
   static RemoteSigner connect(
-      RemoteSignerConfig config, TlsKey nodeKey, Timeouts timeouts, Consumer<Throwable> onFailure)
+      RemoteSignerConfig config,
+      TlsKey nodeKey,
+      Digest ledgerId,
+      Timeouts timeouts,
+      Consumer<Throwable> onFailure)
       throws IOException {
     RemoteSigner signer =
         new RemoteSigner(
-            config.address(), SignerChannel.createContext(nodeKey, config.tlsKeyHash()), timeouts);
+            config.address(),
+            SignerChannel.createContext(nodeKey, config.tlsKeyHash()),
+            ledgerId,
+            timeouts);
     Thread.ofPlatform().name("signer-probe").daemon().start(() -> signer.runProbes(onFailure));
     return signer;
   }
@@ -113,7 +127,16 @@ public final class RemoteSigner implements SigningService {
       socket.connect(Addresses.resolve(address), timeoutMs);
       socket.setSoTimeout(timeoutMs);
       SignerChannel opened = new SignerChannel(tlsContext, socket, true);
-      return new Session(opened, opened.receive(SignerChannel.Greeting::read));
+      SignerChannel.Greeting greeting = opened.receive(SignerChannel.Greeting::read);
+      Digest journalLedgerId = greeting.ledgerId().orElse(ledgerId);
+      checkArgument(
+          journalLedgerId.equals(ledgerId),
+          "the journal of the signer at %s belongs to another ledger, %s, and the genesis file has ledger ID %s; a new ledger needs an empty data directory for the signer",
+          address,
+          journalLedgerId,
+          ledgerId);
+      opened.send(ledgerId);
+      return new Session(opened, greeting);
     } catch (IOException | RuntimeException e) {
       Closeables.close(socket, /* swallowIOException= */ true);
       throw e;
@@ -177,6 +200,7 @@ public final class RemoteSigner implements SigningService {
     }
     // The signer may or may not have processed the unanswered requests.
     Set<ByteBuffer> contentBefore = mirror.encodeContent();
+    Optional<SigningRequest> forceRequest = mirror.findForceRequest();
     mirror.applyRequests(requests);
     List<Set<ByteBuffer>> expectedContents = List.of(contentBefore, mirror.encodeContent());
     long startNs = System.nanoTime();
@@ -187,7 +211,11 @@ public final class RemoteSigner implements SigningService {
         Session session = openSession();
         channel = session.channel();
         checkGreeting(session.greeting(), expectedContents);
-        List<SigningResult> results = exchangeMessages(requests);
+        // The journal does not hold the consent to a forced recovery, so a new signer lacks it.
+        List<SigningRequest> repeated =
+            Stream.concat(forceRequest.stream(), requests.stream()).toList();
+        List<SigningResult> results =
+            exchangeMessages(repeated).subList(repeated.size() - requests.size(), repeated.size());
         LOG.info("reconnected to the signer at {}", address);
         return results;
       } catch (UnexpectedSignerException e) {

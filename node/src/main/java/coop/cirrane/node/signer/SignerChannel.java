@@ -20,6 +20,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -32,8 +33,16 @@ final class SignerChannel implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   static final int MAX_LIST_SIZE = 1 << 20;
 
-  /** The signer's first message. */
-  record Greeting(Ed25519PublicKey ed25519Key, BlsPublicKey blsKey, List<JournalRecord> records)
+  /**
+   * The signer's first message. The node answers with the ID of its ledger.
+   *
+   * @param ledgerId that of the journal, unless no node has named one yet
+   */
+  record Greeting(
+      Ed25519PublicKey ed25519Key,
+      BlsPublicKey blsKey,
+      Optional<Digest> ledgerId,
+      List<JournalRecord> records)
       implements Encodable {
     static Greeting read(ByteReader reader) {
       int version = reader.readByte();
@@ -42,6 +51,7 @@ final class SignerChannel implements AutoCloseable {
       return new Greeting(
           reader.readEd25519PublicKey(),
           BlsPublicKey.fromBytes(reader.readFixed(BlsPublicKey.LENGTH)),
+          reader.readOptional(Digest::read),
           reader.readList(MAX_LIST_SIZE, JournalRecord::read));
     }
 
@@ -51,6 +61,7 @@ final class SignerChannel implements AutoCloseable {
           .writeByte(VERSION)
           .writeFixed(ed25519Key.toBytes())
           .writeFixed(blsKey.toBytes())
+          .writeOptional(ledgerId)
           .writeList(records);
     }
   }

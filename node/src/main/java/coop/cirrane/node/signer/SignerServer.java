@@ -1,19 +1,27 @@
 package coop.cirrane.node.signer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.Closeables;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.SignerConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +46,8 @@ public final class SignerServer implements AutoCloseable {
   private final SSLContext tlsContext;
   private final LocalSigner signer;
   private final ServerSocket listener;
+  private final Path ledgerIdFile;
+  private Optional<Digest> ledgerId;
   private @Nullable SignerChannel activeChannel;
 
   public SignerServer(SignerConfig config) throws IOException {
@@ -45,6 +55,8 @@ public final class SignerServer implements AutoCloseable {
       tlsContext =
           SignerChannel.createContext(TlsKey.read(config.tlsKeyFile()), config.nodeTlsKeyHash());
       DataDirectory directory = resources.add(DataDirectory.lock(config.dataDirectory()));
+      ledgerIdFile = directory.getLedgerIdFile();
+      ledgerId = readLedgerId(ledgerIdFile);
       signer =
           resources.add(
               new LocalSigner(
@@ -58,6 +70,17 @@ public final class SignerServer implements AutoCloseable {
     }
     Thread.ofPlatform().name("signer-listener").daemon().start(this::acceptConnections);
     LOG.info("signer listens on {}", listener.getLocalSocketAddress());
+  }
+
+  /** A node's data directory has the same first line, so it can become a signer's. */
+  private static Optional<Digest> readLedgerId(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    String line =
+        Files.readString(file, StandardCharsets.ISO_8859_1).lines().findFirst().orElse("");
+    checkArgument(line.matches("[0-9a-f]{64}"), "%s must start with a ledger ID", file);
+    return Optional.of(Digest.fromHex(line));
   }
 
   public int getPort() {
@@ -91,6 +114,7 @@ public final class SignerServer implements AutoCloseable {
       unauthenticatedSockets.remove(socket);
       socket.setSoTimeout(0);
       channel.send(activate(channel));
+      bindLedger(channel, channel.receive(Digest::read));
       LOG.info("the node connected from {}", socket.getRemoteSocketAddress());
       while (true) {
         List<SigningResult> results =
@@ -114,7 +138,22 @@ public final class SignerServer implements AutoCloseable {
     activeChannel = channel;
     checkActive(channel);
     return new SignerChannel.Greeting(
-        signer.getEd25519Key(), signer.getBlsKey(), signer.getRecords());
+        signer.getEd25519Key(), signer.getBlsKey(), ledgerId, signer.getRecords());
+  }
+
+  /** The journal's records name only epoch numbers, so the first node fixes their ledger. */
+  private synchronized void bindLedger(SignerChannel channel, Digest nodeLedgerId)
+      throws IOException {
+    checkActive(channel);
+    if (ledgerId.isEmpty()) {
+      DurableFiles.replace(
+          ledgerIdFile, (nodeLedgerId.toHex() + "\n").getBytes(StandardCharsets.US_ASCII));
+      ledgerId = Optional.of(nodeLedgerId);
+    } else if (!ledgerId.get().equals(nodeLedgerId)) {
+      throw new IOException(
+          "the node has ledger ID %s, but %s names another ledger"
+              .formatted(nodeLedgerId, ledgerIdFile));
+    }
   }
 
   private synchronized List<SigningResult> process(

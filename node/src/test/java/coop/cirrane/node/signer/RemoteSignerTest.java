@@ -9,6 +9,7 @@ import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -124,6 +125,30 @@ class RemoteSignerTest {
   }
 
   @Test
+  void aForcedRecoverySurvivesARestartOfTheSigner() throws IOException {
+    RemoteSigner signer = fixture.connect();
+    signer.process(List.of(new SigningRequest.ForceVoting(EpochView.FIRST)));
+    server.close();
+    fixture.startServer();
+
+    assertEquals(Optional.empty(), sign(signer, 1).refusal());
+    assertTrue(sign(signer, 2).refusal().orElseThrow().contains("conflicts"));
+  }
+
+  @Test
+  void aNodeRefusesTheJournalOfAnotherLedger() throws IOException {
+    RemoteSigner signer = fixture.connect();
+    assertTrue(sign(signer, 1).bls().isPresent());
+    signer.close();
+    server.close();
+    fixture.startServer();
+
+    fixture.ledgerId = new Digest(3, 3, 3, 3);
+    String message = assertThrows(IllegalArgumentException.class, fixture::connect).getMessage();
+    assertTrue(message.contains("another ledger"), message);
+  }
+
+  @Test
   void refusesASignerThatReturnsWithAnOlderJournal() throws IOException {
     byte[] olderJournal = Files.readAllBytes(fixture.getJournalFile());
     RemoteSigner signer = fixture.connect();
@@ -169,13 +194,16 @@ class RemoteSignerTest {
     RemoteSigner signer = fixture.connect();
     assertThrows(
         IOException.class,
-        () -> RemoteSigner.connect(fixture.remoteConfig, TlsKey.generate(), _ -> {}));
+        () ->
+            RemoteSigner.connect(
+                fixture.remoteConfig, TlsKey.generate(), fixture.ledgerId, _ -> {}));
     assertThrows(
         IOException.class,
         () ->
             RemoteSigner.connect(
                 new RemoteSignerConfig(fixture.remoteConfig.address(), Digest.ZERO),
                 fixture.nodeKey,
+                fixture.ledgerId,
                 _ -> {}));
     assertTrue(sign(signer, 1).bls().isPresent());
   }
@@ -195,7 +223,11 @@ class RemoteSignerTest {
     RemoteSigner signer = fixture.connect();
     Random random = new Random(1);
     CodecAssertions.assertMutationsAreRejectedOrCanonical(
-        new SignerChannel.Greeting(signer.getEd25519Key(), signer.getBlsKey(), signer.getRecords()),
+        new SignerChannel.Greeting(
+            signer.getEd25519Key(),
+            signer.getBlsKey(),
+            Optional.of(fixture.ledgerId),
+            signer.getRecords()),
         SignerChannel.Greeting::read,
         random,
         2_000);

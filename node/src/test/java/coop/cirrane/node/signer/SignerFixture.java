@@ -1,5 +1,6 @@
 package coop.cirrane.node.signer;
 
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.NodeInitializer;
 import coop.cirrane.node.config.RemoteSignerConfig;
@@ -17,6 +18,7 @@ final class SignerFixture {
   final TlsKey nodeKey = TlsKey.generate();
   final RemoteSignerConfig remoteConfig;
   final List<Throwable> probeFailures = new CopyOnWriteArrayList<>();
+  Digest ledgerId = new Digest(1, 1, 1, 1);
   private final SignerConfig config;
   private final Resources resources;
 
@@ -46,7 +48,8 @@ final class SignerFixture {
 
   RemoteSigner connect(RemoteSignerConfig target, RemoteSigner.Timeouts timeouts)
       throws IOException {
-    return resources.add(RemoteSigner.connect(target, nodeKey, timeouts, probeFailures::add));
+    return resources.add(
+        RemoteSigner.connect(target, nodeKey, ledgerId, timeouts, probeFailures::add));
   }
 
   Path getJournalFile() {

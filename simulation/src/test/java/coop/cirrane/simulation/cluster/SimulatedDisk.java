@@ -113,6 +113,10 @@ public final class SimulatedDisk implements SigningJournal {
         .add(chunk.bytes());
   }
 
+  public long countClaimBytes() {
+    return loadClaims().stream().mapToLong(chunk -> chunk.length).sum();
+  }
+
   public void deleteClaims() {
     claimChunks.clear();
     pendingClaimChunks.clear();

@@ -1,0 +1,86 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.SimulatedDisk;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A started node makes a choice on a proposal that was open before its start. */
+class RestoredVoterTest extends ClusterTest {
+  private Choice choice = Choice.BLANK;
+  private int voterIndex = -1;
+
+  @Test
+  void knownIssueARestoredNodeIsAccusedIfOnlyASilentPeerHoldsItsBallot() {
+    start(
+        createOptions(1, 5)
+            .setVotePattern((index, _) -> index == voterIndex ? choice : Choice.BLANK));
+    submitProposal();
+    advanceSeconds(3);
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode voter = getFollowers().getFirst();
+    voterIndex = voter.getIndex();
+    SimulatedDisk image = voter.getDisk().copy();
+    leader.pause();
+    choice = Choice.YES;
+    voter.reevaluateBallots();
+    cluster.advanceTime(Duration.ofMillis(30));
+    voter.rollBackDisk(image);
+    choice = Choice.NO;
+    voter.start();
+    advanceSeconds(12);
+    leader.start();
+    advanceSeconds(20);
+
+    assertEquals(
+        List.of(voter.getId()),
+        cluster.getInvariants().getOffenses().stream().map(Entry.Offense::nodeId).toList(),
+        "once this bug is fixed, expect no offense");
+  }
+
+  /** To the node, this restart looks like the rollback above. */
+  @Test
+  void restartsWhileAPeerIsDownCostNoVote() {
+    start(createOptions(1, 4).setVotePattern((index, _) -> index == 0 ? choice : Choice.YES));
+    cluster.getNode(3).crash();
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      choice = Choice.BLANK;
+      SignedProposal proposal = submitProposal();
+      advanceSeconds(3);
+      cluster.getNode(0).crash();
+      choice = Choice.YES;
+      cluster.getNode(0).start();
+      assertOutcome(Outcome.PASSED, proposal);
+    }
+    assertEquals(0, getEpoch().number());
+  }
+
+  @Test
+  void aResumedNodeCommitsARejoinBeforeItsNewChoice() {
+    start(createOptions(1, 4).setVotePattern((_, _) -> choice));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(3);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    choice = Choice.YES;
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertOutcome(Outcome.PASSED, proposal);
+
+    List<Block> blocksBeforeBallots =
+        cluster.getInvariants().getBlocks().stream()
+            .takeWhile(
+                block ->
+                    block.getBody().ballotSets().isEmpty() && block.getBody().ballots().isEmpty())
+            .toList();
+    assertTrue(
+        blocksBeforeBallots.stream().anyMatch(block -> !block.getBody().rejoins().isEmpty()));
+  }
+}
