@@ -17,7 +17,8 @@ import { addScheduledVersion, listChanges, parseGenesis, verifyProof } from "../
 
 const PAGE_SIZE = 1000;
 const POLL_WAIT_MS = 10_000;
-const TIMEOUT_MS = 30_000;
+const INITIAL_TIMEOUT_MS = 30_000;
+const MAX_TIMEOUT_MS = 960_000;
 
 const isOnce = process.argv[5] === "--once";
 if (process.argv.length !== (isOnce ? 6 : 5)) {
@@ -86,13 +87,14 @@ function appendRecord(record) {
  *
  * @param {string} nodeUrl
  * @param {number} fromIndex
+ * @param {number} timeoutMs
  * @returns {Promise<{entries: any[], next_index: number | null}>}
  */
-async function fetchPage(nodeUrl, fromIndex) {
+async function fetchPage(nodeUrl, fromIndex, timeoutMs) {
   const query = `from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${isOnce ? 0 : POLL_WAIT_MS}`;
   const response = await fetch(`${nodeUrl}/v1/entries?${query}`, {
     headers: { "cirrane-ledger-id": genesis.ledgerId },
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   });
   const bytes = Buffer.from(await response.arrayBuffer());
   if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
@@ -115,13 +117,13 @@ async function fetchPage(nodeUrl, fromIndex) {
  * @param {number} fromIndex
  */
 async function fetchPageFromAnyNode(fromIndex) {
-  for (;;) {
+  for (let timeoutMs = INITIAL_TIMEOUT_MS; ; ) {
     const minRoundDelay = setTimeout(1000);
     let emptyCount = 0;
     for (let count = 0; count < nodeUrls.length; count++, nodeIndex = (nodeIndex + 1) % nodeUrls.length) {
       const nodeUrl = nodeUrls[nodeIndex];
       try {
-        const page = await fetchPage(nodeUrl, fromIndex);
+        const page = await fetchPage(nodeUrl, fromIndex, timeoutMs);
         if (page.entries.length > 0) return page;
         if (isOnce && ++emptyCount === 2) break;
       } catch (error) {
@@ -129,6 +131,8 @@ async function fetchPageFromAnyNode(fromIndex) {
       }
     }
     if (isOnce) process.exit(emptyCount > 0 ? 0 : 3);
+    // If every node has failed, the link may be too slow for a page.
+    timeoutMs = emptyCount > 0 ? INITIAL_TIMEOUT_MS : Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
     await minRoundDelay;
   }
 }

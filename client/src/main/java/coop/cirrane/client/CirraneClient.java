@@ -47,6 +47,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -474,7 +475,7 @@ public final class CirraneClient implements AutoCloseable {
    * report.
    */
   public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    long deadlineNs = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     Supplier<Duration> remainingTime = () -> Duration.ofNanos(deadlineNs - System.nanoTime());
     return unwrapFailure(
         getCurrentEpoch(timeout)

@@ -23,11 +23,10 @@ record Confirmation<T>(
   enum RefusalRule {
     /** It ends the call once a second node gives the same code. */
     CONFIRM,
-    /** It ends the call, and the caller asks other nodes itself. */
-    ACCEPT,
+
     /** It counts against its node, because a verified head proves that the subject exists. */
     REJECT,
-    /** Any failure ends the call, for a caller that reports each one. */
+    /** Any failure ends the call, for a caller that reports it or asks the next node itself. */
     SINGLE_ATTEMPT
   }
 

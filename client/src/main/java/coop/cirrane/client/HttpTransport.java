@@ -78,8 +78,10 @@ final class HttpTransport {
 
   /**
    * The result fails after {@code readTimeout} without a byte. Cancelling it closes its connection.
+   * {@code onRead} runs whenever bytes arrive.
    */
-  CompletableFuture<Response> send(URI node, Request request, Duration readTimeout) {
+  CompletableFuture<Response> send(
+      URI node, Request request, Duration readTimeout, Runnable onRead) {
     CompletableFuture<Response> result = new CompletableFuture<>();
     Deque<Channel> idleChannels = idleChannelsByNode.computeIfAbsent(node, _ -> new ArrayDeque<>());
     idleChannels.removeIf(channel -> !channel.isActive());
@@ -93,7 +95,15 @@ final class HttpTransport {
             : idleChannels.pop().newSucceededFuture();
     Channel channel = connected.channel();
     ResponseHandler handler = new ResponseHandler(result);
-    var timeoutHandler = new ReadTimeoutHandler(readTimeout.toNanos(), TimeUnit.NANOSECONDS);
+    var timeoutHandler =
+        new ReadTimeoutHandler(readTimeout.toNanos(), TimeUnit.NANOSECONDS) {
+          @Override
+          public void channelRead(ChannelHandlerContext handlerContext, Object message)
+              throws Exception {
+            onRead.run();
+            super.channelRead(handlerContext, message);
+          }
+        };
     connected.addListener(
         future -> {
           if (future.isSuccess()) {
@@ -103,7 +113,7 @@ final class HttpTransport {
             result.completeExceptionally(future.cause());
           }
         });
-    // Only the event loop completes the result normally.
+    // Only the event loop completes or cancels the result.
     result.whenComplete(
         (_, failure) -> {
           if (failure == null && idleChannels.size() < MAX_IDLE_CONNECTIONS_PER_NODE) {
@@ -111,6 +121,12 @@ final class HttpTransport {
             idleChannels.push(channel);
           } else {
             channel.close();
+          }
+          if (failure != null) {
+            // A firewall that has forgotten this connection has probably forgotten the idle ones
+            // too.
+            idleChannels.forEach(Channel::close);
+            idleChannels.clear();
           }
         });
     return result;

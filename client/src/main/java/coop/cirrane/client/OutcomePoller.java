@@ -21,7 +21,9 @@ record OutcomePoller(
   private static final long MAX_WAIT_NS = 16_000_000_000L;
 
   /** Keeps nodes that answer without waiting from causing a busy loop. */
-  private static final long ROUND_DELAY_MS = 100;
+  private static final long INITIAL_DELAY_NS = 100_000_000L;
+
+  private static final long MAX_DELAY_NS = 1_000_000_000L;
 
   /** Completes the result of {@code caller}. */
   void pollOutcome(PendingProposal pending, PendingProposal.Caller caller, int round) {
@@ -53,19 +55,17 @@ record OutcomePoller(
                     .toGet(),
             Duration.ofNanos(Backoff.computeDelayNs(INITIAL_WAIT_NS, MAX_WAIT_NS, round / 4)),
             body -> answers.verifyReceipt(Json.parse(body, Receipt.class), pending.id),
-            Confirmation.forRefusals(Confirmation.RefusalRule.ACCEPT));
+            Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
+    long delayNs = Backoff.computeDelayNs(INITIAL_DELAY_NS, MAX_DELAY_NS, round / 4);
     requests
         .execute(query, getRemainingTime(caller), round, new Deliveries())
         .whenComplete(
             (receipt, failure) -> {
               if (failure == null) {
                 caller.result().complete(receipt);
-              } else if (failure instanceof ApiException refusal
-                  && !refusal.getError().code().isRetryable()) {
+              } else if (!requests.isClosed() && getRemainingTime(caller).toNanos() > delayNs) {
                 eventLoop.schedule(
-                    () -> pollOutcome(pending, caller, round + 1),
-                    ROUND_DELAY_MS,
-                    TimeUnit.MILLISECONDS);
+                    () -> pollOutcome(pending, caller, round + 1), delayNs, TimeUnit.NANOSECONDS);
               } else {
                 caller
                     .result()

@@ -82,7 +82,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       Digest id, @Nullable SignedProposal proposal, Duration timeout) {
     var caller =
         new PendingProposal.Caller(
-            new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
+            new CompletableFuture<>(), System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout));
     eventLoop.execute(() -> addCaller(id, proposal, caller));
     return caller.result();
   }

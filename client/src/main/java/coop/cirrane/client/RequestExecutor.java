@@ -83,6 +83,11 @@ final class RequestExecutor {
         });
   }
 
+  /** Requires the event loop. */
+  boolean isClosed() {
+    return isClosed;
+  }
+
   private final class Call<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Query<T> query;
@@ -105,6 +110,7 @@ final class RequestExecutor {
 
     private int nextNodeIndex;
     private int attemptCount;
+    private long readCount;
     private final long startNs = System.nanoTime();
 
     Call(Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
@@ -125,7 +131,7 @@ final class RequestExecutor {
       nodes = nodeOrder.listNodes();
       Future<?> timer =
           eventLoop.schedule(
-              () -> fail(describeTimeout()), timeout.toNanos(), TimeUnit.NANOSECONDS);
+              () -> fail(describeTimeout()), getRemainingNs(timeout), TimeUnit.NANOSECONDS);
       result.whenCompleteAsync(
           (_, _) -> {
             timer.cancel(false);
@@ -165,7 +171,7 @@ final class RequestExecutor {
     }
 
     private long getRemainingNs(Duration duration) {
-      return Math.max(0, duration.toNanos() - (System.nanoTime() - startNs));
+      return Math.max(0, TimeUnit.NANOSECONDS.convert(duration) - (System.nanoTime() - startNs));
     }
 
     private URI selectNode() {
@@ -188,7 +194,10 @@ final class RequestExecutor {
       List<URI> earlierNodes = List.copyOf(attemptsByNode.keySet());
       CompletableFuture<HttpTransport.Response> attempt =
           transport.send(
-              node, query.createRequest().apply(serverWait), serverWait.plus(READ_TIMEOUT));
+              node,
+              query.createRequest().apply(serverWait),
+              serverWait.plus(READ_TIMEOUT),
+              () -> readCount++);
       attemptsByNode.put(node, attempt);
       scheduleHedge(node);
       attempt
@@ -277,8 +286,6 @@ final class RequestExecutor {
         applyError(node, error);
       } else if (rule == RefusalRule.CONFIRM) {
         applyReport(new Reports.Refusal<>(node, error));
-      } else if (rule == RefusalRule.ACCEPT) {
-        fail(error);
       } else {
         applyError(
             node,
@@ -340,17 +347,22 @@ final class RequestExecutor {
     }
 
     /**
-     * A node that answers other requests meanwhile is busy, and a second copy would add load. The
-     * wait is bounded, since it may hold this one on purpose.
+     * A node that answers other requests meanwhile is busy, and a second copy would add load. A
+     * second download would halve the rate of one that makes progress. Both waits are bounded,
+     * since the node may hold this request on purpose.
      */
     private void scheduleHedge(URI node) {
       long answerCount = answerCountsByNode.getOrDefault(node, 0L);
+      long earlierReadCount = readCount;
       scheduleAttempt(
           () -> {
-            if (isSubmission
-                && !result.isDone()
-                && System.nanoTime() - startNs < MAX_DELAY_NS
-                && answerCountsByNode.getOrDefault(node, 0L) > answerCount) {
+            boolean isBusy =
+                isSubmission
+                    && System.nanoTime() - startNs < MAX_DELAY_NS
+                    && answerCountsByNode.getOrDefault(node, 0L) > answerCount;
+            boolean isDownloading =
+                readCount > earlierReadCount && getRemainingNs(timeout.dividedBy(2)) > 0;
+            if (!result.isDone() && (isBusy || isDownloading)) {
               scheduleHedge(node);
             } else {
               startAttempt();

@@ -24,11 +24,17 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +146,7 @@ class ClientLimitsTest {
     EventLoop eventLoop = context.selectEventLoop();
     return CompletableFuture.completedFuture(HttpTransport.Request.createGet(path))
         .thenComposeAsync(
-            request -> new HttpTransport(context, eventLoop).send(url, request, TIMEOUT),
+            request -> new HttpTransport(context, eventLoop).send(url, request, TIMEOUT, () -> {}),
             eventLoop);
   }
 
@@ -177,6 +183,58 @@ class ClientLimitsTest {
                 new Query<>(
                     HttpTransport.Request.createGet("/slow"), Duration.ZERO, body -> body.length),
                 TIMEOUT)
+            .join());
+  }
+
+  /** The server ignores every connection that was open before the first timeout. */
+  @Test
+  void closesTheIdleConnectionsOfANodeAfterATimeout() {
+    Set<InetSocketAddress> oldAddresses = ConcurrentHashMap.newKeySet();
+    List<HttpExchange> heldExchanges = new ArrayList<>();
+    server.createContext(
+        "/fill",
+        exchange -> {
+          oldAddresses.add(exchange.getRemoteAddress());
+          heldExchanges.add(exchange);
+          if (heldExchanges.size() == 3) {
+            for (HttpExchange held : heldExchanges) {
+              answerEmpty(held);
+            }
+          }
+        });
+    server.createContext(
+        "/probe",
+        exchange -> {
+          if (!oldAddresses.contains(exchange.getRemoteAddress())) {
+            answerEmpty(exchange);
+          }
+        });
+    EventLoop eventLoop = context.selectEventLoop();
+    HttpTransport transport = new HttpTransport(context, eventLoop);
+    BiFunction<String, Duration, CompletableFuture<HttpTransport.Response>> send =
+        (target, timeout) ->
+            CompletableFuture.completedFuture(HttpTransport.Request.createGet(target))
+                .thenComposeAsync(
+                    request -> transport.send(url, request, timeout, () -> {}), eventLoop);
+    Stream.generate(() -> send.apply("/fill", TIMEOUT))
+        .limit(3)
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertThrows(CompletionException.class, send.apply("/probe", Duration.ofMillis(50))::join);
+    assertEquals(200, send.apply("/probe", Duration.ofSeconds(30)).join().status());
+  }
+
+  @Test
+  void acceptsATimeoutBeyondTheRangeOfNanoseconds() {
+    server.createContext("/", ClientLimitsTest::answerEmpty);
+    var requests = new RequestExecutor(context, context.selectEventLoop(), List.of(url));
+    var query =
+        new Query<>(HttpTransport.Request.createGet("/"), Duration.ZERO, body -> body.length);
+    assertEquals(
+        0,
+        requests
+            .execute(query, ChronoUnit.FOREVER.getDuration())
+            .orTimeout(1, TimeUnit.MINUTES)
             .join());
   }
 }

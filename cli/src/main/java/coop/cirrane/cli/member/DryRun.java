@@ -111,7 +111,7 @@ final class DryRun {
       for (ObjectNode row : preview.rows) {
         row.remove("proposal_id"); // A real run chooses another nonce and deadline.
         describeStatus(supersededReason, row);
-        describeTerms(proposal, row);
+        describeTerms(proposal, row.put("required_weight", preview.result.requiredWeight()));
       }
     }
     ObjectNode report = runner.createReport();
@@ -138,6 +138,7 @@ final class DryRun {
   /** Applies approved proposals in order, with the rules that the ledger applies them with. */
   private final class Forecast {
     private final Map<KeySchedule.Key, Long> changedVersions = new HashMap<>();
+    private final Map<KeySchedule.Key, String> changedValues = new HashMap<>();
     private final Cancellations cancellations;
     private final PendingChanges pendingChanges;
     private final List<KeyChange> governanceChanges = new ArrayList<>();
@@ -160,7 +161,13 @@ final class DryRun {
       for (int index = 0; index < versions.length; index++) {
         versions[index] =
             changedVersions.getOrDefault(keys.get(index), preview.result.getVersion(index));
-        preview.rows.get(index).put("current_version", versions[index]);
+        preview
+            .rows
+            .get(index)
+            .put("current_version", versions[index])
+            .put(
+                "current_value",
+                changedValues.getOrDefault(keys.get(index), preview.result.getValue(index)));
       }
       // A real run waits only for the earlier rows of the same keys. Without any, the node's state
       // applies.
@@ -172,6 +179,7 @@ final class DryRun {
         KeyChange change = changes.get(index);
         ObjectNode row = preview.rows.get(index);
         changedVersions.put(keys.get(index), versions[index] + 1);
+        changedValues.put(keys.get(index), change.value());
         cancellations.applyChange(preview.proposal, change).ifPresent(result -> result.addTo(row));
         if (ProposalType.isGovernance(change.type(), RulesVersion.LATEST)) {
           governanceChanges.add(change);

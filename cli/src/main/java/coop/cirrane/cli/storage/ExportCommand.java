@@ -38,6 +38,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -166,10 +167,7 @@ public final class ExportCommand implements Callable<Integer> {
                         visitor ->
                             hasBallots
                                 ? visitCopy(genesis, staging, query, visitor)
-                                : source.auditAll(
-                                    genesis,
-                                    output,
-                                    (executed, _) -> visitBlock(executed, visitor)));
+                                : visitChain(genesis, visitor));
             publishFile(stagedPath);
             return report;
           });
@@ -225,6 +223,27 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
+  private Auditor.Report visitChain(Genesis genesis, BiConsumer<ProvenEntry, Epoch> visitor)
+      throws IOException {
+    AtomicReference<Epoch> lastEpoch = new AtomicReference<>(Epoch.createFirst(genesis));
+    Auditor.Report report =
+        source.auditAll(
+            genesis,
+            output,
+            (executed, _) -> {
+              lastEpoch.set(executed.epoch());
+              visitBlock(executed, visitor);
+            });
+    checkType(requireNonNull(lastEpoch.get()));
+    return report;
+  }
+
+  private void checkType(Epoch lastEpoch) {
+    if (type != null) {
+      lastEpoch.getType(type);
+    }
+  }
+
   private static void visitBlock(ExecutedBlock executed, BiConsumer<ProvenEntry, Epoch> visitor) {
     Iterator<DecidedProposal> decisions = executed.decisions().iterator();
     for (Entry entry : executed.entries()) {
@@ -251,6 +270,10 @@ public final class ExportCommand implements Callable<Integer> {
               NativeSignatureScheme.INSTANCE,
               new AuditProgress(output));
       LedgerArchive archive = copy.getArchive();
+      archive
+          .findLatestHead()
+          .flatMap(head -> archive.findEpoch(head.header().epoch()))
+          .ifPresent(this::checkType);
       EntryFilter filter = new EntryFilter(null, memberId, type, key, outcome);
       long endIndex = Math.min(toIndex, archive.findFirstIndexAt(query.period().untilMs()));
       OptionalLong nextIndex =

@@ -86,6 +86,9 @@ final class LedgerSourceOptions {
       Genesis genesis, EntryQuery query, long endIndex, BiConsumer<ProvenEntry, Epoch> visitor) {
     try (ClientContext context = createContext(genesis);
         CirraneClient client = new CirraneClient(context, nodeUrls)) {
+      if (query.type() != null && genesis.findType(query.type()).isEmpty()) {
+        ClientSession.await(client.getCurrentEpoch(timeout)).getType(query.type());
+      }
       HeadResponse head = ClientSession.await(client.getHead(timeout));
       EntryPages.visitEntries(
           client, query, Math.min(endIndex, head.ledgerSize()), timeout, visitor);

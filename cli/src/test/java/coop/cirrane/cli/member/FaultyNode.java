@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.json.Json;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
 final class FaultyNode implements AutoCloseable {
@@ -34,6 +36,10 @@ final class FaultyNode implements AutoCloseable {
     OMIT,
     /** Forwards each request, and then refuses it. */
     REFUSE,
+    /** Acknowledges submissions without forwarding them, and is unavailable otherwise. */
+    UNAVAILABLE,
+    /** Is unavailable where an honest node finds nothing. */
+    PRUNED,
     /** Never answers. */
     STALL,
     /** Acknowledges submissions without forwarding them, and closes the connection otherwise. */
@@ -45,6 +51,7 @@ final class FaultyNode implements AutoCloseable {
   private final ApiCluster cluster;
   private final HttpServer server;
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
+  private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private volatile Fault fault = Fault.NONE;
 
   FaultyNode(ApiCluster cluster) throws IOException {
@@ -58,6 +65,10 @@ final class FaultyNode implements AutoCloseable {
 
   URI getUrl() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  int countReceiptRequests() {
+    return receiptRequestCount.get();
   }
 
   void setFault(Fault newFault) {
@@ -77,6 +88,12 @@ final class FaultyNode implements AutoCloseable {
 
   private Answer createAnswer(HttpExchange exchange, byte[] body) throws IOException {
     String target = exchange.getRequestURI().toString();
+    if (target.equals(ApiLimits.STREAM_PATH)) {
+      return forwardRequest(exchange, body);
+    }
+    if (target.contains("/receipt")) {
+      receiptRequestCount.incrementAndGet();
+    }
     return switch (fault) {
       case NONE, STALL -> {
         Answer answer = forwardRequest(exchange, body);
@@ -106,22 +123,29 @@ final class FaultyNode implements AutoCloseable {
                   "{\"entries\":[],\"next_index\":null,\"proof\":null}"
                       .getBytes(StandardCharsets.UTF_8))
               : createRefusal(ErrorCode.NOT_FOUND);
+      case PRUNED -> {
+        Answer answer = forwardRequest(exchange, body);
+        yield answer.status == 404 ? createRefusal(ErrorCode.UNAVAILABLE) : answer;
+      }
       case REFUSE -> {
         var _ = forwardRequest(exchange, body);
         yield createRefusal(ErrorCode.INVALID_VALUE);
       }
-      case DROP ->
-          new Answer(
-              202,
-              Json.toBytes(
-                  SubmissionResult.create(
-                      switch (target) {
-                        case "/v1/proposals" -> Json.parse(body, SignedProposal.class).id();
-                        case "/v1/withdrawals" -> Json.parse(body, Withdrawal.class).proposalId();
-                        case "/v1/evidence" -> null;
-                        default -> throw new IOException("the request is dropped");
-                      },
-                      Optional.empty())));
+      case DROP, UNAVAILABLE ->
+          fault == Fault.UNAVAILABLE && !target.matches("/v1/(proposals|withdrawals|evidence)")
+              ? createRefusal(ErrorCode.UNAVAILABLE)
+              : new Answer(
+                  202,
+                  Json.toBytes(
+                      SubmissionResult.create(
+                          switch (target) {
+                            case "/v1/proposals" -> Json.parse(body, SignedProposal.class).id();
+                            case "/v1/withdrawals" ->
+                                Json.parse(body, Withdrawal.class).proposalId();
+                            case "/v1/evidence" -> null;
+                            default -> throw new IOException("the request is dropped");
+                          },
+                          Optional.empty())));
     };
   }
 

@@ -146,7 +146,9 @@ class FaultyNodeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
   void answersQueriesLikeAnHonestNode(Fault fault) {
     faultyNode.setFault(fault);
     assertAll(
@@ -161,7 +163,9 @@ class FaultyNodeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
   void readsTheWholeLedger(Fault fault) throws IOException, InterruptedException {
     faultyNode.setFault(fault);
     long ledgerSize = honestClient.getHead(TIMEOUT).join().ledgerSize();
@@ -184,7 +188,7 @@ class FaultyNodeTest {
 
   /** The lists of keys and of open proposals, and the status, are one node's report. */
   @ParameterizedTest
-  @EnumSource(names = {"OMIT", "REFUSE", "STALL", "DROP"})
+  @EnumSource(names = {"OMIT", "REFUSE", "UNAVAILABLE", "STALL", "DROP"})
   void getsUnprovedReportsFromAnotherNode(Fault fault) {
     faultyNode.setFault(fault);
     for (String query : List.of("keys", "list --open")) {
@@ -194,7 +198,9 @@ class FaultyNodeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
   void submitsThroughTheHonestNodes(Fault fault) throws IOException {
     SignedProposal open = openProposal(fault.name());
     faultyNode.setFault(fault);
@@ -223,7 +229,9 @@ class FaultyNodeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
   void decidesAProposalOverPlainHttp(Fault fault) throws IOException {
     faultyNode.setFault(fault);
     try (FaultyNode honestProxy = new FaultyNode(cluster)) {
@@ -235,6 +243,20 @@ class FaultyNodeTest {
               .join()
               .outcome());
     }
+  }
+
+  @Test
+  void submitsAgainIfTheOnlyNodeCannotRuleOutAnOutcome() {
+    faultyNode.setFault(Fault.UNAVAILABLE);
+    int requestCount = faultyNode.countReceiptRequests();
+    var result =
+        cluster
+            .createClient(faultyNode.getUrl())
+            .propose(cluster.createProposal("lost", "1"), TIMEOUT);
+    TestSupport.waitUntil(
+        "the client asks for the receipt", () -> faultyNode.countReceiptRequests() > requestCount);
+    faultyNode.setFault(Fault.PRUNED);
+    assertEquals(Outcome.PASSED, result.join().outcome());
   }
 
   @Test

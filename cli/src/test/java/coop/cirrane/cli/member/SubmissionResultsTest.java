@@ -1,8 +1,10 @@
 package coop.cirrane.cli.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
@@ -222,5 +224,35 @@ class SubmissionResultsTest {
   @Test
   void namesAnUnderscoreInAHostName() {
     runCommand("http://ledger_node:7401", "head").assertBadInput("underscore");
+  }
+
+  @Test
+  void showsTheCurrentValueAndRequiredWeightOfEachRowInADryRun() throws IOException {
+    JsonNode report =
+        runCommand(
+                cluster.getUrl(0),
+                "propose",
+                "--dry-run",
+                "--timeout=90s",
+                "--member-key",
+                cluster.getMemberKeyFile(0),
+                "--file",
+                Files.writeString(
+                    directory.resolve("rows.csv"),
+                    "type,key,value\ndispatch_rule,dry,1\ndispatch_rule,dry,2\n"))
+            .getJson();
+    assertEquals(List.of("null", "1"), report.findValuesAsText("current_value"));
+    assertEquals(2, report.findValues("required_weight").size());
+  }
+
+  @Test
+  void exportsNothingOfAnUnknownType() {
+    Path file = directory.resolve("out.csv");
+    for (String option : List.of("--from=0", "--ballots")) {
+      runCommand(
+              cluster.getUrl(0), "export", "--format=csv", "--type=tarif", option, "--output", file)
+          .assertBadInput("tarif");
+      assertFalse(Files.exists(file));
+    }
   }
 }

@@ -24,6 +24,11 @@ public record DryRunResult(
     return keys == null ? currentVersion : keys.get(changeIndex).currentVersion();
   }
 
+  /** Returns the current value of the key of the change at {@code changeIndex}. */
+  public @Nullable String getValue(int changeIndex) {
+    return keys == null ? currentValue : keys.get(changeIndex).currentValue();
+  }
+
   /**
    * The highest version of a key.
    *
