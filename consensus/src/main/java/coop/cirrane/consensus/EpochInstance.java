@@ -309,7 +309,11 @@ final class EpochInstance {
     if (!EscalatedInput.isEscalatable(input)) {
       return;
     }
-    if (input.ballotSets().isEmpty()) {
+    if (!input.lateBallots().isEmpty()) {
+      ballotPool.addEscalatedLateBallots(
+          senderIndex, input.lateBallots().getFirst(), tree.getTipState());
+      proposeSoon();
+    } else if (input.ballotSets().isEmpty()) {
       submissions.onSubmission(senderIndex, input);
     } else {
       BallotSet set = input.ballotSets().getFirst();

@@ -86,6 +86,9 @@ public interface LedgerState {
   /** Returns the same batches lazily, in the opposite order. */
   Iterator<Batch> iterateBatchesNewestFirst();
 
+  /** Returns the batches with open proposals lazily, by their earliest deadline. */
+  Iterator<Batch> iterateOpenBatchesByDeadline();
+
   /** Returns the sequence number that the node's next {@link LateBallots} must have. */
   int getLateBallotSequence(int nodeIndex);
 

@@ -32,6 +32,7 @@ import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.DecidedProposals;
+import coop.cirrane.node.policy.EarlierValues;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.LatencyHistograms;
@@ -281,6 +282,7 @@ public final class CirraneNode implements AutoCloseable {
         ReplicaAccess.create(
             getLedger(),
             storage.getStore(),
+            EarlierValues.create(getArchive()),
             choices -> runOnReplica(running -> running.castBallots(choices)),
             this::hasChoice,
             this::fail);

@@ -17,6 +17,7 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -264,5 +265,53 @@ class LateBallotTest extends ClusterTest {
   private boolean hasLateChoice() {
     return cluster.getNode(DISSENTER_INDEX).getDisk().load().stream()
         .anyMatch(record -> record.getClass().getSimpleName().equals("LateChoice"));
+  }
+
+  @Test
+  void aLateRecordReachesAnIdleLeaderThroughTheOtherNodes() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    closeBatches();
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
+    Set<Integer> linkIndexes = Set.of(DISSENTER_INDEX, cluster.getLeader().getIndex());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, recipient, _) ->
+                !linkIndexes.contains(sender.getIndex())
+                    || !linkIndexes.contains(recipient.getIndex()));
+    castNo(proposal);
+    advanceSeconds(10);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void dissentThatABoundaryVoidsIsRecordedAgainAfterARestart() {
+    Choice[] majorityChoice = {Choice.BLANK};
+    start(
+        createOptions(1, 7)
+            .setVotePattern(
+                (index, signed) ->
+                    signed.proposal().type().equals(ProposalType.WEIGHT_CHANGE)
+                        ? Choice.YES
+                        : index == DISSENTER_INDEX ? Choice.NO : majorityChoice[0]));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(3);
+    cluster.getNode(DISSENTER_INDEX).crash();
+    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    advanceSeconds(2);
+    majorityChoice[0] = Choice.YES;
+    cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .forEach(SimulatedNode::reevaluateBallots);
+    assertOutcome(Outcome.PASSED, proposal);
+    closeBatches();
+    cluster.getNode(DISSENTER_INDEX).start();
+    cluster.runUntilReady(TIMEOUT);
+    advanceSeconds(3);
+
+    assertTrue(listLateItems().contains(new LateBallots.Item(proposal.id(), Choice.NO)));
   }
 }

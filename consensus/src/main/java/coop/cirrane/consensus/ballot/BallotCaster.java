@@ -14,8 +14,10 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,11 @@ public final class BallotCaster {
   private @Nullable LedgerState startState;
 
   private Iterator<Batch> backlog;
+
+  /** The open batches of {@link #backlog} by their first deadline. They get half of each visit. */
+  private Iterator<Batch> urgentBacklog;
+
+  private boolean isUrgentTurn;
   private long nextBacklogMs = ReplicaContext.NEVER_MS;
 
   public BallotCaster(
@@ -87,6 +95,9 @@ public final class BallotCaster {
     startState = getFinalizedState();
     ballots.restoreBatches(startState, context.selfIndex);
     backlog = isCasting() ? startState.iterateBatchesNewestFirst() : Collections.emptyIterator();
+    urgentBacklog =
+        isCasting() ? startState.iterateOpenBatchesByDeadline() : Collections.emptyIterator();
+    ballots.hasVisitedAllBatches &= isCasting();
   }
 
   private boolean isCasting() {
@@ -171,13 +182,17 @@ public final class BallotCaster {
           && (own.isPolicyAsked || askedLoad < MAX_ASKED_LOAD_PER_STEP)
           && !recovery.isAwaitingSheets(batch)) {
         due.remove();
-        askedLoad += own.isPolicyAsked ? 0 : batch.getLoad();
+        // The policy reads the values of a final batch on its own thread.
+        boolean isFinal = own.header.height() <= getFinalizedState().height();
+        askedLoad += own.isPolicyAsked ? 0 : isFinal ? batch.size() : batch.getLoad();
         fixChoices(own, batch, state);
       }
     }
     if (dueBatches.isEmpty() && !backlog.hasNext()) {
       startState = null;
       backlog = Collections.emptyIterator();
+      urgentBacklog = backlog;
+      ballots.onAllBatchesAsked();
     }
     signer.signIfDue();
     if (!ballots.getLateChoices().isEmpty() && !recovery.requestRejoinIfMissing()) {
@@ -197,12 +212,27 @@ public final class BallotCaster {
     for (int count = 0;
         backlog.hasNext() && count < MAX_BATCHES_PER_STEP / 4 && load < MAX_ASKED_LOAD_PER_STEP / 4;
         count++) {
-      Batch batch = getFinalizedState().findBatch(backlog.next().openingHash()).orElse(null);
+      isUrgentTurn = !isUrgentTurn && urgentBacklog.hasNext();
+      Batch batch = takeUnaskedBatch(isUrgentTurn ? urgentBacklog : backlog);
       if (batch != null) {
-        dueBatches.add(ballots.getOrCreateBatch(batch, context.getEpochNumber()));
-        load += batch.getLoad();
+        OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
+        own.isUrgent = isUrgentTurn;
+        dueBatches.add(own);
+        load += batch.size();
       }
     }
+  }
+
+  /** Returns null if the next batches are closed, or have been visited in the other order. */
+  private @Nullable Batch takeUnaskedBatch(Iterator<Batch> batches) {
+    for (int count = 0; count < MAX_BATCHES_PER_STEP && batches.hasNext(); count++) {
+      Digest openingHash = batches.next().openingHash();
+      OwnBatch own = ballots.findBatch(openingHash, context.getEpochNumber());
+      if (own == null || !(own.isPolicyAsked || dueBatches.contains(own))) {
+        return getFinalizedState().findBatch(openingHash).orElse(null);
+      }
+    }
+    return null;
   }
 
   /**
@@ -239,6 +269,7 @@ public final class BallotCaster {
 
   private void askPolicy(OwnBatch own, Batch batch, LedgerState state) {
     own.isPolicyAsked = true;
+    ballots.onPolicyAsked(own);
     own.chosen = own.chosen.fillBlanks(ballots.getJournaledChoices(own));
     ChoiceVector cast = ballots.getKnownChoices(own);
     ChoiceVector excluded = mayHaveForgottenChoices(own) ? fillDecidedPositions(batch, cast) : cast;
@@ -322,6 +353,7 @@ public final class BallotCaster {
   /** Follows every commit of this epoch, that of the boundary block included. */
   public void onCommitted(ExecutedBlock executed) {
     LedgerState finalized = executed.state();
+    trackVoidedDissent(executed);
     executed.closedBatches().forEach(this::closeBatch);
     for (OwnBatch own : List.copyOf(unfinalizedBatches)) {
       if (executed.block().header().closesEpoch() || own.header.view() <= finalized.view()) {
@@ -347,6 +379,32 @@ public final class BallotCaster {
       }
     }
     sender.onCommitted(executed);
+  }
+
+  /** Readers show no ballot from before the deciding epoch, so such dissent is due once more. */
+  private void trackVoidedDissent(ExecutedBlock executed) {
+    for (DecidedProposal decided : executed.decisions()) {
+      Batch batch = decided.batch();
+      OwnBatch own =
+          context.selfIndex >= 0 && batch.openingHeader().epoch() < context.getEpochNumber()
+              ? ballots.findBatch(batch.openingHash(), context.getEpochNumber())
+              : null;
+      int position = decided.decision().position();
+      Choice choice = own == null ? Choice.BLANK : own.everRecorded.get(position);
+      if (own != null
+          && (choice == Choice.NO || choice == Choice.ABSTAIN)
+          && batch.getRecordedChoices(context.selfIndex).get(position) == Choice.BLANK) {
+        SignedProposal proposal = decided.proposal();
+        ballots.trackChoice(
+            own,
+            new DeferredChoice(
+                proposal.id(),
+                own.openingHash,
+                position,
+                proposal.proposal().deadlineMs(),
+                choice));
+      }
+    }
   }
 
   private void closeBatch(Digest openingHash) {
@@ -399,10 +457,16 @@ public final class BallotCaster {
         signer.getLowestUnreservedView());
   }
 
-  /** Returns own sets for open proposals that an honest leader would have recorded by now. */
+  /**
+   * Returns own sets for open proposals, and a late record, that an honest leader would have
+   * recorded by now.
+   */
   public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
-    return sender.listOverdueSets(signedBeforeMs, maxCount).stream()
-        .map(set -> BlockBody.ofBallotSets(List.of(set), List.of()))
+    return Stream.concat(
+            sender.listOverdueSets(signedBeforeMs, maxCount).stream()
+                .map(set -> BlockBody.ofBallotSets(List.of(set), List.of())),
+            lateSender.findOverdueRecord(signedBeforeMs).stream()
+                .map(record -> BlockBody.ofBallotSets(List.of(), List.of(record))))
         .toList();
   }
 
@@ -421,12 +485,11 @@ public final class BallotCaster {
     return false;
   }
 
-  /** Returns whether the policy has yet to be asked about a final batch. */
+  /** Returns whether this process has yet to ask the policy about a final batch, in any epoch. */
   public boolean hasUnaskedFinalBatches() {
-    return backlog.hasNext()
-        || dueBatches.descendingSet().stream()
-            .limit(MAX_BATCHES_PER_STEP)
-            .anyMatch(own -> !own.isPolicyAsked && !unfinalizedBatches.contains(own));
+    return isCasting()
+        && ((backlog.hasNext() && !ballots.hasVisitedAllBatches)
+            || ballots.hasUnaskedBatch(getFinalizedState().height()));
   }
 
   private LedgerState getFinalizedState() {

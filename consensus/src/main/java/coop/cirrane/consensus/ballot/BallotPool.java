@@ -188,6 +188,14 @@ public final class BallotPool {
     lateRecords.addRecord(senderIndex, record);
   }
 
+  public void addEscalatedLateBallots(int senderIndex, LateBallots record, LedgerState tip) {
+    lateRecords.addEscalatedRecord(senderIndex, record, tip);
+  }
+
+  public boolean isLateRecordUseful(LateBallots record, LedgerState tip) {
+    return lateRecords.isUseful(record, tip);
+  }
+
   /**
    * Returns when a child of {@code tip} should record ballots, or {@link Long#MAX_VALUE} if never.
    */

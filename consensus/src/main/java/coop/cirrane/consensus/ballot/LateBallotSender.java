@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Records this node's choices on closed batches, one signed record at a time. */
@@ -23,6 +24,7 @@ final class LateBallotSender {
   private final Map<Digest, DeferredChoice> choices;
   private @Nullable LateBallots record;
   private boolean isSigning;
+  private long signedMs;
   private long sentWindow;
   private long resendMs;
 
@@ -60,6 +62,7 @@ final class LateBallotSender {
           record =
               new LateBallots(
                   context.selfIndex, sequence, request.items(), result.ed25519().orElseThrow());
+          signedMs = context.getNowMs();
           resendMs = ReplicaContext.NEVER_MS;
           resendIfDue(context.getTargets());
         },
@@ -90,6 +93,11 @@ final class LateBallotSender {
       sentWindow = targets.lastWindow();
       resendMs = context.getNowMs() + Tuning.MAX_RESEND_DELAY_MS;
     }
+  }
+
+  /** A record without dissent counts too, since no other one is signed before it is recorded. */
+  Optional<LateBallots> findOverdueRecord(long signedBeforeMs) {
+    return Optional.ofNullable(record).filter(_ -> signedMs < signedBeforeMs);
   }
 
   private boolean isExpired(@Nullable DeferredChoice choice) {

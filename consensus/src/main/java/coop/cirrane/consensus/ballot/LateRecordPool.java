@@ -49,6 +49,32 @@ final class LateRecordPool {
     }
   }
 
+  /** Also takes a record that another node forwards. That node answers for its signature. */
+  void addEscalatedRecord(int senderIndex, LateBallots record, LedgerState tip) {
+    if (record.signerIndex() == senderIndex) {
+      addRecord(senderIndex, record);
+    } else if (isUseful(record, tip) && !holdsNextRecord(record.signerIndex(), tip)) {
+      if (record.verify(context.replica.scheme(), context.epoch)) {
+        recordsBySigner.put(record.signerIndex(), record);
+      } else {
+        context.ignoreNode(senderIndex, "invalid signature on escalated late ballots");
+      }
+    }
+  }
+
+  private boolean holdsNextRecord(int signerIndex, LedgerState tip) {
+    LateBallots held = recordsBySigner.get(signerIndex);
+    return held != null && held.sequence() == tip.getLateBallotSequence(signerIndex);
+  }
+
+  /** Returns whether {@code record} is a reason for a block. */
+  boolean isUseful(LateBallots record, LedgerState tip) {
+    return record.signerIndex() < spentCredits.length
+        && tip.epoch().number() == context.getEpochNumber()
+        && record.sequence() == tip.getLateBallotSequence(record.signerIndex())
+        && hasCredit(record);
+  }
+
   boolean needsBlock() {
     return !recordsBySigner.isEmpty()
         && recordsBySigner.values().stream().anyMatch(this::hasCredit);

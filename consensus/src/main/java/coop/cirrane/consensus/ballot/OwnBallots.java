@@ -23,9 +23,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,12 @@ public final class OwnBallots {
 
   /** The proposals whose late choices the journal no longer needs. */
   private final List<Digest> releasedLateIds = new ArrayList<>();
+
+  /** The batches about which this process has not asked the policy in any epoch. */
+  private final NavigableSet<OwnBatch> unaskedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
+  /** Whether {@link #batches} holds every batch of the state. */
+  boolean hasVisitedAllBatches;
 
   private int unrecordedChoiceCount;
   private boolean isRestored;
@@ -149,6 +157,7 @@ public final class OwnBallots {
   /** The tally shows only {@code epoch}, and a yes of an earlier one is nearly always recorded. */
   private OwnBatch createBatch(Batch batch, long epoch) {
     var own = new OwnBatch(batch, epoch);
+    unaskedBatches.add(own);
     history
         .findAllChoices(own.openingHash)
         .map(signed -> signed.resize(batch.size()))
@@ -163,6 +172,19 @@ public final class OwnBallots {
                   dissent.fillBlanks(history.findChoices(epoch, own.openingHash).orElse(dissent));
             });
     return own;
+  }
+
+  void onPolicyAsked(OwnBatch own) {
+    unaskedBatches.remove(own);
+  }
+
+  void onAllBatchesAsked() {
+    hasVisitedAllBatches = true;
+    unaskedBatches.clear();
+  }
+
+  boolean hasUnaskedBatch(long maxHeight) {
+    return !unaskedBatches.isEmpty() && unaskedBatches.last().header.height() <= maxHeight;
   }
 
   void trackChoice(OwnBatch own, DeferredChoice choice) {
@@ -185,6 +207,7 @@ public final class OwnBallots {
   void abandonBatch(Digest openingHash) {
     OwnBatch own = batches.remove(openingHash);
     if (own != null) {
+      unaskedBatches.remove(own);
       unrecordedChoiceCount -= own.unrecordedChoices.size();
     }
     markSettled(openingHash);
@@ -199,6 +222,7 @@ public final class OwnBallots {
     if (own == null) {
       return;
     }
+    unaskedBatches.remove(own);
     unrecordedChoiceCount -= own.unrecordedChoices.size();
     own.unrecordedChoices.values().forEach(this::addLateChoice);
     ChoiceVector unrecorded = getKnownChoices(own).subtract(own.everRecorded);

@@ -54,6 +54,9 @@ final class OwnBatch {
   boolean isPolicyAsked;
   boolean hasDeferredChoices;
 
+  /** Whether its deadline put the batch ahead of the rest of this epoch's backlog. */
+  boolean isUrgent;
+
   /** Whether the wall clock was past the deadline of an offer. */
   boolean hasOverdueOffers;
 
@@ -83,6 +86,7 @@ final class OwnBatch {
       recorded = isPolicyAsked ? recorded : chosen;
       isPolicyAsked = false;
       isReserved = false;
+      isUrgent = false;
     }
   }
 

@@ -15,10 +15,12 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -42,6 +44,9 @@ final class SetSigner {
   private final OwnBallots ballots;
   private final SetSender sender;
   private final NavigableSet<OwnBatch> unsignedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
+  /** The urgent ones of {@link #unsignedBatches}, which precede the rest of a backlog. */
+  private final SequencedSet<OwnBatch> urgentBatches = new LinkedHashSet<>();
 
   /** The batches that the journal must learn of before its floor passes them. */
   private final NavigableSet<OwnBatch> unreservedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
@@ -72,6 +77,9 @@ final class SetSigner {
     }
     if (own.chosen.fillsBlankOf(own.signed)) {
       unsignedBatches.add(own);
+      if (own.isUrgent) {
+        urgentBatches.add(own);
+      }
     }
   }
 
@@ -83,6 +91,7 @@ final class SetSigner {
 
   void removeBatch(OwnBatch own) {
     unsignedBatches.remove(own);
+    urgentBatches.remove(own);
     unreservedBatches.remove(own);
   }
 
@@ -213,7 +222,11 @@ final class SetSigner {
     while (!unsignedBatches.isEmpty()
         && choicesByBatch.size() < maxLeafCount
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
-      OwnBatch own = unsignedBatches.first();
+      OwnBatch newest = unsignedBatches.first();
+      OwnBatch own =
+          urgentBatches.isEmpty() || !BallotTuning.isBacklog(newest.header, tip)
+              ? newest
+              : urgentBatches.getFirst();
       ChoiceVector unsigned = own.chosen.subtract(own.signed);
       if (unsigned.countBallots() > 0) {
         Optional<Batch> batch = tip.findBatch(own.openingHash);
@@ -238,6 +251,7 @@ final class SetSigner {
         }
       }
       unsignedBatches.remove(own);
+      urgentBatches.remove(own);
     }
     hasBacklog = !unsignedBatches.isEmpty();
     return choicesByBatch;

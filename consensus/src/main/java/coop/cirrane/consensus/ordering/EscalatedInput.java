@@ -65,7 +65,7 @@ public final class EscalatedInput {
 
   /** Returns whether {@code body} is one input of a kind that an honest node escalates. */
   public static boolean isEscalatable(BlockBody body) {
-    return body.countInputs() == 1 && body.ballots().isEmpty() && body.lateBallots().isEmpty();
+    return body.countInputs() == 1 && body.ballots().isEmpty();
   }
 
   public boolean isPresent() {
@@ -154,6 +154,8 @@ public final class EscalatedInput {
     LedgerState tip = tree.getTipState();
     if (tip.epoch().number() != context.getEpochNumber()
         || !body.rejoins().stream().allMatch(mempool::isRejoinExpected)
+        || !body.lateBallots().stream()
+            .allMatch(record -> ballotPool.isLateRecordUseful(record, tip))
         || !body.ballotSets().stream()
             .allMatch(set -> ballotPool.isSetUseful(senderIndex, set, tip))) {
       return false;

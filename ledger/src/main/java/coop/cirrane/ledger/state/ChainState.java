@@ -334,6 +334,16 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
+  public Iterator<Batch> iterateOpenBatchesByDeadline() {
+    return Iterators.transform(
+        Iterators.filter(
+            Iterators.transform(
+                batches.deadlines().iterator(), timer -> batches.getBatch(timer.height())),
+            batch -> !isVoid(batch)),
+        this::createView);
+  }
+
+  @Override
   public Optional<KeyValue> findValue(String type, String key) {
     return KeyValue.findInTable(overlay, type, key);
   }

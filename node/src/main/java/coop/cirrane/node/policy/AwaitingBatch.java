@@ -56,6 +56,9 @@ final class AwaitingBatch {
   boolean isListed;
   boolean isRemoved;
 
+  /** Whether it is kept beyond {@link AwaitingIndex#LATE_RETENTION_MS}. */
+  boolean isRetained;
+
   AwaitingBatch(PackedBatch batch) {
     proposals = batch.proposals();
     openingHash = batch.openingHash();

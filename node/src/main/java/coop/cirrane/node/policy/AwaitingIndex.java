@@ -3,8 +3,10 @@ package coop.cirrane.node.policy;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The ballots that the rules have deferred, in the order of the chain. It is rebuilt after a
@@ -25,6 +29,12 @@ import java.util.function.LongSupplier;
 final class AwaitingIndex {
   /** How long a batch without open positions stays, for late ballots. */
   static final long LATE_RETENTION_MS = 60_000;
+
+  /** Bounds the batches that are kept longer, by their positions. */
+  static final int MAX_RETAINED_POSITION_COUNT = 262_144;
+
+  /** What a retained batch counts at least. */
+  private static final int MIN_RETAINED_SIZE = 64;
 
   /** A failed rule's message can quote a proposal, so the reasons need a bound. */
   private static final int MAX_REASON_COUNT = 2_048;
@@ -36,12 +46,16 @@ final class AwaitingIndex {
   private final Map<Digest, AwaitingBatch> batchesByHash = new HashMap<>();
 
   /** The removal times of the batches without open positions, earliest first. */
-  private final Map<AwaitingBatch, Long> closedBatches = new LinkedHashMap<>();
+  private final SequencedMap<AwaitingBatch, Long> closedBatches = new LinkedHashMap<>();
 
   private final int[] openCounts = new int[State.values().length];
   private final List<String> reasons = Lists.newArrayList(UNKNOWN_REASON);
   private final Map<String, Integer> reasonIndexes = new HashMap<>();
   private final LongSupplier clockMs;
+  private int retainedPositionCount;
+
+  /** The outcomes of the entries below this index are in {@link AwaitingBatch#decidedPositions}. */
+  private long knownLedgerSize;
 
   /** An open position, as the operator sees it. */
   record Item(BallotCursor cursor, State state, String reason) {}
@@ -132,17 +146,35 @@ final class AwaitingIndex {
     }
   }
 
-  /** Forgets the batches that have had no open position for {@link #LATE_RETENTION_MS}. */
-  void removeClosedBatches() {
+  void onLedgerSize(long ledgerSize) {
+    knownLedgerSize = Math.max(knownLedgerSize, ledgerSize);
+  }
+
+  /** Returns the view by which the rules and the webhook judge the proposal at {@code position}. */
+  LedgerView createView(
+      LedgerViews.FinalView ledger, AwaitingBatch batch, int position, SignedProposal proposal) {
+    return new LedgerViews.DeferredView(ledger, batch, position, proposal, knownLedgerSize);
+  }
+
+  /**
+   * Forgets the batches that have had no open position for {@link #LATE_RETENTION_MS}. It keeps
+   * those that match {@code needsChoice} for another such interval, while there is space.
+   */
+  void removeClosedBatches(Predicate<AwaitingBatch> needsChoice) {
     long nowMs = clockMs.getAsLong();
-    for (var iterator = closedBatches.entrySet().iterator(); iterator.hasNext(); ) {
-      Map.Entry<AwaitingBatch, Long> entry = iterator.next();
-      if (entry.getValue() > nowMs) {
-        break;
+    while (!closedBatches.isEmpty() && closedBatches.firstEntry().getValue() <= nowMs) {
+      AwaitingBatch batch = closedBatches.pollFirstEntry().getKey();
+      int size = Math.max(batch.size(), MIN_RETAINED_SIZE);
+      retainedPositionCount -= batch.isRetained ? size : 0;
+      batch.isRetained =
+          retainedPositionCount + size <= MAX_RETAINED_POSITION_COUNT && needsChoice.test(batch);
+      if (batch.isRetained) {
+        retainedPositionCount += size;
+        closedBatches.put(batch, nowMs + LATE_RETENTION_MS);
+      } else {
+        batch.isRemoved = true;
+        batchesByHash.remove(batch.openingHash);
       }
-      entry.getKey().isRemoved = true;
-      batchesByHash.remove(entry.getKey().openingHash);
-      iterator.remove();
     }
     if (batchesByHash.isEmpty() && !reasonIndexes.isEmpty()) {
       reasons.subList(1, reasons.size()).clear();

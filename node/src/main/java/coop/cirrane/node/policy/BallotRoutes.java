@@ -123,6 +123,9 @@ public record BallotRoutes(
     awaitPolicy();
     Map<Digest, Optional<OpenPosition>> positions =
         gateway.readState(state -> Maps.toMap(proposalIds, state::findOpenPosition));
+    if (positions.containsValue(Optional.empty())) {
+      gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
+    }
     Map<Digest, Result> results =
         engine
             .getManualVoting()

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
@@ -17,8 +18,9 @@ public interface DecidedProposals {
   /**
    * A proposal with an outcome.
    *
-   * @param canRecordBallot whether this node was in the deciding epoch and has no ballot in any
-   *     epoch
+   * @param canRecordBallot whether this node was in the deciding epoch, and has no ballot from then
+   *     on
+   * @param earlierChoice this node's ballot of an earlier epoch, which a boundary voided, or blank
    * @param isImplemented see {@link RuleSet#isImplemented}
    */
   record Decision(
@@ -26,7 +28,12 @@ public interface DecidedProposals {
       int position,
       long deadlineMs,
       boolean canRecordBallot,
-      boolean isImplemented) {}
+      Choice earlierChoice,
+      boolean isImplemented) {
+    boolean canRecordChoice(Choice choice) {
+      return canRecordBallot && (earlierChoice == Choice.BLANK || earlierChoice == choice);
+    }
+  }
 
   Optional<Decision> find(Digest proposalId);
 
@@ -41,20 +48,22 @@ public interface DecidedProposals {
       var content = (Entry.Decision) entry.content();
       Proposal proposal = details.proposal().orElseThrow().proposal();
       int nodeIndex = archive.findEpoch(entry.epoch()).orElseThrow().snapshot().indexOf(nodeId);
+      boolean canRecordBallot =
+          nodeIndex >= 0
+              && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK;
       return Optional.of(
           new Decision(
               content.openingHash(),
               content.position(),
               proposal.deadlineMs(),
-              nodeIndex >= 0
-                  && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK
-                  && !hasEarlierBallot(archive, nodeId, entry),
+              canRecordBallot,
+              canRecordBallot ? readEarlierChoice(archive, nodeId, entry) : Choice.BLANK,
               RuleSet.isImplemented(proposal)));
     };
   }
 
   /** A boundary empties the tallies, but a ballot of an earlier epoch still binds the node. */
-  private static boolean hasEarlierBallot(LedgerArchive archive, String nodeId, Entry entry) {
+  private static Choice readEarlierChoice(LedgerArchive archive, String nodeId, Entry entry) {
     var decision = (Entry.Decision) entry.content();
     BlockHeader opening =
         archive
@@ -62,12 +71,14 @@ public interface DecidedProposals {
             .openingHeader();
     for (long epoch = opening.epoch(); epoch < entry.epoch(); epoch++) {
       int nodeIndex = archive.findEpoch(epoch).orElseThrow().snapshot().indexOf(nodeId);
-      if (nodeIndex >= 0
-          && archive.readBallots(opening, epoch, decision.position()).stream()
-              .anyMatch(ballot -> ballot.attestation().hasSigner(nodeIndex))) {
-        return true;
+      for (BallotProof ballot : archive.readBallots(opening, epoch, decision.position())) {
+        if (nodeIndex >= 0
+            && ballot.attestation().hasSigner(nodeIndex)
+            && ballot.getChoice(decision.position()) != Choice.BLANK) {
+          return ballot.getChoice(decision.position());
+        }
       }
     }
-    return false;
+    return Choice.BLANK;
   }
 }

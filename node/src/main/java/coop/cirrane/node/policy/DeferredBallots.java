@@ -5,7 +5,6 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingBatch.State;
-import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
@@ -31,7 +30,7 @@ final class DeferredBallots {
   final AwaitingIndex index;
   private final PolicyThread thread;
   private final ReplicaAccess replica;
-  private final LedgerView ledger;
+  private final LedgerViews.FinalView ledger;
   private final ManualVoteStore votes;
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
@@ -48,7 +47,7 @@ final class DeferredBallots {
   DeferredBallots(
       PolicyThread thread,
       ReplicaAccess replica,
-      LedgerView ledger,
+      LedgerViews.FinalView ledger,
       ManualVoteStore votes,
       RuleFailures ruleFailures,
       WebhookRequest.Origin origin,
@@ -112,6 +111,7 @@ final class DeferredBallots {
   void onEntries(List<Entry> entries) {
     AwaitingBatch batch = null;
     for (Entry entry : entries) {
+      index.onLedgerSize(entry.index() + 1);
       if (entry.content() instanceof Entry.Decision decision) {
         if (batch == null || !batch.openingHash.equals(decision.openingHash())) {
           batch = index.findBatch(decision.openingHash()).orElse(null);
@@ -194,7 +194,11 @@ final class DeferredBallots {
       }
       Choice choice = votes.getChoice(proposal.id());
       if (choice == Choice.BLANK) {
-        Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), ledger);
+        Verdict verdict =
+            rules.evaluate(
+                proposal.proposal(),
+                proposal.id(),
+                index.createView(ledger, batch, position, proposal));
         ruleFailures.recordVerdict(rules, verdict);
         choice = verdict.action().toChoice();
         if (choice == Choice.BLANK) {
@@ -215,8 +219,15 @@ final class DeferredBallots {
 
   /** Does the work that time alone makes due. */
   void onTick() {
-    index.removeClosedBatches();
+    index.removeClosedBatches(this::awaitsAutomaticChoice);
     webhook.ifPresent(WebhookDispatcher::onTick);
+  }
+
+  /** The operator's positions await the rules again while the policy file is invalid. */
+  private boolean awaitsAutomaticChoice(AwaitingBatch batch) {
+    return batch.hasState(State.WEBHOOK)
+        || batch.hasState(State.ANSWER)
+        || (batch.hasState(State.OPERATOR) && rules.findLoadError().isPresent());
   }
 
   int countWebhookRequests() {

@@ -2,12 +2,16 @@ package coop.cirrane.node.policy;
 
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.policy.rules.LedgerView;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The ledger as rules see it on the replica thread, and on other threads. */
 final class LedgerViews {
@@ -101,6 +105,85 @@ final class LedgerViews {
     @Override
     public long getTimeMs() {
       return timeMs;
+    }
+  }
+
+  /**
+   * The finalized state without the effect of one deferred proposal, as far as the history allows.
+   * The policy thread uses it for one evaluation.
+   */
+  static final class DeferredView implements LedgerView {
+    private final FinalView finalView;
+    private final SignedProposal proposal;
+    private final long openedMs;
+    private final boolean isDecided;
+    private final long knownLedgerSize;
+    private final Set<Long> unresolvedIndexes = new HashSet<>();
+
+    /** The entries from {@code knownLedgerSize} on can hold an outcome that the batch lacks. */
+    DeferredView(
+        FinalView finalView,
+        AwaitingBatch batch,
+        int position,
+        SignedProposal proposal,
+        long knownLedgerSize) {
+      this.finalView = finalView;
+      this.proposal = proposal;
+      openedMs = batch.openedMs;
+      isDecided = batch.decidedPositions.get(position);
+      this.knownLedgerSize = knownLedgerSize;
+    }
+
+    @Override
+    public Optional<KeyValue> findValue(String type, String key) {
+      Optional<KeyValue> current = finalView.findValue(type, key);
+      if (current.filter(this::mayBeSetSinceOutcome).isEmpty()) {
+        return current;
+      }
+      try {
+        // Other proposals than those on its key change a governed setting too.
+        if (!GovernedValues.isGoverned(type)) {
+          return finalView.replica.earlierValues().findValue(proposal.id(), type, key);
+        }
+      } catch (HistoryUnavailableException _) {
+        // The value stays unresolved.
+      }
+      unresolvedIndexes.add(current.get().ledgerIndex());
+      return current;
+    }
+
+    private boolean mayBeSetSinceOutcome(KeyValue current) {
+      return current.changedMs() >= openedMs
+          && (isDecided
+              || (current.ledgerIndex() >= knownLedgerSize
+                  && proposal.proposal().changes().stream()
+                      .anyMatch(change -> change.value().equals(current.value()))));
+    }
+
+    @Override
+    public boolean mayFollowOutcome(KeyValue current) {
+      return unresolvedIndexes.contains(current.ledgerIndex());
+    }
+
+    @Override
+    public List<String> listOffenders() {
+      return finalView.listOffenders();
+    }
+
+    @Override
+    public Optional<Snapshot> findSnapshot() {
+      return finalView.findSnapshot();
+    }
+
+    /** A proposal passes at or after this time, also one that has its outcome. */
+    @Override
+    public long getTimeMs() {
+      return isDecided ? openedMs : finalView.getTimeMs();
+    }
+
+    @Override
+    public boolean isDecided() {
+      return isDecided;
     }
   }
 }

@@ -70,7 +70,7 @@ final class ManualVoteScanner {
         findDecision(vote.proposalId())
             .ifPresent(
                 decision -> {
-                  if (decision.canRecordBallot()) {
+                  if (decision.canRecordChoice(vote.choice())) {
                     choices.add(
                         ManualVoting.createLateTarget(vote.proposalId(), decision, vote.choice())
                             .choice());

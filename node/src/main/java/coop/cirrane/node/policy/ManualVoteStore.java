@@ -95,7 +95,11 @@ final class ManualVoteStore implements AutoCloseable {
         DurableFiles.createDirectories(directory);
         opened = new RocksDatabase(directory, CACHE_BYTES, _ -> {});
       } catch (RocksDBException e) {
-        throw createUnreadableError(String.valueOf(e.getMessage()), e);
+        String reason = String.valueOf(e.getMessage());
+        // A lock, a permission or a full disk is no reason to delete acknowledged votes.
+        throw RocksDatabase.isCorruption(e) || reason.contains("No such file")
+            ? createUnreadableError(reason, e)
+            : new IOException("cannot open " + directory + ": " + reason, e);
       }
       try {
         checkWriteCount(opened);

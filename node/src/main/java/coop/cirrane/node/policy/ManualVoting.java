@@ -221,7 +221,7 @@ public final class ManualVoting {
     DecidedProposals.Decision decision = target.decision().get();
     // On an idle ledger, the block that records a late vote has the time of the wall clocks.
     long nowMs = Math.max(ledger.getTimeMs(), thread.getWallTimeMs());
-    if (!decision.canRecordBallot() || choice.deadlineMs() < nowMs) {
+    if (!decision.canRecordChoice(choice.choice()) || choice.deadlineMs() < nowMs) {
       return Result.DECIDED;
     }
     return isAwaiting || !hasChosen(choice) ? Result.LATE : Result.DECIDED;
@@ -235,7 +235,7 @@ public final class ManualVoting {
     return replica.hasChoice().test(choice)
         || decidedProposals
             .find(choice.proposalId())
-            .filter(DecidedProposals.Decision::canRecordBallot)
+            .filter(decision -> decision.canRecordChoice(choice.choice()))
             .isEmpty();
   }
 

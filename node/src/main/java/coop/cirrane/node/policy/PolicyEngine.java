@@ -126,7 +126,12 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
         .filter(position -> current == null || current.isDecided(position))
         .forEach(blanks.batch.decidedPositions::set);
     if (!blanks.positions.isEmpty()) {
-      thread.execute(() -> deferred.addBatch(blanks));
+      long ledgerSize = finalized.ledgerSize();
+      thread.execute(
+          () -> {
+            deferred.index.onLedgerSize(ledgerSize);
+            deferred.addBatch(blanks);
+          });
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.function.Supplier;
 public record ReplicaAccess(
     Supplier<LedgerState> finalizedState,
     BiFunction<String, String, Optional<KeyValue>> findValue,
+    EarlierValues earlierValues,
     LongFunction<List<SignedProposal>> readProposals,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
@@ -39,12 +40,14 @@ public record ReplicaAccess(
   public static ReplicaAccess create(
       Ledger ledger,
       LedgerStore store,
+      EarlierValues earlierValues,
       Consumer<List<DeferredChoice>> castBallots,
       Predicate<DeferredChoice> hasChoice,
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
         (type, key) -> KeyValue.find(store, type, key),
+        earlierValues,
         height ->
             ledger
                 .findPackedBatch(height)

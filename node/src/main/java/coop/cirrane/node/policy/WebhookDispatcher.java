@@ -7,7 +7,6 @@ import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.FailedQuestions.Group;
 import coop.cirrane.node.policy.WebhookClient.Votes;
 import coop.cirrane.node.policy.WebhookWindow.Kind;
-import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.net.ConnectException;
@@ -55,7 +54,7 @@ final class WebhookDispatcher {
 
   private final PolicyThread thread;
   private final Consumer<List<DeferredChoice>> castAnswers;
-  private final LedgerView ledger;
+  private final LedgerViews.FinalView ledger;
   private final AwaitingIndex index;
   private final WebhookEndpoint endpoint;
   private final WebhookClient client;
@@ -84,7 +83,7 @@ final class WebhookDispatcher {
   WebhookDispatcher(
       PolicyThread thread,
       Consumer<List<DeferredChoice>> castAnswers,
-      LedgerView ledger,
+      LedgerViews.FinalView ledger,
       AwaitingIndex index,
       WebhookRequest.Origin origin,
       RuleSet rules) {
@@ -262,7 +261,8 @@ final class WebhookDispatcher {
       return true;
     }
     var question = new WebhookQuestion(batch, position, proposal);
-    if (!writer.addQuestion(question, proposal)) {
+    if (!writer.addQuestion(
+        question, proposal, index.createView(ledger, batch, position, proposal))) {
       return false;
     }
     pending.addQuestion(question);

@@ -113,15 +113,15 @@ final class WebhookRequestWriter {
    * question that gets no item has its verdict. Rules that read the ledger are evaluated again, so
    * that they and the webhook see the same state of each key.
    */
-  boolean addQuestion(WebhookQuestion question, SignedProposal proposal) {
+  boolean addQuestion(WebhookQuestion question, SignedProposal proposal, LedgerView view) {
     if (itemCount > 0 && itemCount + proposal.proposal().changeCount() > MAX_ITEM_COUNT) {
       return false;
     }
-    List<PolicyInput> inputs = PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger);
+    List<PolicyInput> inputs = PolicyInput.createAll(proposal.proposal(), proposal.id(), view);
     List<Change> changes = new ArrayList<>(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
       RuleSet.ChangeVerdict change =
-          question.batch.unconditionalPositions.get(question.position)
+          question.batch.unconditionalPositions.get(question.position) && !view.isDecided()
               ? UNCONDITIONAL
               : rules.evaluateChange(inputs.get(index));
       if (change.verdict().action() == Action.WEBHOOK) {

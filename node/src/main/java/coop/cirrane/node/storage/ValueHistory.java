@@ -4,9 +4,6 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
-import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.proposal.KeyChange;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.ledger.archive.EntryDetails;
@@ -110,7 +107,7 @@ final class ValueHistory {
     List<KeyHistory.Version> versions = new ArrayList<>();
     Successors successors = page.entries().isEmpty() ? Successors.NONE : findSuccessors(endIndex);
     for (EntryDetails details : page.entries().reversed()) {
-      KeyValue value = toValue(details);
+      KeyValue value = details.toKeyValue(type, key);
       SignedProposal signed = details.proposal().orElseThrow();
       versions.add(
           new KeyHistory.Version(
@@ -238,18 +235,6 @@ final class ValueHistory {
   }
 
   private KeyValue readValue(long ledgerIndex) {
-    return toValue(reader.getDetails(ledgerIndex));
-  }
-
-  private KeyValue toValue(EntryDetails details) {
-    Proposal proposal = details.proposal().orElseThrow().proposal();
-    KeyChange change = proposal.findChange(type, key).orElseThrow();
-    return new KeyValue(
-        change.value(),
-        ((Entry.Decision) details.entry().content())
-            .getKeyVersion(proposal.changes().indexOf(change)),
-        details.entry().index(),
-        details.entry().timestampMs(),
-        proposal.effectiveMs());
+    return reader.getDetails(ledgerIndex).toKeyValue(type, key);
   }
 }

@@ -1,16 +1,22 @@
 package coop.cirrane.node.policy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -22,7 +28,8 @@ class DecidedProposalsTest {
   }
 
   @Test
-  void aBallotOfAnEarlierEpochLeavesNoLateChoice(@TempDir Path directory) throws IOException {
+  void aBallotOfAnEarlierEpochLeavesOnlyTheSameLateChoice(@TempDir Path directory)
+      throws IOException {
     TestNetwork network = TestNetwork.createModelled(5, 5, 30, 30, 30);
     SignedProposal proposal;
     try (LedgerStorage storage = openStorage(directory, network)) {
@@ -37,13 +44,41 @@ class DecidedProposalsTest {
     }
     try (LedgerStorage storage = openStorage(directory, network)) {
       assertEquals(
-          List.of(false, true, false),
+          List.of(List.of(true, false), List.of(true, true), List.of(false, false)),
           Stream.of(0, 1, 2)
               .map(
                   index ->
                       DecidedProposals.create(storage.getArchive(), TestNetwork.getNodeId(index)))
-              .map(decided -> decided.find(proposal.id()).orElseThrow().canRecordBallot())
+              .map(decided -> decided.find(proposal.id()).orElseThrow())
+              .map(
+                  decision ->
+                      List.of(
+                          decision.canRecordChoice(Choice.YES),
+                          decision.canRecordChoice(Choice.NO)))
               .toList());
+    }
+  }
+
+  @Test
+  void readsAKeyAsItWasBeforeAnOutcome(@TempDir Path directory) throws IOException {
+    TestNetwork network = TestNetwork.createModelled(10, 10, 10, 10);
+    String type = ProposalType.DISPATCH_RULE;
+    List<SignedProposal> proposals = new ArrayList<>();
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      for (String value : List.of("10", "9", "8")) {
+        proposals.add(chain.createProposal(type, "key", value));
+        chain.approveProposals(proposals.getLast());
+      }
+    }
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      EarlierValues values = EarlierValues.create(storage.getArchive());
+      assertEquals(Optional.empty(), values.findValue(proposals.get(0).id(), type, "key"));
+      KeyValue earlier = values.findValue(proposals.get(1).id(), type, "key").orElseThrow();
+      assertEquals("10", earlier.value());
+      assertEquals(1, earlier.version());
+      assertThrows(
+          HistoryUnavailableException.class, () -> values.findValue(Digest.ZERO, type, "key"));
     }
   }
 }

@@ -1,6 +1,9 @@
 package coop.cirrane.node.policy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
@@ -11,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,5 +51,20 @@ class ManualVoteStoreTest {
       }
     }
     assertEquals(List.of(), undetectedIndexes, "of " + Files.size(target) + " bytes");
+  }
+
+  @Test
+  void onlyDamageAdvisesDeletingTheVotes() throws IOException {
+    try (ManualVoteStore store = new ManualVoteStore(directory)) {
+      store.writeVotes(List.of(new ManualVoteStore.Vote(Digest.ZERO, Choice.NO, 1, false)));
+      String message =
+          assertThrows(IOException.class, () -> new ManualVoteStore(directory)).getMessage();
+      assertFalse(message.contains("delete"), message);
+    }
+    Files.writeString(
+        directory.resolve(ManualVoteStore.DIRECTORY_NAME).resolve("CURRENT"), "MANIFEST-999999\n");
+    String message =
+        assertThrows(IOException.class, () -> new ManualVoteStore(directory)).getMessage();
+    assertTrue(message.contains("delete"), message);
   }
 }

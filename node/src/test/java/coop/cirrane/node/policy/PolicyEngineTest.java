@@ -361,4 +361,33 @@ class PolicyEngineTest {
     int charCount = fixture.listAwaiting().getFirst().toString().length();
     assertThrows(AssertionError.class, () -> assertTrue(charCount <= 8 << 20));
   }
+
+  private static final String REJECT_SECOND_VALUE =
+      "version: 2\nrules: [{when: current_version > 0, vote: no}]\ndefault: abstain";
+
+  @Test
+  void aRestartedNodeDoesNotJudgeAProposalByItsOwnEffect() throws IOException {
+    SignedProposal passed = fixture.commitProposal();
+    fixture.passWithoutThisNode(passed);
+    SignedProposal open = fixture.commitProposal();
+    Files.writeString(fixture.policyFile, REJECT_SECOND_VALUE);
+    fixture.restart();
+    fixture.runTasks();
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(passed));
+    assertEquals(Choice.NO, fixture.getBallot(open));
+
+    fixture.earlierValues.clear();
+    fixture.restart();
+    fixture.runTasks();
+    assertEquals(Choice.BLANK, fixture.getBallot(passed));
+    assertEquals(Result.LATE, fixture.castVote(passed, Choice.YES));
+  }
+
+  @Test
+  void anOutcomeThatThePolicyThreadHasNotSeenDecidesNoBallot() throws IOException {
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.chain.vote(fixture.commitBatch(List.of(proposal)), "y", 1, 2, 3);
+    fixture.reload(REJECT_SECOND_VALUE);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+  }
 }

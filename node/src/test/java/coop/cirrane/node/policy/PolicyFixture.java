@@ -21,6 +21,8 @@ import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.RuleSet;
 import io.netty.channel.EventLoop;
@@ -58,6 +60,9 @@ final class PolicyFixture implements AutoCloseable {
   final Map<Digest, Choice> ballots = new HashMap<>();
 
   final Map<Digest, DecidedProposals.Decision> decisions = new HashMap<>();
+
+  /** By proposal, its first key before the outcome. */
+  final Map<Digest, Optional<KeyValue>> earlierValues = new HashMap<>();
 
   /** The causes with which the engine has stopped the node. A test removes those it expects. */
   final List<Throwable> failures = new ArrayList<>();
@@ -105,6 +110,9 @@ final class PolicyFixture implements AutoCloseable {
         ReplicaAccess.create(
             chain.ledger(),
             chain.store(),
+            (proposalId, _, _) ->
+                Optional.ofNullable(earlierValues.get(proposalId))
+                    .orElseThrow(() -> new HistoryUnavailableException("no outcome")),
             choices ->
                 choices.forEach(
                     choice -> ballots.putIfAbsent(choice.proposalId(), choice.choice())),
@@ -119,6 +127,7 @@ final class PolicyFixture implements AutoCloseable {
             new ReplicaAccess(
                 real.finalizedState(),
                 real.findValue(),
+                real.earlierValues(),
                 height -> {
                   blockReadCount++;
                   return real.readProposals().apply(height);
@@ -214,6 +223,8 @@ final class PolicyFixture implements AutoCloseable {
   void passWithoutThisNode(SignedProposal proposal) {
     OpenPosition open = chain.getState().findOpenPosition(proposal.id()).orElseThrow();
     int size = chain.getState().findBatch(open.openingHash()).orElseThrow().size();
+    KeyChange change = proposal.proposal().changes().getFirst();
+    earlierValues.put(proposal.id(), chain.getState().findValue(change.type(), change.key()));
     engine.onCommitted(chain.vote(open.openingHash(), "y".repeat(size), 1, 2, 3), Optional.empty());
     decisions.put(
         proposal.id(),
@@ -222,6 +233,7 @@ final class PolicyFixture implements AutoCloseable {
             open.position(),
             proposal.proposal().deadlineMs(),
             true,
+            Choice.BLANK,
             RuleSet.isImplemented(proposal.proposal())));
     runTasks();
   }

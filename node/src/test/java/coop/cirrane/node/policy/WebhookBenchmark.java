@@ -74,7 +74,10 @@ class WebhookBenchmark {
           writer.startRequest(0);
           for (int position = 0; position < BATCH_SIZE; position++) {
             SignedProposal proposal = awaiting.proposals.get(position);
-            writer.addQuestion(new WebhookQuestion(awaiting, position, proposal), proposal);
+            writer.addQuestion(
+                new WebhookQuestion(awaiting, position, proposal),
+                proposal,
+                new LedgerViews.BlockView(chain.getState()));
           }
           return writer.finishRequest().questions().size();
         });

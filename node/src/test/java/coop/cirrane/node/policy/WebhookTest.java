@@ -682,4 +682,36 @@ class WebhookTest {
     serveRequests(5_000);
     assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksAboutADecidedProposalAfterALongOutage(boolean isPolicyInvalid) throws Exception {
+    String policy = createPolicy("timeout_ms: 60000, reads_current_value: false");
+    fixture.reload(isPolicyInvalid ? "version: 0" : policy);
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    for (long timeMs = 0; timeMs < 3 * AwaitingIndex.LATE_RETENTION_MS; timeMs += 1_000) {
+      while (fixture.engine.countWebhookRequests() > 0) {
+        respond(takeRequest(), 502, Map.of());
+      }
+      fixture.advanceTime(1_000);
+    }
+    if (isPolicyInvalid) {
+      fixture.reload(policy);
+    }
+    serveRequests(40_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void doesNotShowTheWebhookAProposalsOwnEffect() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    respond(takeRequest(), 200, Map.of());
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(5_000);
+    Request repeated = takeRequest();
+    assertEquals(0, repeated.body().findValue("current_version").asInt());
+    answerAll(repeated, "yes");
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
 }

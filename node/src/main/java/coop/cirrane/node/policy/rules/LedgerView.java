@@ -19,4 +19,16 @@ public interface LedgerView {
 
   /** Returns the time of the newest block. No later block has an earlier time. */
   long getTimeMs();
+
+  /** Returns whether the proposal under judgment has an outcome. */
+  default boolean isDecided() {
+    return false;
+  }
+
+  /**
+   * Returns whether the proposal under judgment, or a later decision, may have set {@code current}.
+   */
+  default boolean mayFollowOutcome(KeyValue current) {
+    return false;
+  }
 }

@@ -7,15 +7,18 @@ import static coop.cirrane.node.policy.rules.PolicyJson.getText;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,7 +54,7 @@ public final class PolicyFile {
     try {
       checkArgument(
           bytes.length <= MAX_BYTE_COUNT, "file must have at most %s bytes", MAX_BYTE_COUNT);
-      checkNoTags(bytes);
+      checkScalars(bytes);
       return parseRuleSet(path, YAML.readTree(bytes));
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
@@ -63,14 +66,27 @@ public final class PolicyFile {
     }
   }
 
-  /** YAML reads a leading "!" as a tag, which would silently remove a condition's negation. */
-  private static void checkNoTags(byte[] bytes) throws IOException {
+  /**
+   * Refuses the YAML that would silently change a condition: a leading "!", which is a tag, and
+   * {@link FoldedComments}.
+   */
+  private static void checkScalars(byte[] bytes) throws IOException {
+    // These are the line breaks that the YAML parser counts.
+    List<String> lines =
+        Splitter.onPattern("\r\n|[\n\r\u0085\u2028\u2029]")
+            .splitToList(new String(bytes, StandardCharsets.UTF_8));
     try (JsonParser parser = YAML.createParser(bytes)) {
       while (parser.nextToken() != null) {
+        int lineNumber = parser.currentTokenLocation().getLineNr();
         checkArgument(
             parser.getTypeId() == null,
             "line %s: a value that starts with \"!\" must be quoted",
-            parser.currentTokenLocation().getLineNr());
+            lineNumber);
+        if (parser.hasToken(JsonToken.VALUE_STRING) && "when".equals(parser.currentName())) {
+          int endIndex = Math.min(lines.size(), parser.currentLocation().getLineNr());
+          FoldedComments.checkCondition(
+              parser.getText(), lines.subList(lineNumber - 1, endIndex), lineNumber);
+        }
       }
     }
   }

@@ -23,6 +23,8 @@ public final class RuleSet {
       Verdict.createManual("the proposal is a charter_change, which a version 1 policy predates");
   private static final Verdict FUTURE_VERSION =
       Verdict.createManual("the webhook cannot see the version that expected_version names");
+  private static final Verdict STATE_AFTER_OUTCOME =
+      Verdict.createManual("the vote would depend on the state after the proposal's outcome");
   private static final Verdict INEXACT_NUMBER =
       Verdict.createManual("the vote depends on digits that a double cannot hold");
   private static final Verdict MANY_INEXACT_NUMBERS =
@@ -84,6 +86,9 @@ public final class RuleSet {
     }
     var variables = new RuleVariables(input);
     Verdict verdict = evaluateAllRoundings(variables);
+    if (verdict.action() != Action.MANUAL && readsOutcome(input, variables, verdict)) {
+      return new ChangeVerdict(STATE_AFTER_OUTCOME, Optional.empty());
+    }
     Optional<Verdict> yesObstacle = Optional.empty();
     boolean mayBeYes = verdict.action() == Action.YES || verdict.action() == Action.WEBHOOK;
     if (mayBeYes) {
@@ -151,6 +156,24 @@ public final class RuleSet {
   /** Returns false if this node must not vote yes on {@code proposal}, whoever asks it to. */
   public static boolean isImplemented(Proposal proposal) {
     return proposal.changes().stream().allMatch(change -> checkRulesVersion(change).isEmpty());
+  }
+
+  /** Returns whether the rules or the webhook would judge a change by its own effect. */
+  private boolean readsOutcome(PolicyInput input, RuleVariables variables, Verdict verdict) {
+    LedgerView ledger = input.getLedger();
+    boolean isWebhook = verdict.action() == Action.WEBHOOK;
+    boolean mayRemoveOffender =
+        input.getType().equals(ProposalType.NODE_BAN)
+            || input.getType().equals(ProposalType.MEMBERSHIP_CHANGE);
+    if (mayRemoveOffender && ledger.isDecided() && (isWebhook || variables.hasReadOffenders())) {
+      return true;
+    }
+    boolean readsKey =
+        variables.hasReadCurrent()
+            || (isWebhook
+                && webhook.orElseThrow().currentValueUse()
+                    != WebhookEndpoint.CurrentValueUse.NEVER);
+    return readsKey && input.findCurrent().filter(ledger::mayFollowOutcome).isPresent();
   }
 
   private Optional<Verdict> checkWebhookInput(PolicyInput input) {

@@ -43,6 +43,7 @@ final class RuleVariables implements CelVariableResolver {
   private @Nullable Map<String, Object> computedValues;
   private boolean hasReadCurrent;
   private boolean hasReadValue;
+  private boolean hasReadOffenders;
   private boolean hasReadEffectiveTime;
 
   RuleVariables(PolicyInput input) {
@@ -90,7 +91,10 @@ final class RuleVariables implements CelVariableResolver {
                 hasReadValue = true;
                 yield parseJson(name, readCurrent().map(KeyValue::value).orElse("null"));
               }
-              default -> input.getLedger().listOffenders();
+              default -> {
+                hasReadOffenders = true;
+                yield input.getLedger().listOffenders();
+              }
             });
   }
 
@@ -127,6 +131,10 @@ final class RuleVariables implements CelVariableResolver {
    */
   boolean hasIgnoredEffectiveTime() {
     return hasReadValue && !hasReadEffectiveTime;
+  }
+
+  boolean hasReadOffenders() {
+    return hasReadOffenders;
   }
 
   /** See {@link JsonValues#selectNextRounding}. */

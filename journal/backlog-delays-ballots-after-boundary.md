@@ -1,0 +1,13 @@
+# A backlog delayed the ballots on old proposals after a boundary
+
+Found by an independent model-run test of the ledger. Behind 32,000 proposals of 16 KB, a proposal with enough votes expired 8 s after a
+boundary, and the operator's routes answered 503 meanwhile. By reading, frequent boundaries starved the oldest proposals in the same way.
+
+**Cause.** Each epoch visited its batches newest first, at a pace that counted the bytes of values which the visit does not read.
+
+**Fix.** Every other visit takes the batch with the first deadline, and the signer puts those ahead of the rest of the backlog. The pace
+counts positions. The operator's routes wait only for batches that this process has never shown to its policy.
+
+**Tests.** Seen failing without the fix: both tests of `BacklogOrderTest`.
+
+**Cost.** Recent batches get half of the visits. Speed was not measured. A backlog whose deadlines all fall within its own walk can still expire.
