@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.BallotPolicy;
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaConfig;
@@ -15,6 +14,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.consensus.recovery.RecoveryStatus;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.evidence.Evidence;

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.entry.Entry;
@@ -171,6 +171,18 @@ class LateBallotTest extends ClusterTest {
                         || message instanceof Message.LateVote));
   }
 
+  private void breakLinkToLeader() {
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
+    Set<Integer> linkIndexes = Set.of(DISSENTER_INDEX, cluster.getLeader().getIndex());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, recipient, _) ->
+                !linkIndexes.contains(sender.getIndex())
+                    || !linkIndexes.contains(recipient.getIndex()));
+  }
+
   private void restartDissenter() {
     cluster.getNode(DISSENTER_INDEX).crash();
     cluster.getNetwork().heal();
@@ -271,15 +283,7 @@ class LateBallotTest extends ClusterTest {
   void aLateRecordReachesAnIdleLeaderThroughTheOtherNodes() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     closeBatches();
-    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
-    cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
-    Set<Integer> linkIndexes = Set.of(DISSENTER_INDEX, cluster.getLeader().getIndex());
-    cluster
-        .getNetwork()
-        .setFilter(
-            (sender, recipient, _) ->
-                !linkIndexes.contains(sender.getIndex())
-                    || !linkIndexes.contains(recipient.getIndex()));
+    breakLinkToLeader();
     castNo(proposal);
     advanceSeconds(10);
 
@@ -313,5 +317,36 @@ class LateBallotTest extends ClusterTest {
     advanceSeconds(3);
 
     assertTrue(listLateItems().contains(new LateBallots.Item(proposal.id(), Choice.NO)));
+  }
+
+  @Test
+  void aChoiceOnABatchThatAnIdleLedgerNeverClosesIsRecordedDespiteABrokenLink() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    breakLinkToLeader();
+    castNo(proposal);
+    advanceSeconds(20);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void aNodeThatLostItsJournalRecordsALateChoiceOnAnIdleLedger() {
+    Choice[] majorityChoice = {Choice.BLANK};
+    start(
+        createOptions(1, 7)
+            .setVotePattern(
+                (index, _) -> index == DISSENTER_INDEX ? Choice.BLANK : majorityChoice[0]));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(2);
+    cluster.getNode(DISSENTER_INDEX).loseJournal();
+    restartDissenter();
+    majorityChoice[0] = Choice.YES;
+    cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
+    assertOutcome(Outcome.PASSED, proposal);
+    advanceSeconds(2);
+    castNo(proposal);
+    advanceSeconds(3);
+
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
   }
 }

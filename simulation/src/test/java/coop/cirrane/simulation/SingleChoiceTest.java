@@ -2,7 +2,7 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;

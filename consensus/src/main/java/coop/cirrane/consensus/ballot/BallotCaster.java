@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.ballot;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -10,6 +9,7 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockBody;
@@ -28,6 +28,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -41,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class BallotCaster {
   private static final int MAX_BATCHES_PER_STEP = 128;
   private static final int MAX_ASKED_LOAD_PER_STEP = 4_096;
+
+  /** As long as a decided batch stays in a ledger that has further blocks. */
+  private static final long LATE_RECORD_DELAY_MS = 10_000;
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -63,6 +68,12 @@ public final class BallotCaster {
    * The batches with an offer whose deadline has passed by the wall clock, but not by block time.
    */
   private final Set<OwnBatch> overdueBatches = new LinkedHashSet<>();
+
+  /**
+   * When the tracked choices on a batch's decided proposals become late records, earliest first.
+   * The batch may never close: the ledger can be idle, or another of its proposals open.
+   */
+  private final SequencedMap<OwnBatch, Long> lateRecordTimesMs = new LinkedHashMap<>();
 
   /**
    * The state at the start of the epoch or the process, until its batches have been asked about.
@@ -265,6 +276,26 @@ public final class BallotCaster {
     } else if (own.chosen.fillsBlankOf(recorded)) {
       unsignableBatches.add(own);
     }
+    scheduleLateRecords(own);
+  }
+
+  private void scheduleLateRecords(OwnBatch own) {
+    if (unsignableBatches.contains(own)) {
+      queueLateChoices(own);
+    } else if (!own.unrecordedChoices.isEmpty()) {
+      lateRecordTimesMs.putIfAbsent(own, context.getNowMs() + LATE_RECORD_DELAY_MS);
+    }
+  }
+
+  private void queueLateChoices(OwnBatch own) {
+    Batch batch = getFinalizedState().findBatch(own.openingHash).orElse(null);
+    for (DeferredChoice choice : own.unrecordedChoices.values()) {
+      if (batch != null && batch.isDecided(choice.position())) {
+        ballots.addLateChoice(choice);
+        context.requestAdvance();
+      }
+    }
+    ballots.storeChoices(context.replica.host());
   }
 
   private void askPolicy(OwnBatch own, Batch batch, LedgerState state) {
@@ -378,6 +409,12 @@ public final class BallotCaster {
             batch.getRecordedChoices(context.selfIndex));
       }
     }
+    executed.decisions().stream()
+        .map(decided -> decided.batch().openingHash())
+        .distinct()
+        .map(openingHash -> ballots.findBatch(openingHash, context.getEpochNumber()))
+        .filter(Objects::nonNull)
+        .forEach(this::scheduleLateRecords);
     sender.onCommitted(executed);
   }
 
@@ -386,14 +423,15 @@ public final class BallotCaster {
     for (DecidedProposal decided : executed.decisions()) {
       Batch batch = decided.batch();
       OwnBatch own =
-          context.selfIndex >= 0 && batch.openingHeader().epoch() < context.getEpochNumber()
+          batch.openingHeader().epoch() < context.getEpochNumber()
               ? ballots.findBatch(batch.openingHash(), context.getEpochNumber())
               : null;
       int position = decided.decision().position();
       Choice choice = own == null ? Choice.BLANK : own.everRecorded.get(position);
       if (own != null
           && (choice == Choice.NO || choice == Choice.ABSTAIN)
-          && batch.getRecordedChoices(context.selfIndex).get(position) == Choice.BLANK) {
+          && (context.selfIndex < 0
+              || batch.getRecordedChoices(context.selfIndex).get(position) == Choice.BLANK)) {
         SignedProposal proposal = decided.proposal();
         ballots.trackChoice(
             own,
@@ -423,6 +461,7 @@ public final class BallotCaster {
     unfinalizedBatches.remove(own);
     unsignableBatches.remove(own);
     overdueBatches.remove(own);
+    lateRecordTimesMs.remove(own);
     signer.removeBatch(own);
   }
 
@@ -439,6 +478,11 @@ public final class BallotCaster {
       context.requestAdvance();
     }
     overdueBatches.clear();
+    while (!context.isReplaying()
+        && !lateRecordTimesMs.isEmpty()
+        && lateRecordTimesMs.firstEntry().getValue() <= context.getNowMs()) {
+      queueLateChoices(lateRecordTimesMs.pollFirstEntry().getKey());
+    }
     signer.reserveBatches();
     resendBallots(context.getTargets());
   }

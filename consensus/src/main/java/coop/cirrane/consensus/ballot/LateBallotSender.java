@@ -1,11 +1,11 @@
 package coop.cirrane.consensus.ballot;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.codec.Digest;

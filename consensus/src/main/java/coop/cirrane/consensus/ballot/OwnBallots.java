@@ -3,8 +3,8 @@ package coop.cirrane.consensus.ballot;
 import static coop.cirrane.consensus.signing.JournalRecord.RetainedSheet.UNKNOWN_EXPIRY_MS;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.host.Host;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;

@@ -1,6 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;

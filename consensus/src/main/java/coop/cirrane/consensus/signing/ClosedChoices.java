@@ -2,7 +2,6 @@ package coop.cirrane.consensus.signing;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord.ClosedChoice;
 import coop.cirrane.consensus.signing.JournalRecord.LateChoice;
 import coop.cirrane.consensus.signing.JournalRecord.RetainedSheet;

@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.signing;
 
 import com.google.common.collect.ImmutableList;
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.signing;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedVote;
@@ -36,6 +35,7 @@ public final class Signer {
   private final SigningJournal journal;
   private final SigningHistory history;
   private final List<JournalRecord> unsyncedRecords = new ArrayList<>();
+  private boolean needsRewrite;
 
   public Signer(Ed25519Signer ed25519Key, BlsSigner blsKey, SigningJournal journal) {
     this.ed25519Key = ed25519Key;
@@ -49,7 +49,7 @@ public final class Signer {
     return history.toRecords();
   }
 
-  /** Returns one result per request. The requests share one sync. */
+  /** Returns one result per request. The requests share one atomic write. */
   public List<SigningResult> process(List<SigningRequest> requests) {
     List<SigningResult> results = new ArrayList<>();
     for (SigningRequest request : requests) {
@@ -68,10 +68,13 @@ public final class Signer {
             case SigningRequest.ForceVoting force -> forceVoting(force);
           });
     }
-    if (!unsyncedRecords.isEmpty()) {
+    if (needsRewrite) {
+      journal.replace(history.toRecords());
+    } else if (!unsyncedRecords.isEmpty()) {
       journal.append(List.copyOf(unsyncedRecords));
-      unsyncedRecords.clear();
     }
+    needsRewrite = false;
+    unsyncedRecords.clear();
     return results;
   }
 
@@ -167,15 +170,13 @@ public final class Signer {
 
   private SigningResult raiseFloor(RaiseFloor request) {
     history.raiseFloor(request);
-    journal.replace(history.toRecords());
-    unsyncedRecords.clear();
+    needsRewrite = true;
     return DONE;
   }
 
   private SigningResult forceVoting(SigningRequest.ForceVoting request) {
     history.forceVoting(request.floor());
-    journal.replace(history.toRecords());
-    unsyncedRecords.clear();
+    needsRewrite = true;
     return DONE;
   }
 

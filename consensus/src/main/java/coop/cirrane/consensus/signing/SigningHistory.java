@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.signing;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord.Floor;
 import coop.cirrane.consensus.signing.JournalRecord.RetainedSheet;
 import coop.cirrane.consensus.signing.JournalRecord.SignedSheet;

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.signing;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockHeader;

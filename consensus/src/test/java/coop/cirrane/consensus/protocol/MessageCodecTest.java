@@ -3,7 +3,6 @@ package coop.cirrane.consensus.protocol;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.protocol.Message.BarrierQuery;
 import coop.cirrane.consensus.protocol.Message.BarrierReply;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -19,6 +18,7 @@ import coop.cirrane.consensus.protocol.Message.RelayAck;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.host.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord.ClosedChoice;
 import coop.cirrane.consensus.signing.JournalRecord.LateChoice;
 import coop.cirrane.consensus.signing.JournalRecord.RetainedSheet;

@@ -372,4 +372,19 @@ class SignerTest {
         && getOpeningHash(sheet).equals(getOpeningHash(other))
         && sheet.batches().getFirst().choices().conflictsWith(other.batches().getFirst().choices());
   }
+
+  /** A kill between two writes would leave a journal that the node does not expect. */
+  @Test
+  void aListOfRequestsIsOneWrite() {
+    SigningRequest last = createVote(0, VoteKind.NOTARIZE, 129, 1);
+    fixture.signer.process(
+        List.of(
+            new RaiseFloor(new EpochView(0, 64), List.of()),
+            new RaiseFloor(new EpochView(0, 128), List.of()),
+            last));
+    assertEquals(1, fixture.syncCount);
+    assertEquals(fixture.signer.getRecords(), fixture.records);
+    fixture.process(last);
+    assertEquals(1, fixture.syncCount);
+  }
 }

@@ -2,7 +2,7 @@ package coop.cirrane.node.policy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;

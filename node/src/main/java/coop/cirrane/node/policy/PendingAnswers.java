@@ -1,6 +1,6 @@
 package coop.cirrane.node.policy;
 
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.policy.AwaitingBatch.State;

@@ -1,7 +1,7 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.base.Throwables;
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.FailedQuestions.Group;

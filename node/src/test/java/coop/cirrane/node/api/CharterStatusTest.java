@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.QuotaStatus;

@@ -1,7 +1,7 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.host.BallotPolicy;
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;

@@ -1,7 +1,7 @@
 package coop.cirrane.simulation.command;
 
 import com.google.common.primitives.Ints;
-import coop.cirrane.consensus.host.DeferredChoice;
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;

@@ -1,4 +1,4 @@
-package coop.cirrane.consensus.host;
+package coop.cirrane.consensus.signing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -10,7 +10,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 
 /**
- * A choice that a {@link BallotPolicy} makes after it was asked, also after the outcome.
+ * A choice that a policy makes after it was asked, also after the outcome.
  *
  * @param position the proposal's index in the batch that {@code openingHash} opened
  */
