@@ -10,7 +10,8 @@ tests:
       - {series: 'cirrane_declines_to_lead', values: 0x3 1x9}
       - {series: 'cirrane_policy_invalid', values: 0x3 1x9}
       - {series: 'cirrane_policy_webhook_failing', values: 0x3 1x9}
-      - {series: 'cirrane_policy_oldest_awaiting_seconds', values: 0x3 4000x9}
+      # Half of the default deadline, at which the proposal expires and stops counting.
+      - {series: 'cirrane_policy_oldest_awaiting_seconds', values: 0x3 1800x9}
       - {series: 'disk_free_bytes{job="cirrane"}', values: 50x3 5x9}
       - {series: 'disk_total_bytes{job="cirrane"}', values: 100x13}
       - {series: 'cirrane_voting_weight', values: 100x3 59x9}

@@ -55,11 +55,11 @@ groups:
         annotations:
           summary: The requests to the member's webhook fail. Run cirrane ballots list.
       - alert: CirraneBallotsUnanswered
-        # Set the limit to the time within which this member means to answer.
-        expr: cirrane_policy_oldest_awaiting_seconds > 3600
+        # Set the limit to the time within which this member means to answer, well below the proposals' deadline (1 h by default).
+        expr: cirrane_policy_oldest_awaiting_seconds > 900
         labels: {severity: warning}
         annotations:
-          summary: A proposal has awaited the operator or the webhook for an hour. Run cirrane ballots list.
+          summary: A proposal has awaited the operator or the webhook for 15 minutes. Run cirrane ballots list.
       - alert: CirraneOffenseRecorded
         expr: increase(cirrane_offenses_total[10m]) > 0
         labels: {severity: critical}

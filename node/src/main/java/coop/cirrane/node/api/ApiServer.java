@@ -7,6 +7,7 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;
+import coop.cirrane.node.config.TlsKeyPairs;
 import coop.cirrane.node.runtime.FileDescriptors;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,14 +162,15 @@ public final class ApiServer implements AutoCloseable {
     return (InetSocketAddress) bound.channel().localAddress();
   }
 
-  private static @Nullable SslContext createTlsContext(ApiConfig config) throws SSLException {
+  private static @Nullable SslContext createTlsContext(ApiConfig config) throws IOException {
     if (config.tlsCertificateFile() == null || config.tlsKeyFile() == null) {
       return null;
     }
-    return SslContextBuilder.forServer(
-            config.tlsCertificateFile().toFile(), config.tlsKeyFile().toFile())
-        .protocols("TLSv1.3", "TLSv1.2")
-        .build();
+    SslContextBuilder builder =
+        SslContextBuilder.forServer(
+            config.tlsCertificateFile().toFile(), config.tlsKeyFile().toFile());
+    TlsKeyPairs.checkPemFiles(config.tlsKeyFile(), config.tlsCertificateFile());
+    return builder.protocols("TLSv1.3", "TLSv1.2").build();
   }
 
   /** Returns once no thread of the API reads the archive any more. */

@@ -18,6 +18,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,10 @@ import java.util.stream.Stream;
 
 /** The routes that take signed submissions and return receipts. */
 final class ProposalRoutes {
+  /** An item of a few bytes can leave an error of hundreds, so the body's size is no bound. */
+  private static final int MAX_BATCH_ITEM_COUNT = 262_144;
+
+  private final FairLimiter<InetAddress> batchItemLimiter = new FairLimiter<>(MAX_BATCH_ITEM_COUNT);
   private final NodeAccess node;
   private final ReplicaGateway gateway;
   private final ProposalIntake intake;
@@ -67,8 +72,13 @@ final class ProposalRoutes {
   }
 
   private ApiResponse submitBatch(ApiRequest request) {
-    List<SubmissionResult> results =
-        startBatch(request).stream().map(CompletableFuture::join).toList();
+    List<CompletableFuture<SubmissionResult>> submissions = startBatch(request);
+    List<SubmissionResult> results;
+    try {
+      results = submissions.stream().map(CompletableFuture::join).toList();
+    } finally {
+      batchItemLimiter.release(request.clientAddress(), submissions.size());
+    }
     List<ApiError> overloads =
         results.stream()
             .flatMap(result -> Stream.ofNullable(result.error()))
@@ -79,13 +89,33 @@ final class ProposalRoutes {
         : ApiResponse.createJson(202, results);
   }
 
-  /** A separate method, so that the JSON tree is unreachable while the request waits. */
+  /**
+   * A separate method, so that the JSON tree is unreachable while the request waits. The caller
+   * releases the returned items from {@link #batchItemLimiter}.
+   */
   private List<CompletableFuture<SubmissionResult>> startBatch(ApiRequest request) {
     JsonNode items = request.parseBody(JsonNode.class);
     checkArgument(
         items.isArray() && !items.isEmpty() && items.size() <= ApiLimits.MAX_ITEMS_PER_REQUEST,
         "the body must be an array of 1 to %s proposals",
         ApiLimits.MAX_ITEMS_PER_REQUEST);
+    if (!batchItemLimiter.tryAcquire(request.clientAddress(), items.size())) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          "too many batch items from "
+              + request.clientAddress().getHostAddress()
+              + " are in progress");
+    }
+    try {
+      return submitItems(request, items);
+    } catch (RuntimeException e) {
+      batchItemLimiter.release(request.clientAddress(), items.size());
+      throw e;
+    }
+  }
+
+  private List<CompletableFuture<SubmissionResult>> submitItems(
+      ApiRequest request, JsonNode items) {
     List<CompletableFuture<SubmissionResult>> submissions = new ArrayList<>();
     for (JsonNode item : items) {
       try {

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
@@ -24,7 +25,8 @@ final class QueryExecutor implements AutoCloseable {
 
   private static final long MAX_QUEUE_DELAY_NS = 2_000_000_000L;
 
-  private record Query(Runnable task, CountDownLatch done, long arrivalTimeNs) {}
+  private record Query(
+      Runnable task, CountDownLatch done, CountDownLatch taken, long arrivalTimeNs) {}
 
   private final FairQueue<InetAddress, Query> queue = new FairQueue<>(LinkedHashSet::new);
 
@@ -61,7 +63,7 @@ final class QueryExecutor implements AutoCloseable {
   /** Blocks until {@code query} has run. It must not wait for anything but the disk. */
   <T> T run(ApiRequest request, Supplier<T> query) throws InterruptedException {
     FutureTask<T> task = new FutureTask<>(query::get);
-    Query queued = new Query(task, new CountDownLatch(1), System.nanoTime());
+    Query queued = new Query(task, new CountDownLatch(1), new CountDownLatch(1), System.nanoTime());
     try {
       request
           .cancellation()
@@ -77,6 +79,8 @@ final class QueryExecutor implements AutoCloseable {
       throw e;
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
+    } finally {
+      queued.taken().countDown();
     }
   }
 
@@ -96,6 +100,8 @@ final class QueryExecutor implements AutoCloseable {
     for (Query query = pollQuery(); query != null; query = pollQuery()) {
       query.task().run();
       query.done().countDown();
+      // No limit counts the result until its request runs again, which takes long under overload.
+      Uninterruptibles.awaitUninterruptibly(query.taken());
     }
   }
 

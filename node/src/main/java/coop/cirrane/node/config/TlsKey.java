@@ -1,5 +1,7 @@
 package coop.cirrane.node.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.keys.SecretReader;
@@ -34,6 +36,9 @@ public final class TlsKey {
           (X509Certificate)
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(encodedCertificate));
+      checkArgument(
+          TlsKeyPairs.isMatching(privateKey, certificate),
+          "private_key does not match certificate");
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("private_key or certificate is invalid", e);
     }

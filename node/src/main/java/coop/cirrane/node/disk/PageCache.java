@@ -38,7 +38,7 @@ public final class PageCache {
 
   /** The linker caches the handles. */
   @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+  static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));

@@ -56,7 +56,8 @@ public record BallotRoutes(
     return gateway.runQuery(
         request,
         () -> {
-          ManualVoting.Listing listing = voting.describePage(page);
+          ManualVoting.Listing listing =
+              voting.describePage(page, ballot -> addCancelledValues(ballot, schedules));
           PolicyStatus status = engine.getStatus();
           ObjectNode response = createResponse().put("awaiting_count", page.count());
           Optional.ofNullable(status.policyError())
@@ -66,7 +67,6 @@ public record BallotRoutes(
           Optional.ofNullable(status.webhookError())
               .ifPresent(error -> response.put("webhook_error", error));
           listing.next().ifPresent(cursor -> response.put("next_cursor", cursor.toString()));
-          listing.ballots().forEach(ballot -> addCancelledValues(ballot, schedules));
           response.putArray("ballots").addAll(listing.ballots());
           return ApiResponse.createJson(response);
         });

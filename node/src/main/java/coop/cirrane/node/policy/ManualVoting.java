@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -8,6 +9,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.node.policy.AwaitingBatch.State;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -33,8 +36,11 @@ import java.util.function.Supplier;
  * and the policy thread only looks up and changes positions.
  */
 public final class ManualVoting {
-  /** A page ends early once its values have this many characters. */
-  private static final int MAX_PAGE_CHAR_COUNT = 8 << 20;
+  /** 8 MiB of JSON, less the response's other fields. */
+  private static final int MAX_PAGE_BYTES = (8 << 20) - (128 << 10);
+
+  /** Of one proposal's current and cancelled values, as JSON. Its other fields need under 2 MiB. */
+  private static final int MAX_BALLOT_VALUE_BYTES = 2 << 20;
 
   private static final long CALL_TIMEOUT_SECONDS = 10;
 
@@ -111,21 +117,20 @@ public final class ManualVoting {
     }
   }
 
-  /** Reads the proposals of a page from their blocks. */
-  Listing describePage(Page page) {
+  /**
+   * Reads the proposals of a page from their blocks. What {@code addDetails} adds to a ballot
+   * counts in the page's size.
+   */
+  Listing describePage(Page page, Consumer<ObjectNode> addDetails) {
     List<ObjectNode> ballots = new ArrayList<>();
     List<SignedProposal> proposals = List.of();
     BallotCursor last = BallotCursor.START;
-    long charCount = 0;
+    long byteCount = 0;
     for (AwaitingIndex.Item item : page.items()) {
-      if (charCount >= MAX_PAGE_CHAR_COUNT) {
-        return new Listing(ballots, Optional.of(last));
-      }
       if (item.cursor().height() != last.height()) {
         proposals = replica.readProposals().apply(item.cursor().height());
       }
-      last = item.cursor();
-      SignedProposal proposal = proposals.get(last.position());
+      SignedProposal proposal = proposals.get(item.cursor().position());
       ObjectNode ballot =
           PolicyJson.describeChanges(
                   PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger))
@@ -135,12 +140,40 @@ public final class ManualVoting {
               .put("member_key", proposal.proposal().memberKey().toHex())
               .put("nonce", HexFormat.of().toHexDigits(proposal.proposal().nonce()))
               .put("reason", item.reason())
-              .put("cursor", last.toString());
+              .put("cursor", item.cursor().toString());
+      addDetails.accept(ballot);
+      omitExcessValues(ballot);
+      byteCount += Json.toBytes(ballot).length + ",".length();
+      if (byteCount > MAX_PAGE_BYTES && !ballots.isEmpty()) {
+        return new Listing(ballots, Optional.of(last));
+      }
       ballots.add(ballot);
-      charCount += proposal.proposal().byteCount();
-      charCount += ballot.findValuesAsText("current_value").stream().mapToInt(String::length).sum();
+      last = item.cursor();
     }
     return new Listing(ballots, page.hasMore() ? Optional.of(last) : Optional.empty());
+  }
+
+  /** The proposal's own values are never omitted, since the vote is on them. */
+  private static void omitExcessValues(ObjectNode ballot) {
+    long byteCount = 0;
+    for (JsonNode change : ballot.has("changes") ? ballot.get("changes") : List.of(ballot)) {
+      byteCount = countOrOmitValue(change, "current_value", byteCount);
+      for (JsonNode version : change.path("cancels")) {
+        byteCount = countOrOmitValue(version, "value", byteCount);
+      }
+    }
+  }
+
+  /** Returns {@code byteCount} plus the size of the field, if it stays. */
+  private static long countOrOmitValue(JsonNode parent, String field, long byteCount) {
+    if (!parent.path(field).isTextual()) {
+      return byteCount;
+    }
+    if (byteCount >= MAX_BALLOT_VALUE_BYTES) {
+      ((ObjectNode) parent).put(field + "_omitted", true).remove(field);
+      return byteCount;
+    }
+    return byteCount + Json.toBytes(parent.get(field)).length;
   }
 
   /** Reads the deadlines of open proposals, each block once. */

@@ -13,6 +13,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -348,8 +348,7 @@ class PolicyEngineTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueOneProposalExceedsThePageLimit() {
+  void pageOfProposalsOnLargeValuesStaysWithinItsLimit() {
     String value = '"' + "x".repeat(16_000) + '"';
     KeyChange[] changes = new KeyChange[600];
     for (int index = 0; index < changes.length; index++) {
@@ -357,9 +356,16 @@ class PolicyEngineTest {
       fixture.chain.approveProposals(
           fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "k" + index, value)));
     }
-    fixture.commitProposal(changes);
-    int charCount = fixture.listAwaiting().getFirst().toString().length();
-    assertThrows(AssertionError.class, () -> assertTrue(charCount <= 8 << 20));
+    for (int count = 0; count < 5; count++) {
+      fixture.commitProposal(changes);
+    }
+    ManualVoting.Listing first = fixture.listAwaiting(BallotCursor.START, 0, 100);
+    assertTrue(Json.toBytes(first.ballots()).length <= 8 << 20);
+    assertEquals(value, first.ballots().getFirst().at("/changes/0/current_value").asText());
+    assertTrue(first.ballots().getFirst().at("/changes/599/current_value_omitted").asBoolean());
+    assertEquals(1, first.ballots().getFirst().at("/changes/599/current_version").asInt());
+    ManualVoting.Listing second = fixture.listAwaiting(first.next().orElseThrow(), 0, 100);
+    assertEquals(5, first.ballots().size() + second.ballots().size());
   }
 
   private static final String REJECT_SECOND_VALUE =

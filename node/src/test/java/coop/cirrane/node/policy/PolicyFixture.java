@@ -256,7 +256,7 @@ final class PolicyFixture implements AutoCloseable {
 
   ManualVoting.Listing listAwaiting(BallotCursor after, int offset, int limit) {
     ManualVoting voting = engine.getManualVoting();
-    return voting.describePage(await(voting.selectPage(after, offset, limit)));
+    return voting.describePage(await(voting.selectPage(after, offset, limit)), _ -> {});
   }
 
   List<ObjectNode> listAwaiting() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -257,6 +258,30 @@ class LedgerRecoveryTest {
 
   private static byte[] encodeKey(int key) {
     return new byte[] {(byte) 0xf0, (byte) key};
+  }
+
+  @Test
+  void rebuildsAnIndexWithAFileThatFailsReads() throws IOException {
+    sample.openFilledStorage(directory).close();
+    Path current = directory.resolve("index/CURRENT");
+    Path manifest = current.resolveSibling(Files.readString(current).strip());
+    Files.delete(manifest);
+    // A directory opens, and then fails each read.
+    Files.createDirectory(manifest);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void opensUnderAPathWithASupplementaryCharacter() throws IOException {
+    assumeTrue(System.getProperty("sun.jnu.encoding").equals("UTF-8"), "the locale must be UTF-8");
+    Path dataDirectory = directory.resolve("data-\ud83d\ude00");
+    sample.openFilledStorage(dataDirectory).close();
+    assertTrue(Files.exists(dataDirectory.resolve("index/CURRENT")));
+    try (LedgerStorage storage = sample.openStorage(dataDirectory)) {
+      sample.assertComplete(storage);
+    }
   }
 
   @Test

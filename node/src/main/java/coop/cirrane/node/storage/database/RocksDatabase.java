@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
+import coop.cirrane.node.disk.DirectoryHandle;
 import coop.cirrane.node.disk.StorageException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -27,6 +28,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -66,7 +68,11 @@ public final class RocksDatabase implements AutoCloseable {
   private static final long MEMTABLE_BYTES =
       ThreadLocalRandom.current().nextLong(10 << 20, 14 << 20);
 
+  /** RocksDB reports no errno, and the text of one depends on the locale. */
+  private static final Pattern READ_FAILURE = Pattern.compile("While (pread|reading)");
+
   private final Path directory;
+  private final @Nullable DirectoryHandle directoryHandle;
   private final RocksDB database;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -91,6 +97,10 @@ public final class RocksDatabase implements AutoCloseable {
     BackgroundThreads.start();
     this.directory = directory;
     this.onCorruption = onCorruption;
+    directoryHandle =
+        directory.toString().codePoints().allMatch(Character::isBmpCodePoint)
+            ? null
+            : new DirectoryHandle(directory);
     Cache blockCache = register(new LRUCache(blockCacheByteCount, 2, false, 0.5));
     // Partitioned indexes and filters in the block cache bound memory at any ledger size.
     BlockBasedTableConfig tableConfig =
@@ -142,15 +152,22 @@ public final class RocksDatabase implements AutoCloseable {
       database =
           RocksDB.open(
               options,
-              directory.toString(),
+              directoryHandle == null ? directory.toString() : directoryHandle.getAsciiPath(),
               List.of(
                   new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tableOptions),
                   new ColumnFamilyDescriptor(
                       "index".getBytes(StandardCharsets.UTF_8), indexOptions)),
               handles);
     } catch (RocksDBException e) {
-      resources.forEach(AbstractNativeReference::close);
+      closeResources();
       throw e;
+    }
+  }
+
+  private void closeResources() {
+    resources.forEach(AbstractNativeReference::close);
+    if (directoryHandle != null) {
+      directoryHandle.close();
     }
   }
 
@@ -180,9 +197,13 @@ public final class RocksDatabase implements AutoCloseable {
     return resource;
   }
 
+  /** A failed read of an open file counts too. A failed open or write leaves the data intact. */
   public static boolean isCorruption(RocksDBException exception) {
-    return exception.getStatus() != null
-        && exception.getStatus().getCode() == Status.Code.Corruption;
+    Status status = exception.getStatus();
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || (status.getCode() == Status.Code.IOError
+                && READ_FAILURE.matcher(String.valueOf(status.getState())).lookingAt()));
   }
 
   /** Returns whether the manifest that the file {@code CURRENT} names is missing. */
@@ -318,7 +339,7 @@ public final class RocksDatabase implements AutoCloseable {
         List.copyOf(snapshotOptions).forEach(this::releaseSnapshot);
         handles.forEach(ColumnFamilyHandle::close);
         database.close();
-        resources.forEach(AbstractNativeReference::close);
+        closeResources();
       }
     } finally {
       closeLock.writeLock().unlock();

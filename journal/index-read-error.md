@@ -1,0 +1,11 @@
+# A read error in the index stopped every start
+
+Found by a review of the code.
+
+**Cause.** Only RocksDB's status `Corruption` led to a rebuild, and a failed read is an `IOError`.
+
+**Fix.** A failed read of an open file counts as corruption. RocksDB reports no errno, so the check reads the start of its message.
+
+**Test.** Seen failing without the fix: `LedgerRecoveryTest.rebuildsAnIndexWithAFileThatFailsReads`.
+
+**Cost.** A transient read error costs a rebuild of the index. Not measured.
