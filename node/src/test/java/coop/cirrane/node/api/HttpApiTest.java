@@ -440,7 +440,7 @@ class HttpApiTest {
                 ProposalType.TARIFF_PARAMETER,
                 "tarif été",
                 '"' + "é".repeat(200) + '"')
-            .redirectErrorStream(true)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertEquals(0, process.waitFor(), output);
