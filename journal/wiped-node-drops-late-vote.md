@@ -8,6 +8,9 @@ and an outcome for every proposal of the batch. A broken link to an idle leader 
 **Fix.** A choice on a decided proposal becomes a late record at once if the journal does not cover the batch, and otherwise after 10 s
 without a block that holds it.
 
+The first form of this fix let the journal release a recorded late choice while its batch was still in the state, so that a restarted node
+could have chosen again. `OwnBallotsTest.theJournalKeepsARecordedLateChoiceUntilItsBatchCloses` failed on it.
+
 **Tests.** Seen failing without the fix, in `LateBallotTest`: `aNodeThatLostItsJournalRecordsALateChoiceOnAnIdleLedger` and
 `aChoiceOnABatchThatAnIdleLedgerNeverClosesIsRecordedDespiteABrokenLink`.
 

@@ -62,8 +62,8 @@ public final class OwnBallots {
   /** The proposals of the newest own late records in the chain. */
   private final SequencedSet<Digest> recordedLateIds = new LinkedHashSet<>();
 
-  /** The proposals whose late choices the journal no longer needs. */
-  private final List<Digest> releasedLateIds = new ArrayList<>();
+  /** The journal's recorded late choices. It needs each only while its batch is in the state. */
+  private final List<DeferredChoice> recordedLateChoices = new ArrayList<>();
 
   /** The batches about which this process has not asked the policy in any epoch. */
   private final NavigableSet<OwnBatch> unaskedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
@@ -81,7 +81,7 @@ public final class OwnBallots {
         onJournaled(signed.sheet().openingHash(), signed.opening());
       } else if (record instanceof JournalRecord.LateChoice(var choice, boolean isRecorded)) {
         if (isRecorded) {
-          releasedLateIds.add(choice.proposalId());
+          recordedLateChoices.add(choice);
         } else {
           lateChoices.put(choice.proposalId(), choice);
         }
@@ -295,7 +295,7 @@ public final class OwnBallots {
     DeferredChoice choice = lateChoices.remove(proposalId);
     if (choice != null) {
       addRecord(new JournalRecord.LateChoice(choice, true));
-      releasedLateIds.add(proposalId);
+      recordedLateChoices.add(choice);
     }
   }
 
@@ -330,8 +330,11 @@ public final class OwnBallots {
   /** Returns the request that prunes the journal. It must follow {@link #storeChoices}. */
   public SigningRequest.RaiseFloor raiseFloor(EpochView floor, LedgerState finalized) {
     List<Digest> released = takeReleasedBatches(floor, finalized);
-    released.addAll(releasedLateIds);
-    releasedLateIds.clear();
+    recordedLateChoices.removeIf(
+        choice ->
+            choice.deadlineMs() < finalized.timestampMs()
+                || (finalized.findBatch(choice.openingHash()).isEmpty()
+                    && released.add(choice.proposalId())));
     var request = new SigningRequest.RaiseFloor(floor, released, finalized.timestampMs());
     history.raiseFloor(request);
     return request;

@@ -3,9 +3,13 @@ package coop.cirrane.consensus.ballot;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
@@ -28,5 +32,29 @@ class OwnBallotsTest {
     assertEquals(List.of(), ballots.takeReleasedBatches(new EpochView(1, 0), chain.getState()));
     chain.commitEmptyBlock();
     assertTrue(chain.getState().findBatch(batch).isPresent());
+  }
+
+  /**
+   * A restarted node asks its policy about every batch of the state, and no tally shows a late
+   * record.
+   */
+  @Test
+  void theJournalKeepsARecordedLateChoiceUntilItsBatchCloses() {
+    TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10));
+    SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    Digest batch = chain.openBatch(proposal);
+    chain.vote(batch, "y", 1, 2, 3);
+    OwnBallots ballots = new OwnBallots(JournalRecord.NEW_JOURNAL);
+    ballots.addLateChoice(
+        new DeferredChoice(proposal.id(), batch, 0, proposal.proposal().deadlineMs(), Choice.NO));
+    ballots.onLateChoiceRecorded(proposal.id());
+
+    assertEquals(
+        List.of(), ballots.raiseFloor(new EpochView(0, 32), chain.getState()).releasedHashes());
+    chain.advanceTime(11_000);
+    chain.commitEmptyBlock();
+    assertEquals(
+        List.of(proposal.id()),
+        ballots.raiseFloor(new EpochView(0, 64), chain.getState()).releasedHashes());
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -662,8 +661,8 @@ class WebhookTest {
     fixture.chain.commitEmptyBlock();
     fixture.restart();
     serveRequests(40_000);
-    Choice choice = fixture.getBallot(proposal);
-    assertThrows(AssertionError.class, () -> assertEquals(Choice.YES, choice));
+    assertEquals(
+        Choice.BLANK, fixture.getBallot(proposal), "fixed: expect YES, and rename this test");
   }
 
   @Test
