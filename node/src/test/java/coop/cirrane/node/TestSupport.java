@@ -6,6 +6,9 @@ import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -21,6 +24,19 @@ public final class TestSupport {
       assertTrue(System.nanoTime() < deadlineNs, "timeout while waiting until " + description);
       com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
     }
+  }
+
+  /**
+   * A fixture's genesis fixes its ports, so builds on one machine take turns. Blocks until it is
+   * this process's turn, which lasts until {@code resources} is closed.
+   */
+  public static void lockFixturePorts(Resources resources, String lockName) throws IOException {
+    FileChannel lockFile =
+        FileChannel.open(
+            Path.of(System.getProperty("java.io.tmpdir"), "cirrane-" + lockName + "-ports.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    var _ = resources.add(lockFile).lock();
   }
 
   /**

@@ -3,6 +3,8 @@ package coop.cirrane.node.api;
 import com.google.common.collect.Lists;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
@@ -15,6 +17,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519PrivateKey;
@@ -40,6 +43,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -188,6 +192,32 @@ public final class ApiCluster implements AutoCloseable {
             Proposal.ANY_VERSION,
             nextNonce.incrementAndGet());
     return SignedProposal.sign(genesis.ledgerId(), proposal, member.toPrivateKey());
+  }
+
+  /**
+   * Returns the receipt of a proposal whose deadline has passed since its decision. A stall can
+   * keep a short-lived proposal from opening, so each further attempt has twice the lifetime.
+   */
+  public VerifiedReceipt decideAndAwaitDeadline(int memberIndex, String key) {
+    CirraneClient client = createClient(getUrl(0));
+    for (long lifetimeMs = 5_000; ; lifetimeMs *= 2) {
+      SignedProposal proposal =
+          createProposal(
+              getMemberKey(memberIndex), ProposalType.DISPATCH_RULE, key, "1", lifetimeMs);
+      try {
+        VerifiedReceipt receipt = client.propose(proposal, TIMEOUT).join();
+        TestSupport.waitUntil(
+            "the deadline has passed",
+            () -> System.currentTimeMillis() > proposal.proposal().deadlineMs());
+        return receipt;
+      } catch (CompletionException e) {
+        if (2 * lifetimeMs > TIMEOUT.toMillis()
+            || !(e.getCause() instanceof ApiException cause)
+            || cause.getError().code() != ErrorCode.DEADLINE_PASSED) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns two conflicting proposals for a far view, signed with the keys of node-4. */

@@ -95,13 +95,9 @@ class ClientTest {
 
   @Test
   void aRepeatAtAnotherNodeAfterTheDeadlineReturnsTheSameEntry() {
-    SignedProposal proposal =
-        cluster.createProposal(
-            cluster.getMemberKey(1), ProposalType.DISPATCH_RULE, "repeated", "1", 5_000);
-    Entry entry = cluster.createClient(cluster.getUrl(0)).propose(proposal, TIMEOUT).join().entry();
-    TestSupport.waitUntil(
-        "the deadline has passed",
-        () -> System.currentTimeMillis() > proposal.proposal().deadlineMs());
+    VerifiedReceipt receipt = cluster.decideAndAwaitDeadline(1, "repeated");
+    SignedProposal proposal = receipt.proposal();
+    Entry entry = receipt.entry();
     assertEquals(
         entry, cluster.createClient(cluster.getUrl(1)).propose(proposal, TIMEOUT).join().entry());
     assertEquals(

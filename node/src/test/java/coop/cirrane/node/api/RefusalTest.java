@@ -14,6 +14,7 @@ import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.CirraneNode;
@@ -110,12 +111,10 @@ class RefusalTest {
 
   @Test
   void neverRefusesADecidedProposalThatTheArchiveDoesNotShow() {
-    SignedProposal decided = createProposal(5_000);
+    VerifiedReceipt receipt = cluster.decideAndAwaitDeadline(0, "key");
+    SignedProposal decided = receipt.proposal();
+    long index = receipt.entry().index();
     CirraneClient client = cluster.createClient(cluster.getUrl(0));
-    long index = client.propose(decided, TIMEOUT).join().entry().index();
-    TestSupport.waitUntil(
-        "the deadline has passed",
-        () -> System.currentTimeMillis() > decided.proposal().deadlineMs());
     client.propose(createProposal(600_000), TIMEOUT).join();
 
     AtomicInteger lookupCount = new AtomicInteger();
@@ -199,8 +198,9 @@ class RefusalTest {
                   .body()
                   .contains("budget_bytes"));
 
+      // The client gives up halfway, so only a stall of the whole other half changes the code.
       SignedProposal brief =
-          limited.createProposal(member, ProposalType.DISPATCH_RULE, "key", largeValue, 2_000);
+          limited.createProposal(member, ProposalType.DISPATCH_RULE, "key", largeValue, 40_000);
       assertEquals(
           ErrorCode.OVERLOADED,
           getError(client.propose(brief, TIMEOUT)).code(),
@@ -250,9 +250,11 @@ class RefusalTest {
 
         CirraneClient client = restarted.createClient(restarted.getUrl(0));
         assertTrue(client.connect().join());
-        IntStream.range(0, 1_000)
-            .mapToObj(
-                _ -> client.propose(restarted.createProposal("key", "4"), Duration.ofMillis(300)))
+        // The client's retry budget grows with time, so the signing precedes the first submission.
+        List<SignedProposal> proposals =
+            IntStream.range(0, 1_000).mapToObj(_ -> restarted.createProposal("key", "4")).toList();
+        proposals.stream()
+            .map(proposal -> client.propose(proposal, Duration.ofMillis(300)))
             .toList()
             .forEach(result -> assertEquals(ErrorCode.UNAVAILABLE, getError(result).code()));
         double refusedCount =

@@ -12,6 +12,7 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.node.CirraneNode;
+import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SecretFiles;
@@ -19,11 +20,9 @@ import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -108,14 +107,8 @@ final class ReleasedCluster implements AutoCloseable {
     return receipts;
   }
 
-  /** The genesis fixes the ports, so builds on one machine take turns by a file lock. */
   void startNodes() throws IOException {
-    FileChannel lockFile =
-        FileChannel.open(
-            Path.of(System.getProperty("java.io.tmpdir"), "cirrane-fixture-ports.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
-    var _ = resources.add(lockFile).lock();
+    TestSupport.lockFixturePorts(resources, "fixture");
     for (int index = 0; index < NODE_COUNT; index++) {
       Path nodeDirectory = directory.resolve("nodes/node-00" + index);
       Files.writeString(

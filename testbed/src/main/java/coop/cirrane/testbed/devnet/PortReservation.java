@@ -1,5 +1,7 @@
 package coop.cirrane.testbed.devnet;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.BindException;
@@ -22,6 +24,17 @@ public final class PortReservation implements AutoCloseable {
   private static final int MIN_DEFAULT_PORT = 7_000;
   private static final int DEFAULT_PORT_LIMIT = 16_384;
   private static final int MAX_ATTEMPT_COUNT = 200;
+
+  /**
+   * The ports of the default configuration and the tutorial, and those that the genesis files of
+   * the released clusters' fixtures fix. Their users cannot choose others, so no range takes them.
+   */
+  private static final ImmutableRangeSet<Integer> FIXED_PORTS =
+      ImmutableRangeSet.<Integer>builder()
+          .add(Range.closed(7_400, 7_429))
+          .add(Range.closed(12_770, 12_789))
+          .add(Range.closed(15_731, 15_738))
+          .build();
 
   private final Resources sockets = new Resources();
   private final List<Integer> ports = new ArrayList<>();
@@ -61,7 +74,7 @@ public final class PortReservation implements AutoCloseable {
     int portCount = PORTS_PER_NODE * nodeCount;
     SplittableRandom random = new SplittableRandom();
     for (int attemptCount = 1; ; attemptCount++) {
-      int basePort = random.nextInt(MIN_DEFAULT_PORT, DEFAULT_PORT_LIMIT - portCount);
+      int basePort = drawBasePort(random, portCount);
       try {
         return new PortReservation(IntStream.range(basePort, basePort + portCount), true);
       } catch (BindException e) {
@@ -71,6 +84,15 @@ public final class PortReservation implements AutoCloseable {
         }
       }
     }
+  }
+
+  static int drawBasePort(SplittableRandom random, int portCount) throws IOException {
+    return random
+        .ints(MAX_ATTEMPT_COUNT, MIN_DEFAULT_PORT, DEFAULT_PORT_LIMIT - portCount)
+        .filter(port -> !FIXED_PORTS.intersects(Range.closedOpen(port, port + portCount)))
+        .findFirst()
+        .orElseThrow(
+            () -> new IOException("found no range of " + portCount + " ports; pass --base-port"));
   }
 
   static PortReservation reserveRange(PortRange range, int nodeCount) throws IOException {

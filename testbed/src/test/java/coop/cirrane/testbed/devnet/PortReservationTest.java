@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,19 @@ class PortReservationTest {
                   () -> PortReservation.reserveRange(new PortRange(address.getPort()), 1))
               .getMessage();
       assertTrue(message.contains("port " + address.getPort()), message);
+    }
+  }
+
+  @Test
+  void defaultRangesOmitThePortsOfTheTutorialAndTheFixtures() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int portCount : new int[] {8, 1_200, 4_096}) {
+      for (int count = 0; count < 10_000; count++) {
+        int basePort = PortReservation.drawBasePort(random, portCount);
+        for (int port : new int[] {7_401, 7_424, 12_770, 12_787, 15_731, 15_738}) {
+          assertTrue(port < basePort || port >= basePort + portCount, "basePort=" + basePort);
+        }
+      }
     }
   }
 

@@ -11,7 +11,9 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,14 +91,17 @@ class Version1NetworkTest {
               .orElseThrow();
     }
     String ledgerIdFile = Files.readString(data.resolve("ledger-id"));
-    try {
-      runCommand("devnet", "up", "--dir", network, "--java-option=-XX:TieredStopAtLevel=1")
-          .getJson();
-      assertOpenProposalsAreDecided();
-      assertOldProofsStayValid();
-      assertOldFilesAreAccepted();
-    } finally {
-      runCommand("devnet", "down", "--dir", network);
+    try (Resources resources = new Resources()) {
+      TestSupport.lockFixturePorts(resources, "release-v1");
+      try {
+        runCommand("devnet", "up", "--dir", network, "--java-option=-XX:TieredStopAtLevel=1")
+            .getJson();
+        assertOpenProposalsAreDecided();
+        assertOldProofsStayValid();
+        assertOldFilesAreAccepted();
+      } finally {
+        runCommand("devnet", "down", "--dir", network);
+      }
     }
 
     // The old release accepts only a file that holds the ledger ID alone.

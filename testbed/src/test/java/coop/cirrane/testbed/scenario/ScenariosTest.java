@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
@@ -65,52 +66,66 @@ class ScenariosTest {
     runCommand("scenarios", "report", directory).assertBadInput("exactly one run");
   }
 
+  /** Waits until every node is ready, runs {@code stepNames}, and returns their report. */
+  private JsonNode runSteps(Path network, String outputName, String stepNames) {
+    Path outputDirectory = directory.resolve(outputName);
+    runCommand(
+            "devnet",
+            "up",
+            "--dir",
+            network,
+            "--java-option=-XX:TieredStopAtLevel=1",
+            Files.exists(network) ? List.of() : List.of("--nodes", 4))
+        .getJson();
+    runCommand(
+            List.of("scenarios", "run", "--dir", network, "--output-dir", outputDirectory),
+            List.of("--steps", stepNames, "--keep-nodes", "--startup", "8s", "--drain", "2m"),
+            List.of("--time-scale", 0.06, "--delay-command", "true"),
+            List.of("--rate", 30, "--peak-rates", 40, "--backlog", 200))
+        .getJson();
+    return Json.parse(runCommand("scenarios", "report", outputDirectory).stdout(), JsonNode.class);
+  }
+
+  /**
+   * The compressed kill-leader step leaves no quorum until its nodes have restarted. The delayed
+   * pattern has deadlines of 10 s, so its steps are a second run, which waits for those nodes.
+   */
   @Test
   void everyStepDecidesEveryProposalAsItsPatternSays() {
     Path network = directory.resolve("net");
-    Path outputDirectory = directory.resolve("out");
+    ArrayNode reports = Json.MAPPER.createArrayNode();
     try {
-      runCommand(
-              "devnet",
-              "up",
-              "--dir",
+      reports.add(
+          runSteps(
               network,
-              "--nodes",
-              4,
-              "--java-option=-XX:TieredStopAtLevel=1")
-          .getJson();
-      runCommand(
-              List.of("scenarios", "run", "--dir", network, "--output-dir", outputDirectory),
-              List.of(
-                  "--startup",
-                  "8s",
-                  "--drain",
-                  "2m",
-                  "--time-scale",
-                  0.06,
-                  "--delay-command",
-                  "true"),
-              List.of("--rate", 30, "--peak-rates", 40, "--backlog", 200))
-          .getJson();
+              "prompt",
+              "cold,unanimous,blocs,independent,mean-rate,throttle,delay,stall,kill-leader,"
+                  + "pause-unanimous,pause-blocs,pause-independent,flood"));
+      reports.add(
+          runSteps(
+              network,
+              "delayed",
+              "delayed,epoch-change,pause-delayed,overload,after-overload,peak-40"));
     } finally {
       runCommand("devnet", "kill", "--dir", network, "all");
     }
-    JsonNode report =
-        Json.parse(runCommand("scenarios", "report", outputDirectory).stdout(), JsonNode.class);
-    assertEquals(20, report.path("steps").size(), report.toString());
-    for (JsonNode step : report.path("steps")) {
+    List<JsonNode> steps =
+        reports.valueStream().flatMap(report -> report.path("steps").valueStream()).toList();
+    assertEquals(20, steps.size(), reports.toString());
+    for (JsonNode step : steps) {
       assertEquals(0, step.path("wrong").asInt(-1), step.toString());
       if (!step.path("step").asText().endsWith(GeneratorRole.FLOOD_SUFFIX)) {
         assertEquals(0, step.path("failed").asInt(-1), step.toString());
       }
     }
-    assertTrue(report.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
+    assertTrue(reports.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
     assertEquals(
         List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17),
-        report.findValues("scenario").stream().map(JsonNode::asInt).distinct().toList());
-    List<String> events = report.findValuesAsText("event");
+        reports.findValues("scenario").stream().map(JsonNode::asInt).distinct().sorted().toList());
+    List<String> events = reports.findValuesAsText("event");
     assertEquals(12, events.stream().filter(event -> event.startsWith("paused")).count());
     assertTrue(events.contains("changed the weight of node-000 to 101"), events.toString());
-    assertFalse(report.path("problems").toString().contains("answer log"), report.toString());
+    assertFalse(
+        reports.findValues("problems").toString().contains("answer log"), reports.toString());
   }
 }
