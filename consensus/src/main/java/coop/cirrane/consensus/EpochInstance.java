@@ -607,12 +607,11 @@ final class EpochInstance {
   }
 
   /**
-   * Returns false while this node replays, waits for the nullification of a window, or recovers
-   * without new commits, each of which adds claims.
+   * Returns false while this node waits for the nullification of a window, or recovers without new
+   * commits, each of which adds claims.
    */
   boolean isFollowingQuorum(boolean hasCommitted) {
     return (hasCommitted || getPhase() != ReplicaStatus.Phase.RECOVERING)
-        && !context.isReplaying()
         && !voter.hasNullifiedCurrentView();
   }
 

@@ -6,9 +6,6 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.evidence.SignedClaim;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -82,11 +79,9 @@ public interface Ledger {
   Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
 
   /**
-   * Returns the signed ballots of one node at {@code positions} of a batch, as the stored blocks of
-   * one epoch hold them, also after the batch or the epoch has closed. For more than one position
-   * it reads at most 32 of the blocks that the index names. It skips those that this node lacks.
-   * Thread-safe.
+   * Returns the selected ballots as the stored blocks of one epoch hold them, also after the batch
+   * or the epoch has closed. It reads up to 32 of the blocks that the index names from {@code
+   * fromHeight} on, and skips those that this node lacks. Thread-safe.
    */
-  List<SignedClaim.OfBallots> readBallots(
-      long epochNumber, Digest openingHash, int signerIndex, BitSet positions);
+  SignerBallots.Page readBallots(long epochNumber, SignerBallots selection, long fromHeight);
 }

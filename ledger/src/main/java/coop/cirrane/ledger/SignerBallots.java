@@ -10,9 +10,13 @@ import coop.cirrane.core.evidence.SignedClaim;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Selects the sheets and leaves of one signer with a ballot at some positions of one batch. */
 public record SignerBallots(Digest openingHash, int signerIndex, BitSet positions) {
+  /** The claims of some blocks, and the height at which the next page starts, if one follows. */
+  public record Page(List<SignedClaim.OfBallots> claims, OptionalLong nextHeight) {}
+
   public List<SignedClaim.OfBallots> listClaims(BlockBody body) {
     List<SignedClaim.OfBallots> claims = new ArrayList<>();
     for (BatchBallots batch : body.ballots()) {

@@ -208,7 +208,10 @@ class BallotSetRulesTest {
 
     assertEquals(
         List.of(SignedClaim.OfLeaf.fromSet(set, 1)),
-        chain.ledger().readBallots(0, batch, 3, BitSet.valueOf(new long[] {0b10})));
+        chain
+            .ledger()
+            .readBallots(0, new SignerBallots(batch, 3, BitSet.valueOf(new long[] {0b10})), 0)
+            .claims());
   }
 
   @Test

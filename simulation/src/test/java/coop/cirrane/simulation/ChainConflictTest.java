@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
@@ -10,6 +11,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -64,6 +66,45 @@ class ChainConflictTest extends ClusterTest {
     assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
+  @ParameterizedTest(name = "isRecorded={0}")
+  @ValueSource(booleans = {false, true})
+  void aLeafIsComparedWithBallotsThatManyBlocksHold(boolean isRecorded) {
+    int ballotCount = 40;
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+    List<SignedProposal> proposals =
+        Stream.generate(
+                () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))
+            .limit(300)
+            .toList();
+    getFollowers().getFirst().execute(replica -> proposals.forEach(replica::submitProposal));
+    assertOutcome(Outcome.PASSED, proposals.getLast());
+    advanceSeconds(1);
+    Digest openingHash =
+        proposals.stream()
+            .map(this::getDecision)
+            .filter(decision -> decision.position() >= ballotCount)
+            .findFirst()
+            .orElseThrow()
+            .openingHash();
+    for (int position = 0; position < ballotCount; position++) {
+      recordSet(createLeaf(openingHash, "-".repeat(position) + "y"));
+    }
+    advanceSeconds(15);
+    Digest laterHash = openBatch();
+    advanceSeconds(1);
+    BallotLeaf leaf = createLeaf(openingHash, "y".repeat(ballotCount - 1) + "n");
+    if (isRecorded) {
+      recordSet(leaf, createLeaf(laterHash, "y"));
+    } else {
+      sendSet(getFollowers().getFirst(), signSet(leaf));
+    }
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
   private Digest openBatch() {
     SignedProposal proposal = submitProposal();
     assertOutcome(Outcome.PASSED, proposal);
@@ -74,25 +115,27 @@ class ChainConflictTest extends ClusterTest {
     return new BallotLeaf(openingHash, SparseChoices.of(TestNetwork.parseChoices(choices)));
   }
 
-  private void recordSet(BallotLeaf... unsortedLeaves) {
+  private BallotSet signSet(BallotLeaf... unsortedLeaves) {
     List<BallotLeaf> leaves =
         Stream.of(unsortedLeaves).sorted(Comparator.comparing(BallotLeaf::openingHash)).toList();
-    SimulatedNode offender = cluster.getNode(0);
-    BallotSet set =
-        new BallotSet(
-            0,
-            leaves,
-            offender.getKeys().ed25519().sign(BallotSet.toSignedBytes(getEpoch().id(), leaves)));
-    SimulatedNode leader = cluster.getLeader();
-    leader.execute(
-        replica ->
-            replica.onMessage(
-                offender.getId(), new Message.Ballots(0, false, List.of(new SharedSet(set)))));
-    cluster.runUntil(
-        "the set is recorded",
-        TIMEOUT,
-        () ->
-            cluster.getInvariants().getBlocks().stream()
-                .anyMatch(block -> block.getBody().ballotSets().contains(set)));
+    byte[] signedBytes = BallotSet.toSignedBytes(getEpoch().id(), leaves);
+    return new BallotSet(0, leaves, cluster.getNode(0).getKeys().ed25519().sign(signedBytes));
+  }
+
+  private void sendSet(SimulatedNode receiver, BallotSet set) {
+    Message message = new Message.Ballots(0, false, List.of(new SharedSet(set)));
+    receiver.execute(replica -> replica.onMessage(cluster.getNode(0).getId(), message));
+  }
+
+  private void recordSet(BallotLeaf... leaves) {
+    BallotSet set = signSet(leaves);
+    for (int attempt = 0;
+        cluster.getInvariants().getBlocks().stream()
+            .noneMatch(block -> block.getBody().ballotSets().contains(set));
+        attempt++) {
+      assertTrue(attempt < 1_000, "no block records the set");
+      sendSet(cluster.getLeader(), set);
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
@@ -12,9 +13,13 @@ import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -25,6 +30,7 @@ import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +249,40 @@ class DurableClaimTest extends ClusterTest {
                   : signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
     }
     assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void votesForAWindowThatIsNeverReachedMeet() {
+    for (SimulatedNode holder : getFollowers().subList(0, 2)) {
+      send(
+          holder,
+          adversary.signVote(new Statement(VoteKind.NOTARIZE, 1_000_000, adversary.drawDigest())));
+    }
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  @Test
+  void aForgedEarlyVoteAccusesNobody() {
+    Epoch epoch = getEpoch();
+    for (int count = 0; count < 2; count++) {
+      Statement statement = new Statement(VoteKind.NOTARIZE, 1_000_000, adversary.drawDigest());
+      SignedClaim forged =
+          new SignedClaim.OfVote(
+              statement,
+              new Attestation.Aggregate(
+                  NodeSet.of(epoch.snapshot().nodeCount(), IntStream.of(1)),
+                  aggregateVotes(statement, epoch.id(), 1)));
+      cluster.getHonestNodes().forEach(node -> send(node, new Message.Claims(0, List.of(forged))));
+    }
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              assertFalse(message instanceof Message.Submission);
+              return true;
+            });
+    advanceSeconds(10);
+    assertEquals(List.of(), listOffenseKinds());
   }
 
   @Test

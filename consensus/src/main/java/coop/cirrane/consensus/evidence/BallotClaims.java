@@ -22,6 +22,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.SignerBallots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -371,19 +372,19 @@ final class BallotClaims {
     }
     isReading = true;
     int signerIndex = part.getSignerIndex();
-    BitSet positions = selectPositions(part);
+    SignerBallots selection =
+        new SignerBallots(part.openingHash, signerIndex, selectPositions(part));
+    long fromHeight = part.nextReadHeight;
     long startMs = context.getNowMs();
     Host host = context.replica.host();
     host.offload(
-        () ->
-            context
-                .replica
-                .ledger()
-                .readBallots(context.getEpochNumber(), part.openingHash, signerIndex, positions),
-        claims -> {
-          part.isCompared = true;
+        () -> context.replica.ledger().readBallots(context.getEpochNumber(), selection, fromHeight),
+        page -> {
           unreadParts.remove(part);
-          claims.forEach(claim -> compareWithRecord(signerIndex, claim.sheet(), () -> claim));
+          part.nextReadHeight = page.nextHeight().orElse(0);
+          part.isCompared |= page.nextHeight().isEmpty();
+          page.claims()
+              .forEach(claim -> compareWithRecord(signerIndex, claim.sheet(), () -> claim));
           host.schedule(
               computeReadPauseMs(context.getNowMs() - startMs),
               () -> {

@@ -10,12 +10,13 @@ import coop.cirrane.ledger.BallotChecks.Target;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.SignerBallots;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Proves the conflicts among the ballots of final blocks, whichever message or leader brought them
@@ -23,6 +24,8 @@ import java.util.function.Consumer;
  * cursor follows its evidence in the claim log, so a restart repeats work but skips none.
  */
 public final class ChainConflicts {
+  private record Comparison(Optional<Evidence> evidence, OptionalLong nextHeight) {}
+
   private final ReplicaContext replica;
   private final BallotChecks.Kind kind;
   private final ClaimLog log;
@@ -79,27 +82,37 @@ public final class ChainConflicts {
     if (target == null) {
       finishBlock(block.header().height());
     } else {
-      checkTarget(block, target, () -> checkNextTarget(block, targets));
+      checkTarget(block, target, 0, () -> checkNextTarget(block, targets));
     }
   }
 
   /** A conflict costs one read per offender. Void leaves have no such bound, so they are paced. */
-  private void checkTarget(Block block, Target target, Runnable onDone) {
+  private void checkTarget(Block block, Target target, long fromHeight, Runnable onDone) {
     long startMs = replica.getNowMs();
     replica
         .host()
         .offload(
-            () -> findEvidence(replica.ledger(), block, target),
-            evidence -> {
-              evidence.ifPresent(onEvidence);
-              provenSigners.set(target.signerIndex(), evidence.isPresent());
-              long elapsedMs = evidence.isPresent() ? 0 : replica.getNowMs() - startMs;
-              replica.host().schedule(BallotClaims.computeReadPauseMs(elapsedMs), onDone);
+            () -> comparePage(replica.ledger(), block, target, fromHeight),
+            result -> {
+              if (result.evidence.isPresent()) {
+                provenSigners.set(target.signerIndex());
+                onEvidence.accept(result.evidence.get());
+                onDone.run();
+                return;
+              }
+              replica
+                  .host()
+                  .schedule(
+                      BallotClaims.computeReadPauseMs(replica.getNowMs() - startMs),
+                      () ->
+                          result.nextHeight.ifPresentOrElse(
+                              height -> checkTarget(block, target, height, onDone), onDone));
             });
   }
 
   /** The index omits {@code block} if that adds no ballot at the positions. */
-  private static Optional<Evidence> findEvidence(Ledger ledger, Block block, Target target) {
+  private static Comparison comparePage(
+      Ledger ledger, Block block, Target target, long fromHeight) {
     BitSet positions = new BitSet();
     if (target.position() == Target.ANY_POSITION) {
       positions.set(0, Target.ANY_POSITION);
@@ -114,16 +127,19 @@ public final class ChainConflicts {
         claim -> claimedPositions.or(SparseChoices.of(claim.sheet().choices()).listPositions()));
     claimedPositions.and(positions);
     long epochNumber = block.header().epoch();
-    List<SignedClaim.OfBallots> rivals = new ArrayList<>(claims);
-    rivals.addAll(
+    SignerBallots.Page page =
         ledger.readBallots(
-            epochNumber, target.openingHash(), target.signerIndex(), claimedPositions));
-    return claims.stream()
-        .flatMap(
-            claim ->
-                rivals.stream()
-                    .filter(rival -> claim.findOffense(rival).isPresent())
-                    .<Evidence>map(rival -> Evidence.create(epochNumber, claim, rival)))
-        .findFirst();
+            epochNumber,
+            new SignerBallots(target.openingHash(), target.signerIndex(), claimedPositions),
+            fromHeight);
+    Optional<Evidence> evidence =
+        claims.stream()
+            .flatMap(
+                claim ->
+                    Stream.concat(claims.stream(), page.claims().stream())
+                        .filter(rival -> claim.findOffense(rival).isPresent())
+                        .<Evidence>map(rival -> Evidence.create(epochNumber, claim, rival)))
+            .findFirst();
+    return new Comparison(evidence, page.nextHeight());
   }
 }

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.evidence.BallotClaims.Source;
+import coop.cirrane.consensus.evidence.EarlyVotes.EarlyVote;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -55,6 +56,7 @@ public final class ClaimExchange {
   private static final int MAX_FORWARDED_VOTE_COUNT = 8;
 
   private static final int MAX_FORWARDED_NULLIFY_COUNT = 2;
+  private static final int MAX_FORWARDED_EARLY_VOTE_COUNT = 2;
   private static final int MAX_CHECKED_CLAIM_COUNT = Message.MAX_CLAIM_COUNT;
 
   /** Honest nodes time out alone when leaders are slow, and the aggregators are those leaders. */
@@ -68,7 +70,6 @@ public final class ClaimExchange {
 
   private static final int MAX_FORWARDED_BYTES_IF_LATE = 4 << 10;
 
-  private static final int MAX_EARLY_VOTES_PER_SENDER = 16;
   private static final int MAX_UNCHECKED_VOTES_PER_SENDER = 64;
   private static final String INVALID_CLAIM_CAUSE = "invalid signature on a forwarded claim";
 
@@ -86,13 +87,6 @@ public final class ClaimExchange {
       Consumer<Evidence> onEvidence,
       Supplier<List<String>> getAggregatorIds) {}
 
-  /** A vote of a window that this node, which may be lagging, has not nearly reached. */
-  private record EarlyVote(OfVote vote, Message message) {
-    boolean isForwarded() {
-      return message instanceof Message.Claims;
-    }
-  }
-
   public final EpochContext context;
   public final EquivocationDetector detector;
   private final CertificateStore certificates;
@@ -100,7 +94,7 @@ public final class ClaimExchange {
   private final BallotClaims ballotClaims;
   private final RecentSets recentSets;
   private final List<OfVote> claimsToBroadcast = new ArrayList<>();
-  private final Map<Integer, Deque<EarlyVote>> earlyVotesBySender = new LinkedHashMap<>();
+  private final EarlyVotes earlyVotes;
 
   /** Forwarded votes that this node received as an aggregator, beyond its limits on checks. */
   private final SequencedMap<Integer, Deque<OfVote>> uncheckedVotesBySender = new LinkedHashMap<>();
@@ -137,6 +131,7 @@ public final class ClaimExchange {
                                 .getFinalizedState()
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
+    earlyVotes = new EarlyVotes(context, services.clock, reporter, detector);
     recentSets = new RecentSets(context, ballotClaims);
     checkedCountsBySender = new int[context.getNodeCount()];
   }
@@ -182,27 +177,16 @@ public final class ClaimExchange {
     }
     OfVote vote = new OfVote(statement, context.toAttestation(senderIndex, message.signature()));
     if (isEarly(vote)) {
-      deferVote(senderIndex, new EarlyVote(vote, message));
+      deferVote(new EarlyVote(senderIndex, vote, message));
       return false;
     }
     detector.addVote(senderIndex, vote);
     return true;
   }
 
-  private void deferVote(int senderIndex, EarlyVote early) {
-    Deque<EarlyVote> votes =
-        earlyVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
-    // Later votes can displace these before their window is reached.
-    votes.stream()
-        .filter(earlier -> !earlier.isForwarded() && !early.isForwarded())
-        .filter(earlier -> earlier.vote.statement().conflictsWith(early.vote.statement()))
-        .findFirst()
-        .ifPresent(earlier -> detector.reportConflict(earlier.vote, early.vote));
-    if (votes.size() == MAX_EARLY_VOTES_PER_SENDER) {
-      votes.removeFirst();
-    }
-    votes.add(early);
-    logArrival(senderIndex, early.message);
+  private void deferVote(EarlyVote early) {
+    logArrival(early.senderIndex, early.message);
+    earlyVotes.addVote(early);
   }
 
   private boolean isEarly(OfVote vote) {
@@ -210,18 +194,13 @@ public final class ClaimExchange {
   }
 
   private void releaseEarlyVotes() {
-    earlyVotesBySender.forEach(
-        (senderIndex, votes) -> {
-          for (EarlyVote early : votes.stream().filter(held -> !isEarly(held.vote)).toList()) {
-            votes.remove(early);
-            if (early.isForwarded()) {
-              onForwardedVotes(senderIndex, List.of(early.vote));
-            } else {
-              detector.addVote(senderIndex, early.vote);
-            }
-          }
-        });
-    earlyVotesBySender.values().removeIf(Deque::isEmpty);
+    for (EarlyVote early : earlyVotes.takeVotes(held -> !isEarly(held.vote))) {
+      if (early.isForwarded()) {
+        onForwardedVotes(early.senderIndex, List.of(early.vote));
+      } else {
+        detector.addVote(early.senderIndex, early.vote);
+      }
+    }
   }
 
   /** Compares sets on their way to a block, whichever message carried them. */
@@ -250,11 +229,7 @@ public final class ClaimExchange {
                 createArrival(
                     senderIndex,
                     new Message.Ballots(context.getEpochNumber(), false, List.of(shared)))),
-        earlyVotesBySender.entrySet().stream()
-            .flatMap(
-                entry ->
-                    entry.getValue().stream()
-                        .map(early -> createArrival(entry.getKey(), early.message))));
+        earlyVotes.streamVotes().map(early -> createArrival(early.senderIndex, early.message)));
   }
 
   boolean hasBallots() {
@@ -362,8 +337,8 @@ public final class ClaimExchange {
     }
     if (isEarly(vote)) {
       deferVote(
-          senderIndex,
-          new EarlyVote(vote, new Message.Claims(context.getEpochNumber(), List.of(vote))));
+          new EarlyVote(
+              senderIndex, vote, new Message.Claims(context.getEpochNumber(), List.of(vote))));
       return true;
     }
     boolean isAggregator = isAggregator();
@@ -458,31 +433,35 @@ public final class ClaimExchange {
     checkedClaimCount = 0;
     checkedNullifyCount = 0;
     releaseEarlyVotes();
+    detector.prune(certificates.getCurrentWindow());
+    recentSets.runMaintenance(areBallotsLate);
+    ballotClaims.runMaintenance();
     if (context.isOpen() && context.isReplaying()) {
       // The blocks that remain to be replayed record nearly all of the claims.
       return;
     }
     checkQueuedVotes();
-    detector.prune(certificates.getCurrentWindow());
+    send(streamFixedAggregators(), earlyVotes.takeDueVotes(MAX_FORWARDED_EARLY_VOTE_COUNT));
     List<OfVote> votes = takeDueVotes();
     send(streamAggregators().filter(nodeIndex -> nodeIndex != context.selfIndex), votes);
     if (isAggregator()) {
       claimsToBroadcast.addAll(0, votes);
     }
     broadcastClaimsIfDue();
-    recentSets.runMaintenance(areBallotsLate);
-    ballotClaims.runMaintenance();
     List<BallotSet> dueBallots =
         ballotClaims.takeDueBallots(
             areBallotsLate ? MAX_FORWARDED_BYTES_IF_LATE : MAX_FORWARDED_BYTES);
     for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
-      // A fixed aggregator serves a closed epoch only for the retention period.
       context.send(
-          IntStream.concat(
-              context.isOpen() ? IntStream.empty() : streamAggregators(),
-              IntStream.range(0, FIXED_AGGREGATOR_COUNT).map(context.schedule::getLeader)),
-          new Message.Claims(context.getEpochNumber(), List.of(), chunk));
+          streamFixedAggregators(), new Message.Claims(context.getEpochNumber(), List.of(), chunk));
     }
+  }
+
+  /** One of them may have dropped a closed epoch, which therefore also has the upcoming leaders. */
+  private IntStream streamFixedAggregators() {
+    return IntStream.concat(
+        context.isOpen() ? IntStream.empty() : streamAggregators(),
+        IntStream.range(0, FIXED_AGGREGATOR_COUNT).map(context.schedule::getLeader));
   }
 
   private void broadcastClaimsIfDue() {

@@ -39,6 +39,9 @@ public final class ClaimRouter {
   private final PeerByteQuota laterQuota = new PeerByteQuota(16 << 10, 1 << 20, 8 << 20);
   private @Nullable ClaimExchange currentExchange;
 
+  /** The claims of later epochs wait for the end of a replay. */
+  private long lastReplayMs;
+
   public ClaimRouter(
       RetentionClock clock,
       ClaimLog log,
@@ -132,7 +135,11 @@ public final class ClaimRouter {
 
   /** Follows the maintenance of the current epoch's exchange. */
   public void runMaintenance() {
-    var _ = takeLaterClaims(claim -> clock.hasExpired(claim.retentionStartMs));
+    if (getCurrentExchange().context.isReplaying()) {
+      lastReplayMs = clock.getTimeMs();
+    }
+    var _ =
+        takeLaterClaims(claim -> clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)));
     closedEpochs
         .values()
         .removeIf(

@@ -220,7 +220,7 @@ public final class EquivocationDetector {
   }
 
   /** Verifies two conflicting votes and reports them, if they name an offender that is new. */
-  void reportConflict(OfVote first, OfVote second) {
+  private void reportConflict(OfVote first, OfVote second) {
     if (reporter.isNewOffense(first, second)) {
       verifyHeldVote(first)
           .ifPresent(
@@ -236,7 +236,7 @@ public final class EquivocationDetector {
    * dropped, so that none is verified twice. An ignored node's earlier votes still count against
    * it.
    */
-  private Optional<OfVote> verifyHeldVote(OfVote vote) {
+  Optional<OfVote> verifyHeldVote(OfVote vote) {
     BlsSignature signature = findUnverifiedSignature(vote).orElse(null);
     if (signature == null) {
       return Optional.of(vote);

@@ -31,6 +31,9 @@ final class HeldBallots {
     /** Whether it has been compared with the records that were final when it arrived. */
     boolean isCompared;
 
+    /** Where its comparison with the stored blocks continues. */
+    long nextReadHeight;
+
     private Part(int index) {
       this.index = index;
       openingHash = ballots.getOpeningHash(index);

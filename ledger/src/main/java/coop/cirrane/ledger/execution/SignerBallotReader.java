@@ -1,6 +1,5 @@
 package coop.cirrane.ledger.execution;
 
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerStore;
@@ -8,29 +7,31 @@ import coop.cirrane.ledger.SignerBallots;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Implements {@link Ledger#readBallots}. */
-record SignerBallotReader(
-    LedgerStore store, Digest openingHash, int signerIndex, BitSet positions) {
+record SignerBallotReader(LedgerStore store, SignerBallots selection) {
   private static final int MAX_BLOCK_COUNT = 32;
 
-  List<SignedClaim.OfBallots> readClaims(long epochNumber) {
+  SignerBallots.Page readPage(long epochNumber, long fromHeight) {
     BitSet signers = new BitSet();
-    signers.set(signerIndex);
+    signers.set(selection.signerIndex());
     List<SignedClaim.OfBallots> claims = new ArrayList<>();
-    int[] blockCount = {0};
+    List<Long> heights = new ArrayList<>();
     store.scanBallotBlocks(
-        new AddedBallots(openingHash, positions, signers),
-        store.getFirstHeight(epochNumber),
+        new AddedBallots(selection.openingHash(), selection.positions(), signers),
+        Math.max(fromHeight, store.getFirstHeight(epochNumber)),
         block -> {
           if (block.header().epoch() == epochNumber) {
-            claims.addAll(
-                new SignerBallots(openingHash, signerIndex, positions).listClaims(block.getBody()));
+            claims.addAll(selection.listClaims(block.getBody()));
+            heights.add(block.header().height());
           }
-          // At most one block per node adds a ballot at one position.
-          return block.header().epoch() <= epochNumber
-              && (positions.cardinality() == 1 || ++blockCount[0] < MAX_BLOCK_COUNT);
+          return block.header().epoch() <= epochNumber && heights.size() < MAX_BLOCK_COUNT;
         });
-    return claims;
+    return new SignerBallots.Page(
+        claims,
+        heights.size() < MAX_BLOCK_COUNT
+            ? OptionalLong.empty()
+            : OptionalLong.of(heights.getLast() + 1));
   }
 }

@@ -17,7 +17,6 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.BallotChecks;
@@ -29,13 +28,12 @@ import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.Finalization;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.v1.Version1Rules;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/reference/ledger.md describes them. */
@@ -268,9 +266,8 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public List<SignedClaim.OfBallots> readBallots(
-      long epochNumber, Digest openingHash, int signerIndex, BitSet positions) {
-    return new SignerBallotReader(getContext().store, openingHash, signerIndex, positions)
-        .readClaims(epochNumber);
+  public SignerBallots.Page readBallots(
+      long epochNumber, SignerBallots selection, long fromHeight) {
+    return new SignerBallotReader(getContext().store, selection).readPage(epochNumber, fromHeight);
   }
 }

@@ -21,6 +21,7 @@ import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -289,7 +290,8 @@ class BallotArchiveTest {
                   () ->
                       storage
                           .getLedger()
-                          .readBallots(1, batch, 5, BitSet.valueOf(new long[] {1}))));
+                          .readBallots(
+                              1, new SignerBallots(batch, 5, BitSet.valueOf(new long[] {1})), 0)));
     }
   }
 }

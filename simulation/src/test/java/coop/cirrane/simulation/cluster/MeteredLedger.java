@@ -9,7 +9,6 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -17,8 +16,7 @@ import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
-import java.util.BitSet;
-import java.util.List;
+import coop.cirrane.ledger.SignerBallots;
 import java.util.Optional;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
@@ -121,8 +119,8 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   }
 
   @Override
-  public List<SignedClaim.OfBallots> readBallots(
-      long epochNumber, Digest openingHash, int signerIndex, BitSet positions) {
-    return ledger.readBallots(epochNumber, openingHash, signerIndex, positions);
+  public SignerBallots.Page readBallots(
+      long epochNumber, SignerBallots selection, long fromHeight) {
+    return ledger.readBallots(epochNumber, selection, fromHeight);
   }
 }
