@@ -1,5 +1,6 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
@@ -25,6 +26,12 @@ public final class BallotLimits {
    */
   public static final int MAX_EXTRA_WORK_PER_BLOCK = 16_384;
 
+  /**
+   * What an honest leader accepts in one set before rules version 3. Earlier releases do not split
+   * their sets by work, and a set cannot be recorded in part.
+   */
+  private static final int MAX_EXTRA_WORK_PER_VERSION_2_SET = 8 * MAX_EXTRA_WORK_PER_BLOCK;
+
   /** Lets every proposal fit into a block. Its size bounds the work beyond this. */
   private static final int MAX_EXTRA_WORK_PER_PROPOSAL = 4_096;
 
@@ -48,6 +55,12 @@ public final class BallotLimits {
   public static final int MAX_TOKENS_PER_RECORD = 8;
 
   private BallotLimits() {}
+
+  public static int getMaxExtraWorkPerSet(Epoch epoch) {
+    return epoch.rulesVersion() < RulesVersion.THIRD
+        ? MAX_EXTRA_WORK_PER_VERSION_2_SET
+        : MAX_EXTRA_WORK_PER_BLOCK;
+  }
 
   /** Returns what deciding a proposal costs beyond a single plain change, in plain changes. */
   public static int getExtraWork(List<String> types, int changeCount) {

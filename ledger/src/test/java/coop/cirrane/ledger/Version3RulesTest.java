@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Maps;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -130,6 +131,23 @@ class Version3RulesTest {
     // Version 2 executes the body, and only then finds that the header does not match.
     assertTrue(
         message.contains(rulesVersion == 3 ? "MAX_EXTRA_WORK_PER_BLOCK" : "expected "), message);
+  }
+
+  /** Releases before 0.3.0 sign such a set. */
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {2, 3})
+  void aLeaderOfVersion2RecordsOneSetBeyondTheBound(int rulesVersion) {
+    chain = createChain(rulesVersion);
+    BallotSet first = signWholeBacklog();
+    BallotSet second = signWholeBacklog();
+    BlockBuilder builder = chain.startBlock(chain.getState());
+
+    assertEquals(rulesVersion == 2, builder.addBallotSet(first));
+    assertFalse(builder.addBallotSet(second));
+  }
+
+  private BallotSet signWholeBacklog() {
+    return chain.signSet(3, Maps.toMap(openBacklog(), _ -> "y"));
   }
 
   static List<KeyChange> listNodeChanges() {

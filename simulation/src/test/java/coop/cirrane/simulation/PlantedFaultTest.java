@@ -11,6 +11,7 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -306,6 +307,8 @@ public class PlantedFaultTest {
           behaviorName.isPresent()
               ? new RandomScenario(seed, nodeCount, BehaviorKind.valueOf(behaviorName.get()))
               : new RandomScenario(seed);
+      // The version is part of the ledger ID, and so of the seeds that catch each fault.
+      scenario.setRulesVersion(RulesVersion.SECOND);
       if (needsTimelyRun && !scenario.isTimely()) {
         continue;
       }

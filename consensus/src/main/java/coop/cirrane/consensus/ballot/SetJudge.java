@@ -104,7 +104,7 @@ final class SetJudge {
       pooled.isUseful |= newBallotCount > 0;
       if (balanceBytes < 0
           || load > BallotTuning.MAX_LOAD_PER_SET
-          || extraWork > BallotLimits.MAX_EXTRA_WORK_PER_BLOCK) {
+          || extraWork > BallotLimits.getMaxExtraWorkPerSet(state.epoch())) {
         pooled.isUseful = false;
         break;
       }

@@ -142,7 +142,7 @@ final class BallotInputs {
           SparseChoices.of(record.choices()),
           Arrays.stream(signers).mapToLong(parent.epoch().snapshot()::getWeight).sum());
     }
-    if (work.getTotalWork() > maxWork) {
+    if (!work.fitsLimit(maxWork)) {
       return Optional.of(TOO_MUCH_WORK);
     }
     long[] words = update.getTally().toWords(record.choices());
@@ -244,7 +244,7 @@ final class BallotInputs {
     if (newBallotCount == 0 || !hasRoom(1, addedByteCount)) {
       return Optional.of(newBallotCount == 0 ? "a ballot set adds no ballot" : BLOCK_FULL);
     }
-    if (work.getTotalWork() > maxWork) {
+    if (!work.fitsLimit(maxWork)) {
       return Optional.of(TOO_MUCH_WORK);
     }
     work.chargeStaged();

@@ -4,6 +4,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.state.BatchView;
 import java.util.HashSet;
@@ -56,9 +57,16 @@ final class DecisionWork {
     return epoch.snapshot().totalWeight() - dissentWeight - weight < requiredWeight;
   }
 
-  /** Returns the charged and the staged work. */
-  long getTotalWork() {
-    return chargedWork + stagedWork;
+  /**
+   * Returns whether the block can take the staged work. One record that no block could hold within
+   * {@code maxWork} may exceed it, as far as {@link BallotLimits#getMaxExtraWorkPerSet} allows.
+   */
+  boolean fitsLimit(long maxWork) {
+    return stagedWork == 0
+        || chargedWork + stagedWork <= maxWork
+        || (chargedWork <= maxWork
+            && stagedWork > maxWork
+            && stagedWork <= BallotLimits.getMaxExtraWorkPerSet(epoch));
   }
 
   void chargeStaged() {

@@ -163,6 +163,11 @@ public final class RandomScenario {
     description.append(", upgrade");
   }
 
+  /** See {@link ClusterOptions#setRulesVersion}. */
+  public void setRulesVersion(int version) {
+    options.setRulesVersion(version);
+  }
+
   /** Adds wrong and stepping clocks to the faults, also on restored nodes. */
   public void enableClockSteps() {
     stepsClocks = true;
