@@ -11,11 +11,18 @@ keys were compared in pairs.
 **Test.** `ProposalTest.decodesKeysWithOneHashCodeWithinTheAllocationLimit` bounds the work by its allocation. Without the fix it failed
 with 68.7 MB. A compiler that removed the iterators of `List.equals` would hide the old fault from this test.
 
-**Real processes**, one run each, with eight clusters on one machine. The peer's case and both controls pass. **The member's case still
-fails** its latency limit: the median is 0.15 s and no read is refused, but the highest latency is 7.2 s, against 5.0 s in the control.
-The cause of that peak is unknown.
+**Real processes**, one run each, with eight clusters on one machine. The peer's case and both controls pass. The member's case then
+failed its latency limit, with a peak of 7.2 s against 5.0 s in the control. After the limits on a backlog's work and on the bytes in
+flight, and on a less loaded machine, it passed with a peak of 0.59 s.
 
 **Cost.** About 11 comparisons per key of the largest proposal. Not measured. A proposal in the basic layout does not run this code.
 
-**Still open.** `BatchTerms`, `SignedProposal.verifyAll`, `SyncServer`, the maps keyed by `Statement` and the CLI hash outside input
-too. `InboundScheduler` charges a peer at most 20 ms for a frame.
+**Other tables**, by reading. The categories of `BatchTerms` consist of the charter's types and the snapshot's members, which no sender
+chooses. A map keyed by `Statement` holds a bounded number of statements per sender. `SignedProposal.verifyAll` can be made to compare the
+signatures of one batch in pairs, but only invalid ones, after which their sender is ignored. `SyncServer` can be made to compare 4,096
+keys in pairs, on a thread of its own that charges the time to its rate limit. The CLI hashes the keys of its user's own file.
+
+**Still open.** `InboundScheduler` charges a peer at most 20 ms for a frame, so large frames in a row take most of the replica thread.
+Delaying a peer by the measured cost was considered and not built: a pause of the process or a slow block would then silence an honest
+leader, and frames just below any threshold would still pass. The cost of one frame must be bounded first, by size limits per kind of
+message. `InboundLimitsTest.knownIssueExpensiveFramesTakeMoreThanHalfOfTheThread` shows it.

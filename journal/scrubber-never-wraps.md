@@ -10,4 +10,4 @@ Found by an independent model-run test of storage.
 
 **Test.** `scrubReturnsToTheFirstSegmentWhileTheLedgerGrows` and `keepsBlocksWhoseCopiesHaveUndetectedDamage` failed before the fix.
 
-**Cost.** Version 2 of the storage messages, which does not interoperate with version 1. Nodes without retention read what peers prune.
+**Cost.** A new request for a confirmation, which [earlier releases do not answer](mixed-release-repair.md). Nodes without retention read what peers prune.

@@ -224,7 +224,7 @@ class BadLeaderTest extends ClusterTest {
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
     String value = "1".repeat(Limits.MAX_VALUE_BYTES);
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 600; round++) {
       for (SimulatedNode node : getFollowers()) {
         // Some are late, and some become late on their way to the leader.
         Duration lifetime =

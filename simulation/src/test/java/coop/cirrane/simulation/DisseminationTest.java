@@ -16,26 +16,35 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The two paths of a whole block from its leader to a node. */
+/** The two paths of a block from its leader to a node. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class DisseminationTest extends ClusterTest {
   private static final int NODE_COUNT = 48;
 
-  /** {@link StreamingTest} covers blocks that travel in parts. */
-  private static final ReplicaConfig CONFIG =
+  private static final ReplicaConfig WHOLE_BLOCKS =
       Configs.create(
           true,
           ReplicaConfig.DEFAULT.pipelineDepth(),
           ReplicaConfig.DEFAULT.minBallotGroupSize(),
           0);
 
+  @Parameter boolean allowsParts;
+
   private final Multiset<Class<?>> messageCounts = HashMultiset.create();
 
+  private ReplicaConfig getConfig() {
+    return allowsParts ? Configs.create(true) : WHOLE_BLOCKS;
+  }
+
   private void startWithRelays(long seed) {
-    start(createOptions(seed, NODE_COUNT).setConfig(CONFIG));
+    start(createOptions(seed, NODE_COUNT).setConfig(getConfig()));
     assertProposalPasses();
     advanceSeconds(1);
   }
@@ -125,7 +134,7 @@ class DisseminationTest extends ClusterTest {
     start(
         new ClusterOptions(seed, weights)
             .setRegionIndexes(index -> regions[index])
-            .setConfig(CONFIG));
+            .setConfig(getConfig()));
     countMessages((_, _, _) -> true);
     measureWorstLatencyMs(4);
 

@@ -162,7 +162,7 @@ class SubmissionQueueTest extends ClusterTest {
   void queuesAMembersRateThroughAStallOfTenSecondsAndRefusesTheExcess() {
     start(createOptions(1, 4));
     // The assumed rate of a new member decays to the measured one meanwhile.
-    for (int step = 0; step < 32; step++) {
+    for (int step = 0; step < 120; step++) {
       assertEquals(10, countAccepted(0, 10, "1"));
       assertEquals(10, countAccepted(1, 10, "1"));
       cluster.advanceTime(Duration.ofMillis(250));

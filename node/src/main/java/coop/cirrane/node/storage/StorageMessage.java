@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.merkle.MerkleProofs;
@@ -15,7 +16,7 @@ import java.util.Optional;
 
 /** The messages of the storage channel between peers. A response repeats its request's ID. */
 record StorageMessage(long requestId, Body body) implements Encodable {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 1;
   static final int MAX_BLOCK_COUNT = 1_024;
 
   static StorageMessage read(ByteReader reader) {
@@ -27,13 +28,16 @@ record StorageMessage(long requestId, Body body) implements Encodable {
         version);
     return new StorageMessage(
         reader.readLong(),
-        switch (reader.readTag(6)) {
+        switch (reader.readTag(7)) {
           case 0 -> new BlocksRequest(reader.readLong(), reader.readCount(MAX_BLOCK_COUNT));
           case 1 -> new BlocksResponse(reader.readList(MAX_BLOCK_COUNT, ProvedBlock::read));
-          case 2 -> new HoldingRequest(reader.readLong());
+          case 2 ->
+              throw new DecodingException(
+                  "a holding request must name its first height; upgrade the peer");
           case 3 -> new HoldingResponse(reader.readLong());
           case 4 -> new ReceiptRequest(Digest.read(reader), Head.read(reader));
-          default -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
+          case 5 -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
+          default -> new HoldingRequest(reader.readLong());
         });
   }
 
@@ -44,7 +48,7 @@ record StorageMessage(long requestId, Body body) implements Encodable {
       case BlocksRequest(long lastHeight, int count) ->
           writer.writeByte(0).writeLong(lastHeight).writeCount(count);
       case BlocksResponse(List<ProvedBlock> blocks) -> writer.writeByte(1).writeList(blocks);
-      case HoldingRequest(long fromHeight) -> writer.writeByte(2).writeLong(fromHeight);
+      case HoldingRequest(long fromHeight) -> writer.writeByte(6).writeLong(fromHeight);
       case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
       case ReceiptRequest(Digest proposalId, Head head) ->
           writer.writeByte(4).write(proposalId).write(head);

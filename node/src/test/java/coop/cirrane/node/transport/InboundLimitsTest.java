@@ -100,6 +100,36 @@ class InboundLimitsTest {
     assertEquals(List.of(), failures);
   }
 
+  @Test
+  void knownIssueExpensiveFramesTakeMoreThanHalfOfTheThread() {
+    Duration frameCost = Duration.ofSeconds(2);
+    List<String> events = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failure -> events.add(failure.toString()))) {
+      InboundScheduler scheduler =
+          new InboundScheduler(
+              thread,
+              (_, _) -> {
+                events.add("frame");
+                if (events.size() == 1) {
+                  Uninterruptibles.sleepUninterruptibly(frameCost);
+                  thread.schedule(frameCost.toMillis() - 100, () -> events.add("half"));
+                }
+              });
+      Peer peer = new Peer("n1", null, new OutboundQueue.Totals());
+      thread.execute(
+          () -> {
+            for (int count = 0; count < 2; count++) {
+              assertTrue(scheduler.submit(peer, new FrameDecoder.Payload(0, new byte[1])));
+            }
+          });
+      TestSupport.waitUntil("both frames are delivered", () -> events.size() == 3);
+    }
+    assertEquals(
+        List.of("frame", "frame", "half"),
+        events,
+        "a peer now pays the whole cost of a frame; expect the second frame last");
+  }
+
   /** Exhausts the peer's time credit, then queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
   private void fillBacklog(IntPredicate submitFrame, int excessByteCount) {
     deliveryTime = Duration.ofMillis(30);
