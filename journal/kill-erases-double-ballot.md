@@ -15,7 +15,8 @@ Writing the sets to the two generations was rejected on paper: a restart would r
 
 **Test.** Seen failing without the fix: `DurableClaimTest.claimsSurviveARestartRightAfterTheirArrival` (kill, power loss and stop after 10 ms),
 `aPendingBallotSurvivesTheCheckpointsOfABusyHolder` and `aBallotOfTheNextEpochSurvivesARestart`. The simulator now loses claims for one sync latency, and
-its runs with crashes check `EVIDENCE_DELAY`. One case of `RecoveryTest` cuts a journal back by hand, and now deletes the claims too, which exposed that cut.
+its runs with crashes check `EVIDENCE_DELAY`. `HolderCrashScenario` aims crashes at the holders, and a planted fault shows that the check fires.
+One case of `RecoveryTest` cuts a journal back by hand, and now deletes the claims too, which exposed that cut.
 
 **Cost.** A leader or relay encodes and writes every set that it receives. Every node syncs the claim log as often as its disk allows while
 votes or certificates arrive. No vote waits for that, but it shares the disk. Not measured. The log has new record types, and the file `pending`.

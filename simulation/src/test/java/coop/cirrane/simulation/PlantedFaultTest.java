@@ -14,6 +14,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
+import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import coop.cirrane.simulation.scenario.VolumeScenario;
 import coop.cirrane.simulation.scenario.VolumeScenario.Incident;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -163,6 +165,23 @@ public class PlantedFaultTest {
     // A full budget then takes the branch that refuses a forged arrival.
     patch("consensus.evidence.BallotClaims", "makeRoom", replaceResult("verify", false));
     assertCaught("EVIDENCE_DELAY", BehaviorKind.FILLS_QUOTAS);
+  }
+
+  @Test
+  void losingClaimsInACrashIsCaught() {
+    patch("consensus.evidence.ClaimLog", "addStoredRecord", replaceBody(CodeBuilder::return_));
+    String violation =
+        (String) classLoader.invokeStatic(PlantedFaultTest.class, "findHolderCrashViolation");
+    assertTrue(violation.startsWith(Violation.Kind.EVIDENCE_DELAY.name()), violation);
+  }
+
+  static String findHolderCrashViolation() {
+    try {
+      LongStream.range(0, 10).forEach(seed -> new HolderCrashScenario(seed).run());
+      return "no violation";
+    } catch (Violation violation) {
+      return String.valueOf(violation.getMessage());
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
+import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomScenarioTest {
   /**
@@ -44,6 +46,12 @@ class RandomScenarioTest {
     RandomScenario scenario = new RandomScenario(seed);
     scenario.enableClockSteps();
     assertDoesNotThrow(scenario::run, scenario.describeFaults());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void offensesAreProvedAfterTheirHoldersCrash(long seed) {
+    assertDoesNotThrow(() -> new HolderCrashScenario(seed).run());
   }
 
   /** In this run, the lagging node and a withholding one sign the last finalization. */
