@@ -1,4 +1,4 @@
-import { fetchEntries, fetchEpoch } from "./api.js";
+import { fetchBlob, fetchEntries, fetchEpoch } from "./api.js";
 import { createBadge, createDownloadButton, createHeading, createLink, createNote, createSection } from "./dom.js";
 import { createPager } from "./form.js";
 import { formatTime } from "./format.js";
@@ -30,7 +30,7 @@ export function createEvidencePage(query, signal) {
         [
           "Proof",
           ({ index, evidence }) =>
-            createDownloadButton("Download", `evidence-${index}.json`, () => fetchProof(evidence)),
+            createDownloadButton("Download", `evidence-${index}.json`, () => fetchProof(index, evidence)),
         ],
       ],
       ({ index }) => index,
@@ -47,8 +47,13 @@ export function createEvidencePage(query, signal) {
   return [createHeading("Evidence"), createLiveRegion(signal, render, { intervalMs: 5000 }).element];
 }
 
-/** @param {{epoch: number}} evidence */
-async function fetchProof(evidence) {
+/**
+ * @param {number} index
+ * @param {{epoch: number}} evidence
+ */
+async function fetchProof(index, evidence) {
+  // Only the entry shows that no rejoin excuses two choices of different epochs or forms.
+  if ("conflict" in evidence) return fetchBlob("entries", { from: index, limit: 1, known_epoch: 0 });
   const { transitions } = await fetchEpoch(evidence.epoch, 0);
   return new Blob([JSON.stringify({ evidence, transitions })], { type: "application/json" });
 }

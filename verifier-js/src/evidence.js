@@ -1,5 +1,5 @@
 import { verifyTransitions, WINDOW_SIZE } from "./epoch.js";
-import { checkProof } from "./errors.js";
+import { checkProof, MissingProofError } from "./errors.js";
 import { CLAIM, EVIDENCE, expandChoices, hashTagged } from "./formats.js";
 
 /** @import { Claim, EvidenceProof, Sheet, Statement } from "./formats.js" */
@@ -9,6 +9,11 @@ import { CLAIM, EVIDENCE, expandChoices, hashTagged } from "./formats.js";
  * @param {EvidenceProof} proof
  */
 export function verifyEvidence(genesis, { evidence, transitions }) {
+  if ("conflict" in evidence) {
+    throw new MissingProofError(
+      "a rejoin can excuse these two choices, so only their offense entry is a proof; save it with `cirrane evidence export`",
+    );
+  }
   const getEpoch = verifyTransitions(genesis, transitions, evidence.epoch);
   const epoch = getEpoch(evidence.epoch);
   checkProof(

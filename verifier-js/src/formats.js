@@ -145,13 +145,13 @@ const SINGLE_FIELDS = {
   signer_index: defineCount(),
   signature: ED25519_SIGNATURE,
 };
-const AGGREGATE_FIELDS = {
-  attestation_code: defineDiscriminator(1),
+const FINALIZATION_FIELDS = {
   node_count: defineCount(1, MAX_NODE_COUNT),
   signers: defineHex(1, MAX_NODE_COUNT / 8),
   signature: defineHex(48),
 };
-export const HEAD = defineRecord({ version: VERSION, ...HEADER_FIELDS, ...AGGREGATE_FIELDS });
+const AGGREGATE_FIELDS = { attestation_code: defineDiscriminator(1), ...FINALIZATION_FIELDS };
+export const HEAD = defineRecord({ version: VERSION, ...HEADER_FIELDS, ...FINALIZATION_FIELDS });
 
 /**
  * @template {Record<string, import("./codec.js").Codec<any>>} F
@@ -282,7 +282,6 @@ export const CLAIM = defineUnion(
   },
   (object) => ("first_position" in object ? "leaf" : "opening_hash" in object ? "sheet" : "statement"),
 );
-export const EVIDENCE = defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM });
 
 const LATE_MESSAGE_FIELDS = {
   sequence: defineCount(),
@@ -291,8 +290,47 @@ const LATE_MESSAGE_FIELDS = {
 export const LATE_MESSAGE = defineRecord(LATE_MESSAGE_FIELDS);
 const LATE_RECORD = defineRecord({ signer_index: defineCount(), ...LATE_MESSAGE_FIELDS, signature: ED25519_SIGNATURE });
 const LATE_BALLOT = defineUnion(
-  { ballot: defineRecord({ epoch: I64, ballot: BALLOT }), record: defineRecord({ epoch: I64, record: LATE_RECORD }) },
+  {
+    ballot: defineRecord({ epoch: I64, form_code: defineDiscriminator(0), ballot: BALLOT }),
+    record: defineRecord({ epoch: I64, form_code: defineDiscriminator(1), record: LATE_RECORD }),
+  },
   (object) => ("record" in object ? "record" : "ballot"),
+);
+
+const CONFLICT_FIELDS = {
+  opening_header: HEADER,
+  position: defineCount(0, MAX_BATCH_SIZE - 1),
+  first: LATE_BALLOT,
+  second: LATE_BALLOT,
+};
+const DECISION_PROOF = defineRecord({ entry: DECISION_ENTRY, inclusion_path: PATH, head: HEAD });
+const CONFLICT = defineUnion(
+  {
+    ballots: defineRecord({ ...CONFLICT_FIELDS, decision_code: defineDiscriminator(0) }),
+    record: defineRecord({ ...CONFLICT_FIELDS, decision_code: defineDiscriminator(1), decision: DECISION_PROOF }),
+  },
+  (object) => ("decision" in object ? "record" : "ballots"),
+);
+/** @type {typeof CONFLICT} */
+const SIZED_CONFLICT = {
+  parse: CONFLICT.parse,
+  encode(conflict) {
+    const hex = CONFLICT.encode(conflict);
+    return defineCount().encode(hex.length / 2) + hex;
+  },
+};
+export const EVIDENCE = defineUnion(
+  {
+    claims: defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM }),
+    choices: defineRecord({
+      version: VERSION,
+      evidence_code: defineDiscriminator(0xff),
+      epoch: I64,
+      offender_index: defineCount(0, MAX_NODE_COUNT - 1),
+      conflict: SIZED_CONFLICT,
+    }),
+  },
+  (object) => ("conflict" in object ? "choices" : "claims"),
 );
 
 export const RECEIPT = defineRecord({

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BASIC_PROPOSAL, DECISION_ENTRY, EVIDENCE, HEADER } from "../src/formats.js";
+import { MissingProofError } from "../src/errors.js";
 import { FormatError, parseGenesis, UnsupportedRulesError, VerificationError, verifyProof } from "../src/index.js";
 import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
 import { readJsonVector, readVector } from "./vectors.js";
@@ -32,6 +33,15 @@ test("does not show a late ballot for the previous holder of a node ID", () => {
   const upgradeGenesis = parseGenesis(readVector("upgrade/genesis.json"));
   const result = verifyProof(upgradeGenesis, readVector("upgrade/reused-node-id.json"));
   assert.deepEqual("votes" in result && result.votes.map((vote) => vote.late_choice), [null, null, "yes", null]);
+});
+
+test("accepts two choices of different epochs or forms only with their offense entry", () => {
+  const upgradeGenesis = parseGenesis(readVector("upgrade/genesis.json"));
+  const page = readJsonVector("upgrade/choice-offenses.json");
+  assert.equal(verifyProof(upgradeGenesis, encodeJson(page)).kind, "entries");
+  page.entries[1].evidence.conflict.second.record.items[0].choice = "abstain";
+  assert.throws(() => verifyProof(upgradeGenesis, encodeJson(page)), isRefusal);
+  assert.throws(() => verifyProof(upgradeGenesis, readVector("upgrade/choice-evidence.json")), MissingProofError);
 });
 
 test("reproduces the intermediate encodings", () => {

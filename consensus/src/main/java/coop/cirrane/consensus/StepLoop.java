@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.ClaimRouter;
+import coop.cirrane.consensus.evidence.HistoryChecks;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -34,6 +35,7 @@ final class StepLoop {
   private final MessageRouter router;
   private final ClaimRouter claimRouter;
   private final Pruner pruner;
+  private final HistoryChecks historyChecks;
   private final ClaimExchange.Services claimServices;
   private final List<SignedBlock> storedBlocks;
   private EpochInstance instance;
@@ -59,6 +61,7 @@ final class StepLoop {
         new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
     router = new MessageRouter(shared, committer, claimRouter);
     pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
+    historyChecks = new HistoryChecks(replica, shared.outbox::addOwnEvidence);
     claimServices =
         new ClaimExchange.Services(
             shared.retentionClock,
@@ -256,6 +259,7 @@ final class StepLoop {
       }
       shared.outbox.runMaintenance();
       instance.runMaintenance();
+      historyChecks.runMaintenance();
       pruner.prune(instance);
       claimRouter.runMaintenance();
     }

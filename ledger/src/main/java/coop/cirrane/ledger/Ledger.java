@@ -6,7 +6,10 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The deterministic state machine over a store. Only the replica thread calls it, except where
@@ -84,4 +87,20 @@ public interface Ledger {
    * fromHeight} on, and skips those that this node lacks. Thread-safe.
    */
   SignerBallots.Page readBallots(long epochNumber, SignerBallots selection, long fromHeight);
+
+  /**
+   * Returns the first final block above {@code afterHeight} that needs {@link
+   * #findChoiceConflicts}. A commit queues its block atomically, and {@link #markChecked} removes
+   * it.
+   */
+  OptionalLong findUncheckedHeight(long afterHeight);
+
+  void markChecked(long height);
+
+  /**
+   * Returns evidence for the choices of a queued block that contradict a late record or a ballot of
+   * another epoch. Requires the order of the queue, and that {@link #findLatestHead} covers the
+   * block. It reads stored blocks, and skips those that this node lacks. Thread-safe.
+   */
+  List<Evidence> findChoiceConflicts(long height);
 }

@@ -44,6 +44,9 @@ public final class LedgerLimits {
   private static final int PAIRING_COST = 32;
   private static final int KEYS_PER_COST_UNIT = 20;
 
+  /** The encoded conflicts of a block's evidence across epochs or with late records. */
+  public static final int MAX_CONFLICT_BYTES_PER_BLOCK = 96 << 10;
+
   private LedgerLimits() {}
 
   /** Returns the cost of verifying {@code record}, in Ed25519 verifications. */

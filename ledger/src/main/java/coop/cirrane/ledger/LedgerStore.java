@@ -38,6 +38,11 @@ public interface LedgerStore extends StateReader {
   /** Returns the lowest stored checks of {@code kind} from {@code fromHeight} on. */
   Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
 
+  /** Returns empty if the store keeps no indexes of its history. Callable from any thread. */
+  default Optional<ChainHistory> openHistory() {
+    return Optional.empty();
+  }
+
   /** Returns the height of the first block of an epoch that has started. */
   default long getFirstHeight(long epochNumber) {
     return epochNumber == 0

@@ -28,6 +28,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       new MemoryLimits(1 << 17, 256 << 10, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
 
   private final MemoryLimits limits;
+  private final InMemoryHistory history = new InMemoryHistory(this);
   private Contents contents = Contents.EMPTY;
   private Contents syncedContents = Contents.EMPTY;
   private final List<Contents> unsyncedVersions = new ArrayList<>();
@@ -237,6 +238,12 @@ public final class InMemoryLedgerStore implements LedgerStore {
         .flatMap(List::stream)
         .filter(checks -> checks.kind() == kind)
         .findFirst();
+  }
+
+  @Override
+  public synchronized Optional<ChainHistory> openHistory() {
+    history.addMissingBlocks(contents.blocks, contents.entriesByHeight);
+    return Optional.of(history);
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class TestChain {
   private int latestRulesVersion = RulesVersion.LATEST;
   private long timeMs;
   private int leaderIndex;
+  private Consumer<ExecutedBlock> onCommitted = _ -> {};
 
   public TestChain(TestNetwork network) {
     this(network, new InMemoryLedgerStore());
@@ -77,6 +78,10 @@ public final class TestChain {
     leaderIndex = index;
   }
 
+  public void setCommitListener(Consumer<ExecutedBlock> listener) {
+    onCommitted = listener;
+  }
+
   /** Discards all memory of the state machine and loads it from the store. */
   public void restart() {
     ledger = new StateMachine(network.genesis(), network.scheme(), store, latestRulesVersion);
@@ -95,6 +100,7 @@ public final class TestChain {
 
   public ExecutedBlock commit(ExecutedBlock block) {
     ledger.commit(block, Optional.of(network.signHead(block.epoch(), block.block().header())));
+    onCommitted.accept(block);
     return block;
   }
 

@@ -61,6 +61,10 @@ public final class NodeHost implements Host, AutoCloseable {
   private final long startTimeNs = System.nanoTime();
   private final StallMeter stallMeter = new StallMeter();
 
+  private final ExecutorService searchThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-search").daemon().factory());
+
   @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
@@ -188,7 +192,16 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
-    workers.execute(
+    offloadTo(workers, work, onResult);
+  }
+
+  @Override
+  public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
+    offloadTo(searchThread, work, onResult);
+  }
+
+  private <T> void offloadTo(ExecutorService executor, Supplier<T> work, Consumer<T> onResult) {
+    executor.execute(
         () -> {
           try {
             T result = work.get();
@@ -277,6 +290,7 @@ public final class NodeHost implements Host, AutoCloseable {
   public void close() {
     stallMeter.close();
     workers.close();
+    searchThread.close();
     signerThread.close();
     blockLogThread.close();
     claimLogThread.close();

@@ -91,7 +91,7 @@ class DeepForkTest extends ClusterTest {
     for (SimulatedNode honest : cluster.getHonestNodes()) {
       Invariants.Fork fork = runUntilHalted(honest);
       Evidence evidence = fork.first().findEvidence(fork.second()).orElseThrow();
-      assertTrue(evidence.verify(cluster.getScheme(), fork.first().epoch()));
+      assertTrue(((Evidence.OfClaims) evidence).verify(cluster.getScheme(), fork.first().epoch()));
     }
   }
 

@@ -372,7 +372,7 @@ class EvidenceTest extends ClusterTest {
       assertEquals(ReplicaStatus.Phase.HALTED, fork.node().getStatus().phase());
       assertFalse(runBarrier(fork.node()).isComplete());
       Evidence evidence = fork.first().findEvidence(fork.second()).orElseThrow();
-      assertTrue(evidence.verify(cluster.getScheme(), fork.first().epoch()));
+      assertTrue(((Evidence.OfClaims) evidence).verify(cluster.getScheme(), fork.first().epoch()));
       assertEquals(List.of(0, 1), evidence.streamOffenders().boxed().toList());
     }
   }

@@ -10,12 +10,17 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.EvidenceProof;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,13 +50,12 @@ final class EvidenceExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(ledgerIndex >= 0, "LEDGER_INDEX must be >= 0, got %s", ledgerIndex);
     try (ClientSession session = new ClientSession(connection)) {
+      EntryList page =
+          session.call(
+              (client, timeout) ->
+                  client.listEntries(EntryQuery.forRange(ledgerIndex, 1), timeout));
       ProvenEntry item =
-          session
-              .call(
-                  (client, timeout) ->
-                      client.listEntries(EntryQuery.forRange(ledgerIndex, 1), timeout))
-              .entries()
-              .stream()
+          page.entries().stream()
               .filter(found -> found.evidence() != null)
               .findFirst()
               .orElseThrow(
@@ -60,13 +64,21 @@ final class EvidenceExportCommand implements Callable<Integer> {
                           ExitCode.NEGATIVE_RESULT,
                           "the ledger has no offense at index " + ledgerIndex));
       Evidence evidence = requireNonNull(item.evidence());
-      Json.writeFile(
-          outputFile,
-          new EvidenceProof(
-              evidence,
-              session.call((client, timeout) -> client.getTransitions(evidence.epoch(), timeout))));
+      if (evidence instanceof Evidence.OfClaims) {
+        Json.writeFile(
+            outputFile, new EvidenceProof(evidence, getTransitions(session, evidence.epoch())));
+      } else {
+        // Only the entry shows that no rejoin excuses the two choices.
+        Head head = requireNonNull(page.proof()).head();
+        HeadProof proof = new HeadProof(head, getTransitions(session, head.header().epoch()));
+        Json.writeFile(outputFile, new EntryList(page.entries(), null, proof));
+      }
       output.printResult(EntryFormat.describeEntry(item));
       return ExitCode.SUCCESS;
     }
+  }
+
+  private static List<EpochTransition> getTransitions(ClientSession session, long epoch) {
+    return session.call((client, timeout) -> client.getTransitions(epoch, timeout));
   }
 }

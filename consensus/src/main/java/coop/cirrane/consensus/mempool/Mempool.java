@@ -10,6 +10,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Arrays;
@@ -89,12 +90,7 @@ public final class Mempool {
         evidence,
         OffenseKey::fromEvidence,
         item -> item.epoch() <= context.getEpochNumber() && tip.isNewEvidence(item),
-        item ->
-            replica
-                .ledger()
-                .findEpoch(item.epoch())
-                .filter(epoch -> item.verify(replica.scheme(), epoch))
-                .isPresent());
+        item -> ChoiceConflict.verifyEvidence(replica.scheme(), item, replica.ledger()::findEpoch));
   }
 
   /** Requires a verified record. */

@@ -74,6 +74,15 @@ public record LateBallots(
         .writeFixed(signature.toBytes());
   }
 
+  /** Returns the distinct choices on a proposal, in order. An honest node signs at most one. */
+  public List<Choice> listChoices(Digest proposalId) {
+    return items.stream()
+        .filter(item -> item.proposalId.equals(proposalId))
+        .map(Item::choice)
+        .distinct()
+        .toList();
+  }
+
   public static byte[] toSignedBytes(EpochId epochId, int sequence, List<Item> items) {
     return epochId
         .startMessage(Domain.LATE_BALLOTS)

@@ -2,6 +2,7 @@ package coop.cirrane.core.evidence;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -9,59 +10,117 @@ import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.crypto.SignatureScheme;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * Two conflicting claims of one epoch. Every node that signed both is an offender. The canonical
- * form orders the claims by their encodings.
- */
-public record Evidence(long epoch, SignedClaim first, SignedClaim second) implements Encodable {
-  public Evidence {
-    checkArgument(epoch >= 0, "epoch must be >= 0, got %s", epoch);
-    checkArgument(first.findOffense(second).isPresent(), "the two claims do not conflict");
-    checkArgument(isOrdered(first, second), "the two claims are not in canonical order");
-    checkArgument(
-        first.attestation().streamSigners().anyMatch(second.attestation()::hasSigner),
-        "no node signed both claims");
-  }
+/** The signatures behind an offense entry. */
+public sealed interface Evidence extends Encodable {
+  long epoch();
 
-  /** Returns the evidence for two claims in either order. */
-  public static Evidence create(long epoch, SignedClaim claim, SignedClaim otherClaim) {
-    return isOrdered(claim, otherClaim)
-        ? new Evidence(epoch, claim, otherClaim)
-        : new Evidence(epoch, otherClaim, claim);
-  }
-
-  private static boolean isOrdered(SignedClaim first, SignedClaim second) {
-    return Arrays.compareUnsigned(first.encode(), second.encode()) < 0;
-  }
-
-  public static Evidence read(ByteReader reader) {
-    return new Evidence(reader.readLong(), SignedClaim.read(reader), SignedClaim.read(reader));
-  }
-
-  @Override
-  public void write(ByteWriter writer) {
-    writer.writeLong(epoch).write(first).write(second);
-  }
-
-  public OffenseKind kind() {
-    return first.findOffense(second).orElseThrow();
-  }
+  OffenseKind kind();
 
   /** Returns the offenders' indexes in the snapshot of {@link #epoch}, in ascending order. */
-  public IntStream streamOffenders() {
-    return first.attestation().streamSigners().filter(second.attestation()::hasSigner);
-  }
+  IntStream streamOffenders();
 
-  public Digest computeHash() {
+  default Digest computeHash() {
     return Domain.EVIDENCE.hash(this);
   }
 
-  public boolean verify(SignatureScheme scheme, Epoch offenseEpoch) {
-    return offenseEpoch.number() == epoch
-        && first.verify(scheme, offenseEpoch)
-        && second.verify(scheme, offenseEpoch);
+  /** Returns the evidence for two claims in either order. */
+  static OfClaims create(long epoch, SignedClaim claim, SignedClaim otherClaim) {
+    return OfClaims.isOrdered(claim, otherClaim)
+        ? new OfClaims(epoch, claim, otherClaim)
+        : new OfClaims(epoch, otherClaim, claim);
+  }
+
+  static Evidence read(ByteReader reader) {
+    if (reader.peekByte() != OfChoices.TAG) {
+      return new OfClaims(reader.readLong(), SignedClaim.read(reader), SignedClaim.read(reader));
+    }
+    reader.skipFixed(1);
+    return new OfChoices(
+        reader.readLong(),
+        reader.readCount(Limits.MAX_NODE_COUNT - 1),
+        ByteBuffer.wrap(reader.readBytes(OfChoices.MAX_CONFLICT_BYTES)));
+  }
+
+  /**
+   * Two conflicting claims of one epoch. Every node that signed both is an offender. The canonical
+   * form orders the claims by their encodings.
+   */
+  record OfClaims(long epoch, SignedClaim first, SignedClaim second) implements Evidence {
+    public OfClaims {
+      checkArgument(epoch >= 0, "epoch must be >= 0, got %s", epoch);
+      checkArgument(first.findOffense(second).isPresent(), "the two claims do not conflict");
+      checkArgument(isOrdered(first, second), "the two claims are not in canonical order");
+      checkArgument(
+          first.attestation().streamSigners().anyMatch(second.attestation()::hasSigner),
+          "no node signed both claims");
+    }
+
+    private static boolean isOrdered(SignedClaim first, SignedClaim second) {
+      return Arrays.compareUnsigned(first.encode(), second.encode()) < 0;
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(epoch).write(first).write(second);
+    }
+
+    @Override
+    public OffenseKind kind() {
+      return first.findOffense(second).orElseThrow();
+    }
+
+    @Override
+    public IntStream streamOffenders() {
+      return first.attestation().streamSigners().filter(second.attestation()::hasSigner);
+    }
+
+    public boolean verify(SignatureScheme scheme, Epoch offenseEpoch) {
+      return offenseEpoch.number() == epoch
+          && first.verify(scheme, offenseEpoch)
+          && second.verify(scheme, offenseEpoch);
+    }
+  }
+
+  /**
+   * Two choices of one node in different epochs or with a late record, from rules version 3 on. A
+   * rejoin in the chain can excuse them, so only their entry proves an offense.
+   *
+   * @param conflict an encoded {@code ChoiceConflict}. That holds a header and an entry, whose
+   *     packages depend on this one. It wraps a whole array, and is never read or written in place.
+   */
+  record OfChoices(long epoch, int offenderIndex, ByteBuffer conflict) implements Evidence {
+    /** Holds two full late records, the largest entry, two headers and a path. */
+    public static final int MAX_CONFLICT_BYTES = 48 << 10;
+
+    /** As the first byte of {@link OfClaims}, it would make the epoch negative. */
+    private static final int TAG = 0xff;
+
+    public OfChoices {
+      checkArgument(
+          epoch >= 0 && offenderIndex >= 0 && offenderIndex < Limits.MAX_NODE_COUNT,
+          "epoch must be >= 0 and offenderIndex below %s, got %s and %s",
+          Limits.MAX_NODE_COUNT,
+          epoch,
+          offenderIndex);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(epoch).writeCount(offenderIndex).writeBytes(conflict.array());
+    }
+
+    @Override
+    public OffenseKind kind() {
+      return OffenseKind.CONFLICTING_BALLOTS;
+    }
+
+    @Override
+    public IntStream streamOffenders() {
+      return IntStream.of(offenderIndex);
+    }
   }
 }

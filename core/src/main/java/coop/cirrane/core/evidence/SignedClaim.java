@@ -96,6 +96,13 @@ public sealed interface SignedClaim extends Encodable {
     /** Returns the ballots. Those of a leaf end at its last ballot, not at the batch size. */
     Sheet sheet();
 
+    /** The inverse of {@link #create}. */
+    default BallotProof toBallotProof() {
+      return this instanceof OfLeaf leaf
+          ? leaf.proof()
+          : new BallotRecord(sheet().choices(), attestation());
+    }
+
     @Override
     default Optional<OffenseKind> findOffense(SignedClaim other) {
       return other instanceof OfBallots signed && sheet().conflictsWith(signed.sheet())

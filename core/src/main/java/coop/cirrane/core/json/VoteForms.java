@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
@@ -200,18 +201,32 @@ final class VoteForms {
   }
 
   static void writeEvidence(FieldWriter out, Evidence evidence) {
-    out.putVersion()
-        .put("epoch", evidence.epoch())
-        .putObject("first", evidence.first(), VoteForms::writeClaim)
-        .putObject("second", evidence.second(), VoteForms::writeClaim);
+    out.putVersion().put("epoch", evidence.epoch());
+    switch (evidence) {
+      case Evidence.OfClaims claims ->
+          out.putObject("first", claims.first(), VoteForms::writeClaim)
+              .putObject("second", claims.second(), VoteForms::writeClaim);
+      case Evidence.OfChoices choices ->
+          out.put("offender_index", choices.offenderIndex())
+              .putObject(
+                  "conflict",
+                  ChoiceConflict.decode(choices).orElseThrow(),
+                  ConflictForms::writeConflict);
+    }
   }
 
   static Evidence readEvidence(FieldReader in) {
     in.checkVersion();
-    return new Evidence(
-        in.getLong("epoch"),
-        in.getObject("first", VoteForms::readClaim),
-        in.getObject("second", VoteForms::readClaim));
+    long epoch = in.getLong("epoch");
+    if (!in.has("conflict")) {
+      return new Evidence.OfClaims(
+          epoch,
+          in.getObject("first", VoteForms::readClaim),
+          in.getObject("second", VoteForms::readClaim));
+    }
+    ChoiceConflict conflict = in.getObject("conflict", ConflictForms::readConflict);
+    checkArgument(epoch == conflict.second().epoch(), "epoch must be that of conflict.second");
+    return conflict.toEvidence(in.getInt("offender_index"));
   }
 
   static void writeClaim(FieldWriter out, SignedClaim claim) {

@@ -116,12 +116,17 @@ public final class ReceiptVerifier {
 
   /**
    * Checks {@code evidence}, given the transitions from a known epoch, and returns the offenders.
+   * Throws {@link IllegalArgumentException}, which is no verdict, for {@link Evidence.OfChoices}.
    */
   public List<NodeInfo> verifyEvidence(Evidence evidence, List<EpochTransition> transitions) {
     requireTrusted(evidence.epoch(), "the evidence");
+    if (!(evidence instanceof Evidence.OfClaims claims)) {
+      throw new IllegalArgumentException(
+          "a rejoin can excuse these two choices, so only their offense entry is a proof; save it with `evidence export`");
+    }
     Epoch epoch = epochChain.followTransitions(transitions, evidence.epoch(), _ -> {});
     check(
-        evidence.verify(scheme, epoch),
+        claims.verify(scheme, epoch),
         "a signature of the evidence is invalid in epoch %s",
         epoch.number());
     return evidence.streamOffenders().mapToObj(epoch.snapshot()::getNode).toList();

@@ -202,7 +202,7 @@ public record RandomValues(Random random) {
     return new Rejoin(random.nextInt(600), nextDigest(), nextEd25519Signature());
   }
 
-  public Evidence nextEvidence() {
+  public Evidence.OfClaims nextEvidence() {
     var single = new Attestation.Single(0, nextEd25519Signature());
     var group = new Attestation.Aggregate(nextNodeSet(), nextCompressedSignature());
     if (random.nextBoolean()) {

@@ -4,6 +4,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
@@ -60,7 +61,8 @@ final class EvidenceCheck {
         && evidence != null
         && evidence.computeHash().equals(offense.evidenceHash())
         && evidence.kind() == offense.kind()
-        && evidence.verify(NativeSignatureScheme.INSTANCE, epoch)
+        && ChoiceConflict.verifyEvidence(
+            NativeSignatureScheme.INSTANCE, evidence, ledger::findEpoch)
         && evidence
             .streamOffenders()
             .anyMatch(index -> index == epoch.snapshot().indexOf(offense.nodeId()));

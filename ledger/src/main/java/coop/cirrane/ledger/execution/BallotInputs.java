@@ -2,6 +2,7 @@ package coop.cirrane.ledger.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
@@ -310,6 +311,26 @@ final class BallotInputs {
         List.copyOf(conflictsBySigner.values()), List.copyOf(setsWithVoidLeaves));
   }
 
+  /**
+   * Returns whether a choice of this block can contradict a late record or a ballot of another
+   * epoch. Requires that all updates are registered.
+   */
+  boolean needsHistoryCheck() {
+    if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
+      return false;
+    }
+    if (!lateBallots.isEmpty() || !setsWithVoidLeaves.isEmpty()) {
+      return true;
+    }
+    if (updatesByHeight.isEmpty()) {
+      return false;
+    }
+    BatchSummary oldest = updatesByHeight.firstEntry().getValue().batch;
+    byte[] row = overlay.getState(StateKeys.forLateRecordHeight());
+    return oldest.header().epoch() < parent.epoch().number()
+        || (row != null && oldest.height() <= Longs.fromByteArray(row));
+  }
+
   private static @Nullable SparseChoices findNewChoices(
       BatchUpdate update, int signerIndex, SparseChoices choices) {
     Tally tally = update.getTally();
@@ -391,6 +412,9 @@ final class BallotInputs {
   }
 
   void writeSignerRows() {
+    if (!lateBallots.isEmpty() && parent.epoch().rulesVersion() >= RulesVersion.THIRD) {
+      overlay.insertRow(StateKeys.forLateRecordHeight(), Longs.toByteArray(parent.height() + 1));
+    }
     if (hasTakenTokens) {
       overlay.updateRow(StateKeys.forSignerBudgets(), getBudgets().encodeRow());
     }

@@ -22,9 +22,11 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.state.RejoinHeights;
 import coop.cirrane.ledger.table.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,7 +114,11 @@ final class BlockAssembler implements BlockBuilder {
   @Override
   public boolean addEvidence(Evidence evidence) {
     checkNotBuilt();
-    if (isUpgrade || evidenceList.size() == Limits.MAX_EVIDENCE_PER_BLOCK) {
+    if (isUpgrade
+        || evidenceList.size() == Limits.MAX_EVIDENCE_PER_BLOCK
+        || getConflictByteCount(evidence)
+                + evidenceList.stream().mapToInt(BlockAssembler::getConflictByteCount).sum()
+            > LedgerLimits.MAX_CONFLICT_BYTES_PER_BLOCK) {
       return false;
     }
     int previousCount = offenses.size();
@@ -127,6 +133,10 @@ final class BlockAssembler implements BlockBuilder {
       }
     }
     return offenses.size() > previousCount && evidenceList.add(evidence);
+  }
+
+  private static int getConflictByteCount(Evidence evidence) {
+    return evidence instanceof Evidence.OfChoices choices ? choices.conflict().capacity() : 0;
   }
 
   /** A boundary block holds no rejoin, because the window that would bound it ends the epoch. */
@@ -150,6 +160,7 @@ final class BlockAssembler implements BlockBuilder {
       return false;
     }
     overlay.insertRow(key, row);
+    RejoinHeights.recordRejoin(overlay, parent.epoch(), rejoin.nodeIndex(), parent.height() + 1);
     rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
     return true;
   }
@@ -209,7 +220,8 @@ final class BlockAssembler implements BlockBuilder {
       requireAdmitted(ballots.addWithdrawal(withdrawal));
     }
     for (Evidence evidence : body.evidence()) {
-      require(addEvidence(evidence), "a piece of evidence names no new offender");
+      require(
+          addEvidence(evidence), "a piece of evidence names no new offender, or exceeds the block");
     }
     for (Rejoin rejoin : body.rejoins()) {
       require(

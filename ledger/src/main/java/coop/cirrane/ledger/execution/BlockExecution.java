@@ -54,6 +54,7 @@ final class BlockExecution {
   private final List<BatchSummary> previousBatches = new ArrayList<>();
   private final List<AddedBallots> addedBallots = new ArrayList<>();
   private final UncountedBallots uncountedBallots;
+  private final boolean needsHistoryCheck;
   private final List<Digest> closedBatches = new ArrayList<>();
   private final List<Long> removedHeights = new ArrayList<>();
   private final BatchTerms openedTerms;
@@ -92,6 +93,7 @@ final class BlockExecution {
 
     completeParentRow();
     registerExpiredBatches(ballots, expiryTimeMs);
+    needsHistoryCheck = ballots.needsHistoryCheck();
     ballots.getUpdates().forEach(this::updateBatch);
     ballots.writeSignerRows();
     newBatch.replacedBatches.forEach(this::removeBatch);
@@ -291,6 +293,9 @@ final class BlockExecution {
         removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
     for (long old = parent.root.log().storedHeight(); old < root.log().storedHeight(); old++) {
       changes.add(table.createDelete(StateKeys.forLogSegment(old)));
+    }
+    if (needsHistoryCheck) {
+      changes.add(table.createPut(StateKeys.forUncheckedBlock(height), new byte[] {1}));
     }
     changes.add(table.createPut(StateKeys.forLogSegment(height), logSegment));
     changes.add(table.createPut(StateKeys.forTip(), new Tip(header, root).encode()));

@@ -18,6 +18,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
@@ -29,16 +30,22 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.offense.ChoiceConflictFinder;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.Finalization;
 import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.v1.Version1Rules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/reference/ledger.md describes them. */
 public final class StateMachine implements Ledger {
   private volatile ChainState finalizedState;
+  private volatile ChoiceConflictFinder conflictFinder;
 
   /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
   public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
@@ -53,6 +60,11 @@ public final class StateMachine implements Ledger {
 
   public StateMachine(StateContext context) {
     finalizedState = loadState(context);
+    conflictFinder = createConflictFinder(context);
+  }
+
+  private ChoiceConflictFinder createConflictFinder(StateContext context) {
+    return new ChoiceConflictFinder(context, hash -> findPackedBatch(hash).isPresent());
   }
 
   private static ChainState loadState(StateContext context) {
@@ -69,6 +81,7 @@ public final class StateMachine implements Ledger {
         loadState(
             new StateContext(
                 context.genesis, context.scheme, context.store, context.latestRulesVersion));
+    conflictFinder = createConflictFinder(getContext());
   }
 
   public StateContext getContext() {
@@ -222,9 +235,13 @@ public final class StateMachine implements Ledger {
   }
 
   private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
-    Optional<Epoch> offenseEpoch =
-        evidence.epoch() >= epoch.number() ? Optional.of(epoch) : findEpoch(evidence.epoch());
-    return offenseEpoch.isPresent() && evidence.verify(getContext().scheme, offenseEpoch.get());
+    return ChoiceConflict.verifyEvidence(
+        getContext().scheme,
+        evidence,
+        number ->
+            number >= epoch.number()
+                ? Optional.of(epoch).filter(_ -> number == epoch.number())
+                : findEpoch(number));
   }
 
   @Override
@@ -269,5 +286,29 @@ public final class StateMachine implements Ledger {
   public SignerBallots.Page readBallots(
       long epochNumber, SignerBallots selection, long fromHeight) {
     return new SignerBallotReader(getContext().store, selection).readPage(epochNumber, fromHeight);
+  }
+
+  @Override
+  public List<Evidence> findChoiceConflicts(long height) {
+    return conflictFinder.findEvidence(height);
+  }
+
+  @Override
+  public OptionalLong findUncheckedHeight(long afterHeight) {
+    List<Long> heights = new ArrayList<>();
+    getContext()
+        .table
+        .scanState(
+            StateKeys.forUncheckedBlock(afterHeight + 1),
+            StateKeys.forUncheckedBlock(Long.MAX_VALUE),
+            (key, _) -> !heights.add(StateKeys.readHeight(key)));
+    return heights.stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  @Override
+  public void markChecked(long height) {
+    StateContext context = getContext();
+    context.store.writeState(
+        List.of(context.table.createDelete(StateKeys.forUncheckedBlock(height))));
   }
 }

@@ -17,6 +17,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
@@ -281,11 +282,15 @@ public final class ChainState implements LedgerState {
     if (evidence.epoch() > epoch.number()) {
       return List.of();
     }
-    Snapshot snapshot =
-        (evidence.epoch() == epoch.number() ? epoch : overlay.getEpoch(evidence.epoch()))
-            .snapshot();
-    if (!evidence.first().attestation().fitsNodeCount(snapshot.nodeCount())
-        || !evidence.second().attestation().fitsNodeCount(snapshot.nodeCount())) {
+    Snapshot snapshot = getEpoch(evidence.epoch()).snapshot();
+    boolean isAdmissible =
+        switch (evidence) {
+          case Evidence.OfClaims claims ->
+              claims.first().attestation().fitsNodeCount(snapshot.nodeCount())
+                  && claims.second().attestation().fitsNodeCount(snapshot.nodeCount());
+          case Evidence.OfChoices choices -> isNewOffense(choices);
+        };
+    if (!isAdmissible) {
       return List.of();
     }
     OffenseKind kind = evidence.kind();
@@ -296,6 +301,21 @@ public final class ChainState implements LedgerState {
             nodeId ->
                 overlay.getState(StateKeys.forOffense(nodeId, evidence.epoch(), kind)) == null)
         .toList();
+  }
+
+  private boolean isNewOffense(Evidence.OfChoices evidence) {
+    ChoiceConflict conflict = ChoiceConflict.decode(evidence).orElse(null);
+    return conflict != null
+        && RejoinHeights.isNewOffense(
+            overlay,
+            conflict.opening(),
+            getEpoch(conflict.first().epoch()),
+            getEpoch(evidence.epoch()),
+            evidence.offenderIndex());
+  }
+
+  private Epoch getEpoch(long number) {
+    return number == epoch.number() ? epoch : overlay.getEpoch(number);
   }
 
   @Override

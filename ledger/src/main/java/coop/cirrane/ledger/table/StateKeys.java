@@ -21,6 +21,7 @@ public final class StateKeys {
   private static final byte OPEN_PROPOSAL = 0x06;
   private static final byte LEGACY_TERMS = 0x07;
   private static final byte TERMS = 0x08;
+  private static final byte UNCHECKED_BLOCK = 0x0a;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
@@ -33,6 +34,7 @@ public final class StateKeys {
   private static final byte FAR_OPENED_LIST = 0x19;
   private static final byte NODE_ADMISSION = 0x1a;
   private static final byte MEMBER_ADMISSION = 0x1b;
+  private static final byte REJOIN_HEIGHT = 0x1c;
   private static final byte SIGNER_BUDGETS = 0x1d;
   private static final byte LATE_BALLOT_COUNT = 0x1e;
   private static final byte BUDGETS = 0x1f;
@@ -84,6 +86,11 @@ public final class StateKeys {
   /** Releases before 0.3.0 stored a batch's terms here, without the numbers of changes. */
   public static byte[] forLegacyTerms(long height) {
     return createKey(LEGACY_TERMS, height);
+  }
+
+  /** A block whose choices this node has yet to compare with the stored history. */
+  public static byte[] forUncheckedBlock(long height) {
+    return createKey(UNCHECKED_BLOCK, height);
   }
 
   public static byte[] forNodeAdmission(String nodeId) {
@@ -155,6 +162,15 @@ public final class StateKeys {
 
   public static byte[] forRejoin(String nodeId) {
     return startKey(REJOIN, nodeId).toBytes();
+  }
+
+  public static byte[] forRejoinHeight(String nodeId, long epoch) {
+    return startKey(REJOIN_HEIGHT, nodeId).writeLong(epoch).toBytes();
+  }
+
+  /** From rules version 3 on, this row holds the height of the last block with a late record. */
+  public static byte[] forLateRecordHeight() {
+    return new byte[] {LATE_BALLOT_COUNT};
   }
 
   public static byte[] forSignerBudgets() {

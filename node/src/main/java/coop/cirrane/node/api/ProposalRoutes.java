@@ -15,6 +15,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -237,7 +238,7 @@ final class ProposalRoutes {
             .findEpoch(evidence.epoch())
             .orElseThrow(
                 () -> new IllegalArgumentException("the ledger has no epoch " + evidence.epoch()));
-    if (!evidence.verify(node.scheme(), epoch)) {
+    if (!ChoiceConflict.verifyEvidence(node.scheme(), evidence, node.archive()::findEpoch)) {
       throw new ApiException(
           ErrorCode.INVALID_SIGNATURE,
           "a signature of the evidence is invalid in epoch " + epoch.number());

@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.BallotChecks;
+import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -308,6 +309,11 @@ public final class DiskLedgerStore implements LedgerStore {
   @Override
   public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
     return BallotIndex.findChecks(index, kind, fromHeight);
+  }
+
+  @Override
+  public Optional<ChainHistory> openHistory() {
+    return Optional.of(new DiskChainHistory(this));
   }
 
   /** Reports no damage: the caller then reads the whole block, which does. */

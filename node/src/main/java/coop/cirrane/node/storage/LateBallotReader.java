@@ -11,9 +11,10 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.ledger.ChainHistory;
+import coop.cirrane.ledger.ChainHistory.LateRow;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the ballots that the chain recorded on one proposal after its outcome. Not thread-safe. */
 final class LateBallotReader {
@@ -125,13 +125,12 @@ final class LateBallotReader {
   private void readLateRecords() {
     Digest proposalId = decision.proposalId();
     long deadlineMs = opening.getProposal(decision.position()).proposal().deadlineMs();
-    byte[] endKey = IndexKeys.forLateBallot(proposalId, Long.MAX_VALUE, 0, 0);
-    byte[] key = findKey(IndexKeys.forLateBallot(proposalId, entry.epoch(), 0, 0), endKey);
-    while (key != null) {
-      ByteBuffer suffix = ByteBuffer.wrap(key, key.length - 3 * Long.BYTES, 3 * Long.BYTES);
-      long epoch = suffix.getLong();
-      long signerIndex = suffix.getLong();
-      long height = suffix.getLong();
+    ChainHistory history = new DiskChainHistory(store);
+    LateRow row = history.findLateRow(proposalId, new LateRow(entry.epoch(), 0, 0)).orElse(null);
+    while (row != null) {
+      long epoch = row.epoch();
+      int signerIndex = row.signerIndex();
+      long height = row.height();
       boolean isLate = height > decidingHeight;
       if (isLate) {
         Block block = entryReader.getBlock(height).block();
@@ -145,18 +144,9 @@ final class LateBallotReader {
             .findFirst()
             .ifPresent(record -> addBallot(height, new LateBallot(epoch, null, record)));
       }
-      key =
-          findKey(
-              IndexKeys.forLateBallot(
-                  proposalId, epoch, signerIndex + (isLate ? 1 : 0), decidingHeight + 1),
-              endKey);
+      LateRow next = new LateRow(epoch, signerIndex + (isLate ? 1 : 0), decidingHeight + 1);
+      row = history.findLateRow(proposalId, next).orElse(null);
     }
-  }
-
-  private byte @Nullable [] findKey(byte[] fromKey, byte[] endKey) {
-    List<byte[]> keys = new ArrayList<>();
-    store.getIndex().scanState(fromKey, endKey, (key, _) -> !keys.add(key));
-    return keys.isEmpty() ? null : keys.getFirst();
   }
 
   private void addBallot(long height, LateBallot ballot) {

@@ -7,17 +7,21 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.api.ReceiptFile;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.ledger.Ledger;
@@ -110,6 +114,7 @@ final class UpgradeVectorGenerator {
     addCase("epoch_chain", "version-3", true, "the head is of version 3", getEpochChain());
 
     addReusedIdCase();
+    addChoiceConflicts();
 
     chain.installRelease(RulesVersion.THIRD + 1);
     changeCharter("rules_version", "{\"rules_version\":4}");
@@ -144,6 +149,40 @@ final class UpgradeVectorGenerator {
     changeCharter(RULE, "{\"threshold_percent\":88}");
     chain.commitEmptyBlock();
     addFile("reused-node-id.json", new ReceiptFile(getReceipt(proposal), lateBallots).toJson());
+  }
+
+  /** Node 0 contradicts its ballot in the next epoch, and node 1 in a late record. */
+  private void addChoiceConflicts() {
+    SignedProposal proposal = chain.createProposal(RULE, "conflict", "1");
+    Digest batch = chain.openBatch(proposal);
+    chain.vote(batch, "y", 0, 1);
+    changeCharter(RULE, "{\"threshold_percent\":85}");
+    chain.recordSets(chain.signSet(0, Map.of(batch, "n")));
+    List<Evidence> evidence =
+        new ArrayList<>(chain.ledger().findChoiceConflicts(chain.getState().height()));
+    LateBallots record =
+        chain.network().signLateBallots(chain.getState().epoch(), 1, 0, proposal.id(), Choice.NO);
+    chain.commitBlock(builder -> checkState(builder.addLateBallots(record)));
+    evidence.add(chain.ledger().findChoiceConflicts(chain.getState().height()).getLast());
+    List<Entry> offenses =
+        chain
+            .commitBlock(builder -> evidence.forEach(item -> checkState(builder.addEvidence(item))))
+            .entries();
+    copyBlocksToStorage();
+    EpochChain proof = getEpochChain();
+    ObjectNode page = Json.MAPPER.createObjectNode().set("proof", Json.MAPPER.valueToTree(proof));
+    for (int index = 0; index < offenses.size(); index++) {
+      Entry entry = offenses.get(index);
+      long ledgerSize = proof.head().header().ledgerSize();
+      page.withArray("entries")
+          .addObject()
+          .putPOJO("entry", entry)
+          .putPOJO("evidence", evidence.get(index))
+          .putPOJO(
+              "inclusion_path", storage.getArchive().proveInclusion(entry.index(), ledgerSize));
+    }
+    addFile("choice-offenses.json", page);
+    addFile("choice-evidence.json", new EvidenceProof(evidence.getFirst(), proof.transitions()));
   }
 
   private void addChainCases(EpochChain proof) {
@@ -198,7 +237,7 @@ final class UpgradeVectorGenerator {
             .toList());
   }
 
-  private Receipt getReceipt(SignedProposal proposal) {
+  private void copyBlocksToStorage() {
     Ledger ledger = storage.getLedger();
     while (ledger.getFinalizedState().height() < chain.getState().height()) {
       ChainSegment segment =
@@ -208,6 +247,10 @@ final class UpgradeVectorGenerator {
           assertDoesNotThrow(() -> ledger.execute(ledger.getFinalizedState(), block)),
           segment.findHead(block));
     }
+  }
+
+  private Receipt getReceipt(SignedProposal proposal) {
+    copyBlocksToStorage();
     LedgerArchive archive = storage.getArchive();
     return archive.createReceipt(
         archive.findDecisionIndex(proposal.id()).orElseThrow(), getHead(), 0);

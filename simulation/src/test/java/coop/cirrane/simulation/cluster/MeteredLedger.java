@@ -9,6 +9,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -17,7 +18,9 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
 record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Processor processor)
@@ -122,5 +125,20 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   public SignerBallots.Page readBallots(
       long epochNumber, SignerBallots selection, long fromHeight) {
     return ledger.readBallots(epochNumber, selection, fromHeight);
+  }
+
+  @Override
+  public List<Evidence> findChoiceConflicts(long height) {
+    return ledger.findChoiceConflicts(height);
+  }
+
+  @Override
+  public OptionalLong findUncheckedHeight(long afterHeight) {
+    return ledger.findUncheckedHeight(afterHeight);
+  }
+
+  @Override
+  public void markChecked(long height) {
+    ledger.markChecked(height);
   }
 }

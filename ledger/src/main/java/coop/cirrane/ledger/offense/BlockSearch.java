@@ -1,0 +1,332 @@
+package coop.cirrane.ledger.offense;
+
+import coop.cirrane.core.ballot.BallotProof;
+import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.BatchBallots;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.receipt.ChoiceConflict;
+import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.ledger.AddedBallots;
+import coop.cirrane.ledger.ChainHistory;
+import coop.cirrane.ledger.ChainHistory.LateRow;
+import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.state.RejoinHeights;
+import coop.cirrane.ledger.state.StateContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the choices of one final block with those of the rest of the stored chain. */
+final class BlockSearch {
+  private final ChoiceConflictFinder finder;
+  private final StateContext context;
+  private final ChainHistory history;
+  private final Set<Digest> scannedBatches = new TreeSet<>();
+  private final Map<Offender, Evidence> evidenceByOffender = new LinkedHashMap<>();
+
+  private record Offender(long epoch, int nodeIndex) {}
+
+  /** A recorded choice whose signature is read only for a conflict. */
+  private record Candidate(long epoch, Supplier<Optional<LateBallot>> readSignature) {}
+
+  BlockSearch(ChoiceConflictFinder finder, ChainHistory history) {
+    this.finder = finder;
+    this.history = history;
+    context = finder.context;
+  }
+
+  List<Evidence> findEvidence(long height) {
+    history.findBlock(height).ifPresent(this::checkBlock);
+    return List.copyOf(evidenceByOffender.values());
+  }
+
+  private void checkBlock(ChainHistory.FinalBlock stored) {
+    Block block = stored.block();
+    listVotedPositions(block.getBody())
+        .forEach((openingHash, positions) -> checkBallots(block, openingHash, positions));
+    for (Entry entry : stored.entries()) {
+      if (entry.content() instanceof Entry.Decision decision
+          && history
+              .findOpening(decision.openingHash())
+              .filter(this::mayFollowRecord)
+              .isPresent()) {
+        checkEarlierRecords(decision.proposalId(), true);
+      }
+    }
+    for (LateBallots record : block.getBody().lateBallots()) {
+      for (LateBallots.Item item : record.items()) {
+        Optional<Entry> entry = history.findDecision(item.proposalId());
+        if (entry.isEmpty() || finder.acceptsBallots.test(getDecision(entry.get()).openingHash())) {
+          finder.prematureRecordHeight =
+              Math.max(finder.prematureRecordHeight, block.header().height());
+        }
+        entry.ifPresent(found -> checkRecord(block.header().epoch(), record, found));
+      }
+    }
+  }
+
+  private static Map<Digest, BitSet> listVotedPositions(BlockBody body) {
+    Map<Digest, BitSet> positionsByBatch = new TreeMap<>();
+    for (BatchBallots batch : body.ballots()) {
+      BitSet positions = positionsByBatch.computeIfAbsent(batch.openingHash(), _ -> new BitSet());
+      batch
+          .records()
+          .forEach(item -> positions.or(SparseChoices.of(item.choices()).listPositions()));
+    }
+    for (BallotSet set : body.ballotSets()) {
+      for (int index = 0; index < set.getLeafCount(); index++) {
+        positionsByBatch
+            .computeIfAbsent(set.getOpeningHash(index), _ -> new BitSet())
+            .or(set.getChoices(index).listPositions());
+      }
+    }
+    return positionsByBatch;
+  }
+
+  private boolean mayFollowRecord(ChainHistory.Opening opening) {
+    return opening.header().height() <= finder.prematureRecordHeight;
+  }
+
+  private void checkBallots(Block block, Digest openingHash, BitSet positions) {
+    ChainHistory.Opening opening = history.findOpening(openingHash).orElse(null);
+    if (opening == null) {
+      return;
+    }
+    if (opening.header().epoch() < block.header().epoch()) {
+      // The index omits a block whose ballots on the batch count for nothing.
+      findBatch(openingHash).ifPresent(batch -> addBlock(batch, block));
+    }
+    if (mayFollowRecord(opening)) {
+      positions.get(0, opening.header().batchSize()).stream()
+          .forEach(position -> checkEarlierRecords(opening.getProposalId().apply(position), false));
+    }
+  }
+
+  /** Returns the choices of all indexed blocks, and reports the conflicts that are new in them. */
+  private Optional<BatchChoices> findBatch(Digest openingHash) {
+    BatchChoices cached = finder.batches.getIfPresent(openingHash);
+    if (!scannedBatches.add(openingHash) && cached != null) {
+      return Optional.of(cached);
+    }
+    return Optional.ofNullable(cached)
+        .or(() -> history.findOpening(openingHash).map(found -> new BatchChoices(found.header())))
+        .map(this::addIndexedBlocks);
+  }
+
+  private BatchChoices addIndexedBlocks(BatchChoices batch) {
+    BitSet positions = new BitSet();
+    positions.set(0, batch.opening.batchSize());
+    history.scanBallotBlocks(
+        AddedBallots.forPositions(batch.openingHash, positions),
+        batch.scannedHeight + 1,
+        block -> {
+          addBlock(batch, block);
+          batch.scannedHeight = block.header().height();
+          return true;
+        });
+    finder.batches.put(batch.openingHash, batch);
+    return batch;
+  }
+
+  private void addBlock(BatchChoices batch, Block block) {
+    batch.addBlock(
+        block,
+        getEpoch(block.header().epoch()),
+        (nodeId, firstEpoch, secondEpoch, position) ->
+            reportConflict(
+                batch.opening,
+                position,
+                nodeId,
+                createCandidate(batch, position, nodeId, firstEpoch, block),
+                createCandidate(batch, position, nodeId, secondEpoch, block),
+                null));
+  }
+
+  /** Prefers the node's ballots in {@code block}, which the index can omit. */
+  private Candidate createCandidate(
+      BatchChoices batch, int position, String nodeId, long epoch, @Nullable Block block) {
+    return new Candidate(
+        epoch,
+        () -> {
+          BitSet positions = new BitSet();
+          positions.set(position);
+          SignerBallots filter =
+              new SignerBallots(
+                  batch.openingHash, getEpoch(epoch).snapshot().indexOf(nodeId), positions);
+          List<BallotProof> proofs = new ArrayList<>();
+          Predicate<Block> searchBlock =
+              next -> {
+                if (next.header().epoch() == epoch) {
+                  filter.listClaims(next.getBody()).stream()
+                      .map(SignedClaim.OfBallots::toBallotProof)
+                      .filter(proof -> proof.fitsBatchSize(batch.opening.batchSize()))
+                      .forEach(proofs::add);
+                }
+                return proofs.isEmpty();
+              };
+          if (block == null || searchBlock.test(block)) {
+            history.scanBallotBlocks(
+                AddedBallots.forPositions(batch.openingHash, positions),
+                context.store.getFirstHeight(epoch),
+                next -> next.header().epoch() <= epoch && searchBlock.test(next));
+          }
+          return proofs.stream().findFirst().map(proof -> new LateBallot(epoch, proof, null));
+        });
+  }
+
+  /**
+   * Checks the late records on a proposal: all of them, or each signer's first in each epoch. The
+   * others have been compared with that first one once the proposal is decided.
+   */
+  private void checkEarlierRecords(Digest proposalId, boolean checksRepeats) {
+    LateRow row = history.findLateRow(proposalId, new LateRow(0, 0, 0)).orElse(null);
+    Entry entry = row == null ? null : history.findDecision(proposalId).orElse(null);
+    while (row != null && entry != null) {
+      for (LateBallots record : readRecords(row, proposalId)) {
+        checkRecord(row.epoch(), record, entry);
+      }
+      LateRow next =
+          checksRepeats
+              ? new LateRow(row.epoch(), row.signerIndex(), row.height() + 1)
+              : new LateRow(row.epoch(), row.signerIndex() + 1, 0);
+      row = history.findLateRow(proposalId, next).orElse(null);
+    }
+  }
+
+  private List<LateBallots> readRecords(LateRow row, Digest proposalId) {
+    return history.findBlock(row.height()).stream()
+        .flatMap(stored -> stored.block().getBody().lateBallots().stream())
+        .filter(record -> record.signerIndex() == row.signerIndex())
+        .filter(record -> !record.listChoices(proposalId).isEmpty())
+        .toList();
+  }
+
+  /** Compares a late record with its signer's ballots, and with its first records in each epoch. */
+  private void checkRecord(long epoch, LateBallots record, Entry entry) {
+    Entry.Decision decision = getDecision(entry);
+    BatchChoices batch = findBatch(decision.openingHash()).orElse(null);
+    if (batch == null || epoch < batch.opening.epoch()) {
+      return;
+    }
+    String nodeId = getEpoch(epoch).snapshot().getNode(record.signerIndex()).nodeId();
+    Digest proposalId = decision.proposalId();
+    List<Choice> choices = record.listChoices(proposalId);
+    List<Candidate> others = new ArrayList<>();
+    batch
+        .getChoicesByEpoch(nodeId)
+        .forEach(
+            (ballotEpoch, ballots) -> {
+              Choice choice = ballots.get(decision.position());
+              if (choice != Choice.BLANK && !choices.equals(List.of(choice))) {
+                others.add(createCandidate(batch, decision.position(), nodeId, ballotEpoch, null));
+              }
+            });
+    for (LateRow row : listFirstRows(proposalId, nodeId, batch.opening.epoch())) {
+      for (LateBallots other : readRecords(row, proposalId)) {
+        if (choices.size() > 1 || !choices.equals(other.listChoices(proposalId))) {
+          others.add(createCandidate(row.epoch(), other));
+        }
+      }
+    }
+    Candidate own = createCandidate(epoch, record);
+    for (Candidate other : others) {
+      boolean isFirst = other.epoch() <= epoch;
+      reportConflict(
+          batch.opening,
+          decision.position(),
+          nodeId,
+          isFirst ? other : own,
+          isFirst ? own : other,
+          entry);
+    }
+  }
+
+  private static Candidate createCandidate(long epoch, LateBallots record) {
+    return new Candidate(epoch, () -> Optional.of(new LateBallot(epoch, null, record)));
+  }
+
+  /** Returns the node's first row in each epoch from {@code firstEpoch} on. */
+  private List<LateRow> listFirstRows(Digest proposalId, String nodeId, long firstEpoch) {
+    List<LateRow> rows = new ArrayList<>();
+    Optional<LateRow> next = history.findLateRow(proposalId, new LateRow(firstEpoch, 0, 0));
+    while (next.isPresent()) {
+      long epoch = next.get().epoch();
+      int nodeIndex = getEpoch(epoch).snapshot().indexOf(nodeId);
+      history
+          .findLateRow(proposalId, new LateRow(epoch, Math.max(0, nodeIndex), 0))
+          .filter(row -> row.epoch() == epoch && row.signerIndex() == nodeIndex)
+          .ifPresent(rows::add);
+      next = history.findLateRow(proposalId, new LateRow(epoch + 1, 0, 0));
+    }
+    return rows;
+  }
+
+  /** {@code entry} is the proposal's decision if one of the two is a late record. */
+  private void reportConflict(
+      BlockHeader opening,
+      int position,
+      String nodeId,
+      Candidate first,
+      Candidate second,
+      @Nullable Entry entry) {
+    Epoch epoch = getEpoch(second.epoch());
+    Offender offender = new Offender(epoch.number(), epoch.snapshot().indexOf(nodeId));
+    if (evidenceByOffender.containsKey(offender)
+        || !RejoinHeights.isNewOffense(
+            context.table, opening, getEpoch(first.epoch()), epoch, offender.nodeIndex())) {
+      return;
+    }
+    LateBallot firstBallot = first.readSignature().get().orElse(null);
+    LateBallot secondBallot = second.readSignature().get().orElse(null);
+    ChoiceConflict.DecisionProof proof = entry == null ? null : proveDecision(entry, epoch);
+    if (firstBallot != null
+        && secondBallot != null
+        && (entry == null || proof != null)
+        && ChoiceConflict.isConflict(opening, position, firstBallot, secondBallot, proof)) {
+      evidenceByOffender.put(
+          offender,
+          new ChoiceConflict(opening, position, firstBallot, secondBallot, proof)
+              .toEvidence(offender.nodeIndex()));
+    }
+  }
+
+  private ChoiceConflict.@Nullable DecisionProof proveDecision(Entry entry, Epoch minEpoch) {
+    Head head = context.store.findLatestHead().orElse(null);
+    return head == null
+            || head.header().ledgerSize() <= entry.index()
+            || head.header().epoch() < minEpoch.number()
+        ? null
+        : history
+            .proveInclusion(entry.index(), head.header().ledgerSize())
+            .map(path -> new ChoiceConflict.DecisionProof(entry, path, head))
+            .orElse(null);
+  }
+
+  private Epoch getEpoch(long number) {
+    return context.epochs.getEpoch(number);
+  }
+
+  private static Entry.Decision getDecision(Entry entry) {
+    return (Entry.Decision) entry.content();
+  }
+}

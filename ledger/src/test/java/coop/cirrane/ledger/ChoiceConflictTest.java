@@ -1,0 +1,326 @@
+package coop.cirrane.ledger;
+
+import static coop.cirrane.core.epoch.ProposalType.CHARTER_CHANGE;
+import static coop.cirrane.core.epoch.ProposalType.DISPATCH_RULE;
+import static coop.cirrane.core.epoch.ProposalType.MEMBERSHIP_CHANGE;
+import static coop.cirrane.core.epoch.ProposalType.WEIGHT_CHANGE;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ChoiceConflict;
+import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.crypto.Ed25519Signature;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The offense of two choices in different epochs or forms. A subclass runs it on another store. */
+public class ChoiceConflictTest {
+  private static final String NODE_ID = TestNetwork.getNodeId(4);
+  private static final TestNetwork NETWORK = TestNetwork.createModelled(20, 20, 20, 20, 10, 10);
+
+  private TestChain chain;
+  private SignedProposal proposal;
+  private Digest openingHash;
+  private final List<Evidence> found = new ArrayList<>();
+
+  protected LedgerStore createStore(TestNetwork network) {
+    return new InMemoryLedgerStore();
+  }
+
+  @BeforeEach
+  void openProposalUnderVersion3() {
+    openProposal(RulesVersion.THIRD);
+  }
+
+  private void openProposal(int rulesVersion) {
+    TestNetwork network = NETWORK.withRulesVersion(rulesVersion);
+    chain = new TestChain(network, createStore(network));
+    chain.setCommitListener(
+        block -> {
+          long height = block.block().header().height();
+          if (chain.ledger().findUncheckedHeight(height - 1).isPresent()) {
+            found.addAll(chain.ledger().findChoiceConflicts(height));
+          }
+        });
+    proposal = chain.createProposal(DISPATCH_RULE, "key", "1");
+    openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "other", "1"), proposal);
+  }
+
+  private int getNodeIndex() {
+    return chain.getState().epoch().snapshot().indexOf(NODE_ID);
+  }
+
+  private Ed25519Signature sign(byte[] message) {
+    return chain.network().getEd25519Signer(NODE_ID).sign(message);
+  }
+
+  private LateBallots signRecord(Choice... choices) {
+    int sequence = chain.getState().getLateBallotSequence(getNodeIndex());
+    List<LateBallots.Item> items =
+        Arrays.stream(choices).map(choice -> new LateBallots.Item(proposal.id(), choice)).toList();
+    byte[] message = LateBallots.toSignedBytes(chain.getState().epoch().id(), sequence, items);
+    return new LateBallots(getNodeIndex(), sequence, items, sign(message));
+  }
+
+  private void recordLate(Choice... choices) {
+    chain.commitBlock(builder -> assertTrue(builder.addLateBallots(signRecord(choices))));
+  }
+
+  private void passChange(String type, String key, String value) {
+    chain.approveProposals(chain.createProposal(type, key, value));
+    assertTrue(chain.commitEmptyBlock().block().header().closesEpoch());
+  }
+
+  private void runSteps(String steps) {
+    for (String step : steps.split(" ", -1)) {
+      Epoch epoch = chain.getState().epoch();
+      switch (step) {
+        case "yes", "no" ->
+            chain.recordSets(
+                chain.signSet(getNodeIndex(), Map.of(openingHash, "-" + step.charAt(0))));
+        case "group_yes" -> chain.vote(openingHash, "-y", 0, getNodeIndex());
+        case "void_no" -> {
+          Digest other = chain.openBatch(chain.createProposal(DISPATCH_RULE, "next", "1"));
+          chain.recordSets(chain.signSet(getNodeIndex(), Map.of(openingHash, "-n", other, "y")));
+        }
+        case "late_yes" -> recordLate(Choice.YES);
+        case "late_no" -> recordLate(Choice.NO);
+        case "late_both" -> recordLate(Choice.YES, Choice.NO);
+        case "pass" ->
+            chain.vote(
+                openingHash,
+                "yy",
+                IntStream.range(0, 4)
+                    .map(index -> epoch.snapshot().indexOf(TestNetwork.getNodeId(index)))
+                    .toArray());
+        case "close" -> {
+          chain.advanceTime(LedgerLimits.LATE_SHEET_INTERVAL_MS + 1);
+          chain.commitEmptyBlock();
+        }
+        case "expire" -> {
+          chain.advanceTime(60_001);
+          chain.commitEmptyBlock();
+        }
+        case "boundary" ->
+            passChange(WEIGHT_CHANGE, TestNetwork.getNodeId(5), "" + (9 - epoch.number()));
+        case "shift_indexes" ->
+            passChange(
+                MEMBERSHIP_CHANGE,
+                "first",
+                TestNetwork.formatNodeAddition(
+                    chain.network().createNode("first", TestNetwork.getMemberId(0), 1, "east")));
+        case "upgrade" -> passChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":3}");
+        case "rejoin", "epoch_request" -> {
+          Digest nonce =
+              step.equals("rejoin") ? chain.getState().blockHash() : Rejoin.EPOCH_REQUEST_NONCE;
+          Rejoin rejoin =
+              new Rejoin(getNodeIndex(), nonce, sign(Rejoin.toSignedBytes(epoch.id(), nonce)));
+          chain.commitBlock(builder -> assertTrue(builder.addRejoin(rejoin)));
+          chain.commitEmptyBlock();
+        }
+        case "reopen" -> {
+          proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
+          openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
+        }
+        case "restart" -> chain.restart();
+        default -> throw new IllegalArgumentException("unknown step " + step);
+      }
+    }
+  }
+
+  private boolean hasValidSignatures(Evidence evidence) {
+    return chain
+        .ledger()
+        .verifyInputs(
+            chain.getState().epoch(),
+            BlockBody.ofOtherInputs(List.of(), List.of(evidence), List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "yes pass late_no",
+        "group_yes pass close restart late_no",
+        "yes pass close shift_indexes boundary late_no",
+        "pass close late_yes late_no",
+        "pass close late_yes shift_indexes restart late_no",
+        "pass close late_both",
+        "pass late_no yes",
+        "pass late_no restart boundary yes",
+        "late_no yes pass",
+        "late_yes late_no restart expire",
+        "yes boundary no",
+        "group_yes shift_indexes boundary restart no",
+        "yes boundary yes boundary no",
+        "yes pass boundary no",
+        "yes pass close boundary void_no",
+        "yes epoch_request no",
+        "rejoin boundary yes boundary no",
+        "rejoin reopen yes pass late_no",
+        "yes rejoin boundary no boundary yes",
+        "yes boundary no boundary rejoin",
+      })
+  void twoChoicesGetAnOffenseEntry(String steps) {
+    runSteps(steps);
+
+    assertFalse(found.isEmpty(), "no evidence");
+    Evidence evidence = found.getFirst();
+    assertTrue(hasValidSignatures(evidence));
+    LedgerState parent = chain.getState();
+    BlockBuilder builder = chain.startBlock(parent);
+    assertTrue(builder.addEvidence(evidence));
+    ExecutedBlock block =
+        assertDoesNotThrow(() -> chain.ledger().execute(parent, builder.build().block()));
+    assertEquals(
+        NODE_ID, ((Entry.Offense) chain.commit(block).entries().getFirst().content()).nodeId());
+    assertFalse(chain.getState().isNewEvidence(evidence));
+
+    assertEquals(evidence, Json.parse(Json.toBytes(evidence), Evidence.class));
+    Random random = new Random(1);
+    CodecAssertions.assertRoundTrip(evidence, Evidence::read, random);
+    CodecAssertions.assertMutationsAreRejectedOrCanonical(
+        decode(evidence), ChoiceConflict::read, random, 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "yes boundary yes pass late_yes boundary late_yes",
+        "pass close late_no late_no",
+        "yes rejoin boundary no",
+        "yes boundary rejoin boundary no",
+        "yes shift_indexes rejoin no",
+        "yes pass close rejoin late_no",
+        "pass close late_yes rejoin late_no",
+      })
+  void equalOrExcusedChoicesAreNoOffense(String steps) {
+    runSteps(steps);
+    assertEquals(List.of(), found);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"yes pass late_no", "yes upgrade no", "yes pass upgrade late_no"})
+  void aChoiceUnderVersion2IsNoOffense(String steps) {
+    openProposal(RulesVersion.SECOND);
+    runSteps(steps);
+    assertEquals(List.of(), found);
+  }
+
+  private static ChoiceConflict decode(Evidence evidence) {
+    return ChoiceConflict.decode((Evidence.OfChoices) evidence).orElseThrow();
+  }
+
+  private LateBallot signBallot(Digest batchHash, String choices, int nodeIndex) {
+    return new LateBallot(
+        chain.getState().epoch().number(), chain.signSheet(batchHash, choices, nodeIndex), null);
+  }
+
+  /** A faulty leader forms the evidence itself. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"rejoin boundary", "boundary rejoin", "upgrade"})
+  void aBlockRefusesEvidenceThatTheRulesExcuse(String steps) {
+    if (steps.equals("upgrade")) {
+      openProposal(RulesVersion.SECOND);
+    }
+    LateBallot first = signBallot(openingHash, "-y", 4);
+    runSteps(steps);
+    Evidence evidence =
+        new ChoiceConflict(
+                chain.getState().findBatch(openingHash).orElseThrow().openingHeader(),
+                1,
+                first,
+                signBallot(openingHash, "-n", 4),
+                null)
+            .toEvidence(4);
+
+    assertFalse(chain.startBlock(chain.getState()).addEvidence(evidence));
+  }
+
+  @Test
+  void evidenceNamesOnlyTheSignerOfBothChoices() {
+    runSteps("yes boundary no");
+    ChoiceConflict conflict = decode(found.getFirst());
+
+    assertFalse(hasValidSignatures(conflict.toEvidence(3)));
+    assertFalse(
+        hasValidSignatures(
+            new ChoiceConflict(
+                    conflict.opening(), 1, conflict.first(), signBallot(openingHash, "-n", 3), null)
+                .toEvidence(3)));
+  }
+
+  /** An honest node can have chosen otherwise on a block that never became final. */
+  @Test
+  void aLateRecordConflictsOnlyWithTheBatchOfItsDecision() {
+    proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertTrue(builder.addProposal(chain.createProposal(DISPATCH_RULE, "abandoned", "1")));
+    assertTrue(builder.addProposal(proposal));
+    ExecutedBlock abandoned = builder.build();
+    LateBallot abandonedYes = signBallot(abandoned.block().hash(), "-y", 4);
+    openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
+    runSteps("yes pass late_no");
+    ChoiceConflict real = decode(found.getFirst());
+    ChoiceConflict.DecisionProof decision = requireNonNull(real.decision());
+
+    assertThrows(
+        IllegalArgumentException.class,
+        () ->
+            new ChoiceConflict(
+                abandoned.block().header(), 1, abandonedYes, real.second(), decision));
+    assertFalse(
+        hasValidSignatures(
+            new ChoiceConflict(real.opening(), 1, abandonedYes, real.second(), decision)
+                .toEvidence(4)));
+    Head otherHead = chain.network().signHead(chain.getState().epoch(), real.opening());
+    for (Head head :
+        List.of(
+            otherHead,
+            new Head(decision.head().header(), otherHead.signers(), otherHead.signature()))) {
+      var forged =
+          new ChoiceConflict.DecisionProof(decision.entry(), decision.inclusionPath(), head);
+      assertFalse(
+          hasValidSignatures(
+              new ChoiceConflict(real.opening(), 1, real.first(), real.second(), forged)
+                  .toEvidence(4)));
+    }
+  }
+
+  /** The offender chooses the header, and the ledger serves it as JSON. */
+  @Test
+  void refusesAnOpeningHeaderThatJsonCannotHold() {
+    runSteps("yes boundary no");
+    byte[] encoding = decode(found.getFirst()).encode();
+    int heightOffset = Long.BYTES + Digest.LENGTH + Long.BYTES;
+    encoding[heightOffset] = 1;
+
+    assertThrows(
+        IllegalArgumentException.class, () -> ByteReader.decode(encoding, ChoiceConflict::read));
+  }
+}

@@ -1,0 +1,84 @@
+package coop.cirrane.node.storage;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.ledger.AddedBallots;
+import coop.cirrane.ledger.ChainHistory;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Reads the history of a {@link DiskLedgerStore}. A pruned or damaged block counts as lacking. */
+final class DiskChainHistory implements ChainHistory {
+  private final DiskLedgerStore store;
+  private final EntryReader reader;
+
+  DiskChainHistory(DiskLedgerStore store) {
+    this.store = store;
+    reader = new EntryReader(store);
+  }
+
+  @Override
+  public Optional<FinalBlock> findBlock(long height) {
+    return findHeld(() -> reader.getBlock(height))
+        .map(archived -> new FinalBlock(archived.block(), archived.entries()));
+  }
+
+  @Override
+  public Optional<Opening> findOpening(Digest openingHash) {
+    return findHeld(() -> reader.getOpeningBlock(openingHash))
+        .map(archived -> new Opening(archived.header(), index -> archived.getProposal(index).id()));
+  }
+
+  @Override
+  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
+    BallotIndex.scanHeights(
+        store.getIndex(),
+        filter,
+        fromHeight,
+        store.getManifest().tip().height() + 1,
+        height -> findBlock(height).map(FinalBlock::block).map(visitor::test).orElse(true));
+  }
+
+  @Override
+  public Optional<Entry> findDecision(Digest proposalId) {
+    // The key holds only a prefix of the ID.
+    return Optional.ofNullable(store.getIndex().getState(IndexKeys.forProposal(proposalId)))
+        .flatMap(value -> findHeld(() -> reader.getEntry(IndexKeys.readLastLong(value))))
+        .filter(entry -> ((Entry.Decision) entry.content()).proposalId().equals(proposalId));
+  }
+
+  @Override
+  public Optional<List<Digest>> proveInclusion(long ledgerIndex, long ledgerSize) {
+    return findHeld(() -> reader.proveInclusion(ledgerIndex, ledgerSize));
+  }
+
+  @Override
+  public Optional<LateRow> findLateRow(Digest proposalId, LateRow start) {
+    List<LateRow> rows = new ArrayList<>();
+    store
+        .getIndex()
+        .scanState(
+            IndexKeys.forLateBallot(proposalId, start.epoch(), start.signerIndex(), start.height()),
+            IndexKeys.forLateBallot(proposalId, Long.MAX_VALUE, 0, 0),
+            (key, _) -> {
+              ByteBuffer suffix = ByteBuffer.wrap(key, key.length - 3 * Long.BYTES, 3 * Long.BYTES);
+              rows.add(new LateRow(suffix.getLong(), (int) suffix.getLong(), suffix.getLong()));
+              return false;
+            });
+    return rows.stream().findFirst();
+  }
+
+  private static <T> Optional<T> findHeld(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (HistoryUnavailableException e) {
+      return Optional.empty();
+    }
+  }
+}
