@@ -22,6 +22,8 @@ refilled. Its time now advances with blocks, `status` names the lead, and `--dea
 
 **Tests.** Three cases of `ClockRuleTest` failed without the fix: a short step, a lasting step, and 400 proposals on a ledger that is ahead.
 
+**Real processes**, one run each. The case and its control pass.
+
 **Cost.** A correct forward step of all clocks pauses commits for a sixtieth of its size, or until a restart. That includes the
 correction of a ledger that has only ever had slow clocks. Speed was not measured. No format changes.
 

@@ -9,4 +9,6 @@ by 24 kB/s, and its heap with it.
 
 **Test.** `RestoredDiskTest.aNodeThatFollowsTheChainInRecoveryPrunesItsClaims` failed without the fix.
 
+**Real processes**, one run each. The case and its control pass.
+
 **Cost.** Such a node forgets a claim after 30 s of commits, like a ready node that cannot reach the leaders. No format changes.

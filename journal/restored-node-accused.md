@@ -19,3 +19,4 @@ vote in the second case, so it votes in the first. No rule of the node alone sep
 before it makes a new choice on an earlier batch or signs a late record. That costs one block and one leader change, and only when such a choice is due.
 
 **Tests.** `RestoredVoterTest` shows the accusation as a known issue, that five restarts cost no vote, and the rejoin before a new choice.
+The case still fails on real processes.

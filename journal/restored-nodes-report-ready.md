@@ -10,4 +10,6 @@ votes, since [waiting for that view can halt the ledger](restart-permission.md#a
 
 **Test.** `RestoredDiskTest.aLedgerBelowItsJournalsViewIsNotReadyAndNamesTheCause` failed without the fix.
 
-**Cost.** None measured. A gap above the floor is not reported. The floor follows the last synced window, or lags by one window per 512 journaled batches.
+**Real processes**, one run each. The case and its control pass.
+
+**Cost.** Not measured. A gap above the floor is not reported. The floor follows the last synced window, or lags by one window per 512 journaled batches.

@@ -10,4 +10,6 @@ the consent was not built: it must not outlive the node's process.
 
 **Test.** `RemoteSignerTest.aForcedRecoverySurvivesARestartOfTheSigner`.
 
+**Real processes**, one run each. The case and its control pass.
+
 **Cost.** One journal rewrite per reconnection during a forced recovery. No format changes.

@@ -10,5 +10,7 @@ the key's highest version has a later effective time than that. Other keys need 
 
 **Test.** `WrongClockTest.answersByTheLedgersTimeOrRefuses`, on five nodes in one process.
 
+**Real processes**, one run each. The case and its control pass.
+
 **Cost.** One more call to the replica thread per such request. Not measured. A node notices its clock only at its next probe, and until
 then only the lower bound holds.

@@ -11,4 +11,7 @@ Reading old bodies from disk was not built, since the disk would still fill.
 
 **Test.** `ClockRuleTest.aStallStoresTheProposalsABoundedNumberOfTimes`. Without the fix, the stored inputs grew from 44 to 72.
 
+**Real processes**, one run. No node exited in 10 minutes. The block log levelled off at 2.15 MB, and then grew by about 2.5 kB a minute.
+The control was not run.
+
 **Cost.** A long stall ends with one more block. Not measured. No format changes. Each stalled window still adds an empty block and a certificate.
