@@ -11,4 +11,6 @@ slow faulty peer hold it.
 
 **Test.** `LedgerSyncTest.backfillsFromABootstrapPeerOutsideTheSnapshot`, which timed out with the old draw.
 
+On real processes the case passes. Its control can no longer be set up, since it gives one member 40% of the weight.
+
 **Cost.** A dead address in `bootstrap_peers` costs a timeout at some draws. Repairs still ask only the snapshot's nodes.

@@ -10,4 +10,7 @@ Found by an independent model-run test of the operator's tools.
 
 **Test.** `StorageMaintenanceTest.keepsRecentEntriesThatWereAddedWhileAnOldProposalWasOpen`, which failed without the fix.
 
+On real processes the three reads now succeed. That case required the node to prune, which it now rightly does not, so a copy without
+that requirement was run.
+
 **Cost.** A node keeps up to the longest recent proposal's duration beyond its period.

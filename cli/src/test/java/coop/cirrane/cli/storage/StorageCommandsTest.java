@@ -1,5 +1,6 @@
 package coop.cirrane.cli.storage;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -307,6 +308,18 @@ class StorageCommandsTest {
     runCommand(1, "backup", "--data-dir", data, "--output", backup);
     Files.delete(file);
     runCommand(1, "backup", "--data-dir", data, "--output", backup);
+  }
+
+  @Test
+  void backupNeverCutsItsLastFileBackToADamagedBlock() throws IOException {
+    Path backup = createBackup();
+    Path file = backup.resolve(segments.getLast().getFileName());
+    TestFiles.flipBit(file, 20);
+    byte[] damagedBytes = Files.readAllBytes(file);
+    Files.delete(segments.getLast());
+
+    runCommand(1, "backup", "--data-dir", data, "--output", backup);
+    assertArrayEquals(damagedBytes, Files.readAllBytes(file));
   }
 
   @Test

@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,6 +46,9 @@ public final class ArchiveWriter implements Closeable {
       checkArgument(lockFile.tryLock() != null, "another process is writing to %s", directory);
       log = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES);
       long lastFileHeight = log.listFirstHeights().isEmpty() ? 1 : log.listFirstHeights().last();
+      if (!log.listFirstHeights().isEmpty()) {
+        checkSealedBlocks(log.getPath(lastFileHeight), lastFileHeight);
+      }
       appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
@@ -65,6 +69,23 @@ public final class ArchiveWriter implements Closeable {
       // The recovery has removed the footer of the last file.
       close();
       throw e;
+    }
+  }
+
+  /** The recovery would cut the file at a damaged block, which is right only for a torn tail. */
+  private static void checkSealedBlocks(Path path, long firstHeight) throws IOException {
+    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+      for (long height = firstHeight; ; height++) {
+        int offset = file.readSealedOffset(height);
+        if (offset == SegmentFile.MISSING_OFFSET) {
+          return;
+        }
+        check(
+            file.readPayload(offset, height) != null,
+            "block %s in %s is damaged; move the file away to copy its blocks again",
+            height,
+            path);
+      }
     }
   }
 

@@ -46,6 +46,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The peer that this node dialed, or null if the connection was accepted. */
   final @Nullable Peer dialedPeer;
 
+  /** The key that answered this node's dial. */
+  @Nullable Digest dialedKeyHash;
+
   /** The authenticated peer, once its {@link Hello} has arrived. */
   @Nullable Peer peer;
 
@@ -126,11 +129,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && handshake.isSuccess()
         && dialedPeer != null) {
       Digest keyHash = getRemoteKeyHash();
+      dialedKeyHash = keyHash;
       if (dialedPeer.keyHash == null || dialedPeer.keyHash.equals(keyHash)) {
         writeHello(dialedPeer.keyHash == null);
       } else {
         refuse("TLS key hash must be " + dialedPeer.keyHash + ", got " + keyHash);
-        thread.runTask(() -> transport.onKeyMismatch(dialedPeer));
+        thread.runTask(() -> transport.onKeyMismatch(dialedPeer, keyHash));
       }
     }
   }

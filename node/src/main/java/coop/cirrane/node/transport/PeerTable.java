@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +56,14 @@ final class PeerTable {
 
   void addBootstrapPeer(String peerId, String address) {
     peersById.computeIfAbsent(peerId, id -> new Peer(id, null, totals)).address = address;
+  }
+
+  /** Returns a configured bootstrap peer that is connected with the key {@code keyHash}. */
+  Optional<Peer> findBootstrapPeer(Digest keyHash) {
+    return peersById.values().stream()
+        .filter(peer -> peer.keyHash == null && peer.expectedNode == null)
+        .filter(peer -> peer.connection != null && keyHash.equals(peer.connection.dialedKeyHash))
+        .findAny();
   }
 
   Peer addUnverifiedSource(Peer node) {

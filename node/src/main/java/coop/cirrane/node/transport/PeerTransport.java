@@ -265,11 +265,16 @@ public final class PeerTransport implements AutoCloseable {
     return peers.admit(keyHash, isBootstrap);
   }
 
-  void onKeyMismatch(Peer node) {
+  void onKeyMismatch(Peer node, Digest keyHash) {
     if (node.isRemoved || node.connection != null) {
       return;
     }
-    if (node.unverifiedSource == null) {
+    Peer bootstrapPeer = peers.findBootstrapPeer(keyHash).orElse(null);
+    if (bootstrapPeer != null) {
+      // The other end keeps only one connection per guest.
+      peers.removeUnverifiedSource(node);
+      keyChangeListener.accept(bootstrapPeer.id);
+    } else if (node.unverifiedSource == null) {
       dialer.addPeer(peers.addUnverifiedSource(node));
     } else if (node.unverifiedSource.connection != null) {
       keyChangeListener.accept(node.id);
@@ -277,7 +282,7 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   /**
-   * {@code listener} gets, on the replica thread and after each dial, the ID of a node whose
+   * {@code listener} gets, on the replica thread and after each dial, the ID of a peer whose
    * address answers with another key.
    */
   public void setKeyChangeListener(Consumer<String> listener) {

@@ -150,6 +150,23 @@ class PeerTransportTest {
   }
 
   @Test
+  void opensNoSecondConnectionToARotatedBootstrapPeer() throws IOException {
+    Endpoint node = startWithoutDialing(0);
+    fixture.start(1, TlsKey.generate(), LEDGER_ID, fixture.nodes);
+    String address = fixture.nodes.get(1).address();
+    String bootstrapPeerId = Addresses.toBootstrapPeerId(address);
+    CompletableFuture<String> sourceId = new CompletableFuture<>();
+    node.transport.setKeyChangeListener(sourceId::complete);
+    node.run(() -> node.transport.addBootstrapPeer(address));
+    waitUntil("the bootstrap peer is connected", () -> node.getMetric("handshakes") == 1);
+
+    node.run(() -> node.transport.setSnapshot(fixture.createSnapshot(fixture.nodes)));
+    waitUntil("the other key is noticed", sourceId::isDone);
+    assertEquals(bootstrapPeerId, sourceId.join());
+    assertEquals(1, node.getMetric("handshakes"));
+  }
+
+  @Test
   void refusesAnotherLedger() throws IOException {
     Endpoint node = fixture.start(0);
     fixture.start(1, fixture.keys.get(1), Digest.ZERO, fixture.nodes);
