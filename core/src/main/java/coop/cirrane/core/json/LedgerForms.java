@@ -125,6 +125,12 @@ final class LedgerForms {
         VoteForms::readLateBallots);
     addObjectForm(
         module, Evidence.class, "evidence", VoteForms::writeEvidence, VoteForms::readEvidence);
+    addObjectForm(
+        module,
+        Evidence.OfClaims.class,
+        "evidence",
+        VoteForms::writeEvidence,
+        VoteForms::readClaimEvidence);
     addObjectForm(module, Entry.class, "entry", ReceiptForms::writeEntry, ReceiptForms::readEntry);
     addObjectForm(
         module, Receipt.class, "receipt", ReceiptForms::writeReceipt, ReceiptForms::readReceipt);

@@ -216,17 +216,22 @@ final class VoteForms {
   }
 
   static Evidence readEvidence(FieldReader in) {
+    if (!in.has("conflict")) {
+      return readClaimEvidence(in);
+    }
     in.checkVersion();
     long epoch = in.getLong("epoch");
-    if (!in.has("conflict")) {
-      return new Evidence.OfClaims(
-          epoch,
-          in.getObject("first", VoteForms::readClaim),
-          in.getObject("second", VoteForms::readClaim));
-    }
     ChoiceConflict conflict = in.getObject("conflict", ConflictForms::readConflict);
     checkArgument(epoch == conflict.second().epoch(), "epoch must be that of conflict.second");
     return conflict.toEvidence(in.getInt("offender_index"));
+  }
+
+  static Evidence.OfClaims readClaimEvidence(FieldReader in) {
+    in.checkVersion();
+    return new Evidence.OfClaims(
+        in.getLong("epoch"),
+        in.getObject("first", VoteForms::readClaim),
+        in.getObject("second", VoteForms::readClaim));
   }
 
   static void writeClaim(FieldWriter out, SignedClaim claim) {
