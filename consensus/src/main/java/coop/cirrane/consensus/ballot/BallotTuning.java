@@ -57,6 +57,11 @@ final class BallotTuning {
     return opening.timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS;
   }
 
+  /** Returns whether a batch with extra work is old enough to wait for the plain ones. */
+  static boolean isCostlyBacklog(BlockHeader opening, long nextBlockTimeMs) {
+    return opening.timestampMs() < nextBlockTimeMs - DENSE_BACKLOG_AGE_MS;
+  }
+
   /** Returns the sum of {@link Batch#getExtraWork} over the ballots of {@code choices}. */
   static int sumExtraWork(Batch batch, SparseChoices choices) {
     return batch.hasExtraWork()

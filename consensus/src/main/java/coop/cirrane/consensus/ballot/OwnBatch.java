@@ -22,6 +22,7 @@ final class OwnBatch {
   final BlockHeader header;
   final Digest openingHash;
   final PackedBatch proposals;
+  final boolean hasExtraWork;
 
   /** The delivered and the dissenting choices that no final block holds yet, by position. */
   final Map<Integer, DeferredChoice> unrecordedChoices = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ final class OwnBatch {
     everRecorded = offered;
     inherited = offered;
     proposals = batch.packed();
+    hasExtraWork = batch.hasExtraWork();
     this.epoch = epoch;
   }
 

@@ -48,6 +48,9 @@ final class SetSigner {
   /** The urgent ones of {@link #unsignedBatches}, which precede the rest of a backlog. */
   private final SequencedSet<OwnBatch> urgentBatches = new LinkedHashSet<>();
 
+  /** Those of {@link #unsignedBatches} without extra work. */
+  private final NavigableSet<OwnBatch> plainBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
+
   /** The batches that the journal must learn of before its floor passes them. */
   private final NavigableSet<OwnBatch> unreservedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
 
@@ -80,6 +83,9 @@ final class SetSigner {
       if (own.isUrgent) {
         urgentBatches.add(own);
       }
+      if (!own.hasExtraWork) {
+        plainBatches.add(own);
+      }
     }
   }
 
@@ -90,9 +96,27 @@ final class SetSigner {
   }
 
   void removeBatch(OwnBatch own) {
+    removeUnsignedBatch(own);
+    unreservedBatches.remove(own);
+  }
+
+  private void removeUnsignedBatch(OwnBatch own) {
     unsignedBatches.remove(own);
     urgentBatches.remove(own);
-    unreservedBatches.remove(own);
+    plainBatches.remove(own);
+  }
+
+  /** New batches go first. In a backlog, urgent ones precede plain ones, and those the rest. */
+  private OwnBatch selectNextBatch(LedgerState tip) {
+    OwnBatch next = unsignedBatches.first();
+    if (next.hasExtraWork
+        && !plainBatches.isEmpty()
+        && BallotTuning.isCostlyBacklog(next.header, context.replica.getBlockTimeMs(tip))) {
+      next = plainBatches.first();
+    }
+    return urgentBatches.isEmpty() || !BallotTuning.isBacklog(next.header, tip)
+        ? next
+        : urgentBatches.getFirst();
   }
 
   long getLowestUnreservedView() {
@@ -222,11 +246,7 @@ final class SetSigner {
     while (!unsignedBatches.isEmpty()
         && choicesByBatch.size() < maxLeafCount
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
-      OwnBatch newest = unsignedBatches.first();
-      OwnBatch own =
-          urgentBatches.isEmpty() || !BallotTuning.isBacklog(newest.header, tip)
-              ? newest
-              : urgentBatches.getFirst();
+      OwnBatch own = selectNextBatch(tip);
       ChoiceVector unsigned = own.chosen.subtract(own.signed);
       if (unsigned.countBallots() > 0) {
         Optional<Batch> batch = tip.findBatch(own.openingHash);
@@ -250,8 +270,7 @@ final class SetSigner {
           break; // The next set takes the rest of this batch.
         }
       }
-      unsignedBatches.remove(own);
-      urgentBatches.remove(own);
+      removeUnsignedBatch(own);
     }
     hasBacklog = !unsignedBatches.isEmpty();
     return choicesByBatch;

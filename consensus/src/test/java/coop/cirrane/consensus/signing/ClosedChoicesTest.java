@@ -5,6 +5,7 @@ import static coop.cirrane.consensus.signing.SignerFixture.createEpochId;
 import static coop.cirrane.consensus.signing.SignerFixture.createSheet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.signing.JournalRecord.ClosedChoice;
@@ -170,5 +171,11 @@ class ClosedChoicesTest {
   void aRetainedSheetAloneBindsASheet() {
     storeRecord(createRetainedSheet(OPENING_HASH, "n--", DEADLINE_MS));
     assertFalse(fixture.isAccepted(SHEET));
+  }
+
+  @Test
+  void aDeferredChoiceNeedsAPositionAndABallot() {
+    assertThrows(IllegalArgumentException.class, () -> createChoice(-1, Choice.NO));
+    assertThrows(IllegalArgumentException.class, () -> createChoice(0, Choice.BLANK));
   }
 }

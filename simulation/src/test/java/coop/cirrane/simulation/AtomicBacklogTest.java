@@ -1,0 +1,66 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** All nodes vote at once on a plain proposal and on newer atomic ones, 5 s before one deadline. */
+class AtomicBacklogTest extends ClusterTest {
+  private static final long MARGIN_MS = 5_000;
+
+  private final List<SignedProposal> atomicProposals = new ArrayList<>();
+  private Choice choice = Choice.BLANK;
+  private SignedProposal plain;
+
+  private void voteOnBacklog(int atomicCount) {
+    start(
+        createOptions(1, 4).setRegionIndexes(index -> index % 3).setVotePattern((_, _) -> choice));
+    plain = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(2));
+    long deadlineMs = plain.proposal().deadlineMs();
+    advanceSeconds(1);
+    List<KeyChange> changes =
+        IntStream.range(0, 1_100)
+            .mapToObj(index -> new KeyChange(ProposalType.DISPATCH_RULE, "k" + index, "1"))
+            .toList();
+    for (int index = 0; index < atomicCount; index++) {
+      Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+      atomicProposals.add(client.submit(client.createProposal(0, changes, "r" + index, lifetime)));
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    cluster.advanceTime(Duration.ofMillis(deadlineMs - MARGIN_MS - cluster.getWallTimeMs()));
+    assertEquals(atomicCount + 1, cluster.getInvariants().countOpenProposals());
+    // This spaces the blocks as a delay of 50 ms between the nodes does.
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(50));
+    choice = Choice.YES;
+    cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
+    client.waitUntilSettled(TIMEOUT);
+  }
+
+  @Test
+  void aPlainProposalDoesNotWaitForNewerAtomicOnes() {
+    voteOnBacklog(40);
+    assertTrue(getEntry(plain).index() < 10, "index " + getEntry(plain).index());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAtomicProposalsExpireDespiteTheMargin() {
+    voteOnBacklog(300);
+    assertTrue(
+        atomicProposals.stream()
+            .anyMatch(proposal -> getDecision(proposal).outcome() == Outcome.EXPIRED),
+        "fixed: expect that none expires, and rename this test");
+  }
+}
