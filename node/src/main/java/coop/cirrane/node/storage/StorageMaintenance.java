@@ -125,7 +125,7 @@ public final class StorageMaintenance implements AutoCloseable {
             scheduleTask(
                 FIRST_PRUNE_DELAY,
                 PRUNE_INTERVAL,
-                () -> pruner.pruneBefore(System.currentTimeMillis() - period.toMillis())));
+                () -> pruneHistory(period, System.currentTimeMillis())));
     FunctionCounter.builder(
             "cirrane.storage.repaired.blocks", scrubber, Scrubber::getRepairedBlockCount)
         .description("Blocks that were repaired from peers")
@@ -161,6 +161,13 @@ public final class StorageMaintenance implements AutoCloseable {
     if (isBackfillUrgent()) {
       isGapHeldByPeers = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight;
     }
+  }
+
+  /** Both this node's clock and the ledger's must have passed the period. */
+  void pruneHistory(Duration period, long wallTimeMs) throws IOException {
+    long ledgerTimeMs =
+        storage.getStore().findLatestHead().map(head -> head.header().timestampMs()).orElse(0L);
+    pruner.pruneBefore(Math.min(wallTimeMs, ledgerTimeMs) - period.toMillis());
   }
 
   void maintainNextSegment() throws IOException {

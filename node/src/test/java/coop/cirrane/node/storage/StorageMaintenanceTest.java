@@ -28,6 +28,7 @@ import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -292,6 +293,15 @@ class StorageMaintenanceTest {
     long heldIndex = storage.getArchive().getFirstHeldIndex();
     assertTrue(
         heldIndex > 0 && heldIndex <= firstRecentIndex, heldIndex + " of " + firstRecentIndex);
+  }
+
+  @Test
+  void aWallClockThatIsAheadShortensNoRetention() throws IOException {
+    startNode();
+    maintenance.pruneHistory(Duration.ofDays(1), Long.MAX_VALUE);
+    assertEquals(0, storage.getArchive().getFirstHeldIndex());
+    maintenance.pruneHistory(Duration.ofSeconds(50), Long.MAX_VALUE);
+    assertTrue(storage.getArchive().getFirstHeldIndex() > 0);
   }
 
   @Test
