@@ -108,7 +108,7 @@ public final class ClientSession implements AutoCloseable {
     if (transitions.size() < epoch) {
       transitions = await(client.getTransitions(epoch, callTimeout));
     }
-    return Receipts.replaceTransitions(receipt, transitions.subList(0, epoch));
+    return receipt.withTransitions(transitions.subList(0, epoch));
   }
 
   @Override

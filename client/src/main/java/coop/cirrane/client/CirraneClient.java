@@ -248,7 +248,8 @@ public final class CirraneClient implements AutoCloseable {
             wait,
             body ->
                 rules.removeEarlyEnd(
-                    answers.verifyEntries(Json.parse(body, EntryList.class), rules),
+                    answers.verifyEntries(
+                        TransitionFetch.parseAnswer(body, EntryList.class), rules),
                     wait.isPositive()),
             rules.createConfirmation()),
         timeout);
@@ -570,7 +571,7 @@ public final class CirraneClient implements AutoCloseable {
         new Query<>(
             _ -> target.toGet(),
             Duration.ZERO,
-            body -> verify.apply(Json.parse(body, responseType)),
+            body -> verify.apply(TransitionFetch.parseAnswer(body, responseType)),
             confirmation),
         timeout);
   }

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.ReceiptVerifier;
@@ -107,7 +108,8 @@ public final class ClientContext implements AutoCloseable {
   /** Returns the headers of every request. A node of another ledger refuses them. */
   HttpHeaders createHeaders() {
     return new DefaultHttpHeaders()
-        .set(ApiLimits.LEDGER_ID_HEADER, verifier.genesis().ledgerId().toHex());
+        .set(ApiLimits.LEDGER_ID_HEADER, verifier.genesis().ledgerId().toHex())
+        .set(TransitionPages.REQUEST_HEADER, "true");
   }
 
   EventLoop selectEventLoop() {

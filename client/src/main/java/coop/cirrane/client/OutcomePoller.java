@@ -3,7 +3,6 @@ package coop.cirrane.client;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.SubmissionResult;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
@@ -54,7 +53,8 @@ record OutcomePoller(
                     .add("wait_ms", wait.toMillis())
                     .toGet(),
             Duration.ofNanos(Backoff.computeDelayNs(INITIAL_WAIT_NS, MAX_WAIT_NS, round / 4)),
-            body -> answers.verifyReceipt(Json.parse(body, Receipt.class), pending.id),
+            body ->
+                answers.verifyReceipt(TransitionFetch.parseAnswer(body, Receipt.class), pending.id),
             Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
     long delayNs = Backoff.computeDelayNs(INITIAL_DELAY_NS, MAX_DELAY_NS, round / 4);
     requests

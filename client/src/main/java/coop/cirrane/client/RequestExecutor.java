@@ -1,5 +1,7 @@
 package coop.cirrane.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Throwables;
 import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
@@ -7,6 +9,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.JsonTokens;
+import coop.cirrane.core.receipt.VerificationException;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,7 +205,8 @@ final class RequestExecutor {
       attemptsByNode.put(node, attempt);
       scheduleHedge(node);
       attempt
-          .thenApplyAsync(this::verifyResponse, context.getVerifierThreads())
+          .thenComposeAsync(
+              response -> verifyResponse(node, response), context.getVerifierThreads())
           .whenCompleteAsync(
               (value, failure) -> {
                 attemptsByNode.remove(node);
@@ -224,10 +229,37 @@ final class RequestExecutor {
               eventLoop);
     }
 
-    private T verifyResponse(HttpTransport.Response response) {
+    private CompletableFuture<T> verifyResponse(URI node, HttpTransport.Response response) {
+      byte[] body = getSuccessBody(response);
+      return TransitionFetch.verifyAnswer(
+          () -> query.verifyBody().apply(body),
+          context.getVerifier(),
+          target -> fetchPage(node, target));
+    }
+
+    /** A refusal of a page is a failure of the node, and no answer to the call. */
+    private CompletableFuture<byte[]> fetchPage(URI node, String target) {
+      return CompletableFuture.supplyAsync(
+              () -> {
+                checkState(!result.isDone(), "the call has ended");
+                return transport.send(
+                    node, HttpTransport.Request.createGet(target), READ_TIMEOUT, () -> readCount++);
+              },
+              eventLoop)
+          .thenCompose(Function.identity())
+          .thenApplyAsync(
+              response -> {
+                VerificationException.check(
+                    response.status() == 200, "HTTP status %s for %s", response.status(), target);
+                return getSuccessBody(response);
+              },
+              context.getVerifierThreads());
+    }
+
+    private static byte[] getSuccessBody(HttpTransport.Response response) {
       JsonTokens.checkCount(response.body(), ApiLimits.MAX_RESPONSE_TOKENS);
       if (response.status() / 100 == 2) {
-        return query.verifyBody().apply(response.body());
+        return response.body();
       }
       throw new ApiException(response.parseError());
     }

@@ -47,7 +47,7 @@ final class EvidenceSubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    JsonNode document = ProofFiles.readTree(file);
     Evidence evidence =
         Json.parse(
             Json.toBytes(document.has("evidence") ? document.get("evidence") : document),

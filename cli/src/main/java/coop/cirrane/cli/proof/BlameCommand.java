@@ -61,9 +61,7 @@ public final class BlameCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Genesis genesis = genesisOption.readGenesis();
     List<EpochTransition> transitions =
-        transitionsFile == null
-            ? List.of()
-            : readTransitions(ProofFiles.read(transitionsFile, JsonNode.class));
+        transitionsFile == null ? List.of() : readTransitions(ProofFiles.readTree(transitionsFile));
     ForkAnalysis.Finding finding;
     try {
       finding =

@@ -26,7 +26,7 @@ public final class HeadFiles {
 
   /** Reads a head file, or the head of a receipt, an epoch chain or a response of /v1/head. */
   public static EpochChain read(Path file) throws IOException {
-    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    JsonNode document = ProofFiles.readTree(file);
     try {
       return parse(document);
     } catch (IllegalArgumentException e) {
@@ -60,11 +60,12 @@ public final class HeadFiles {
 
   /** Reads the transitions of any kind of proof. */
   static List<EpochTransition> readTransitions(Path file) throws IOException {
-    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    JsonNode document = ProofFiles.readTree(file);
     JsonNode transitions =
         (document.has("proof") ? document.get("proof") : document).path("transitions");
     checkArgument(
-        transitions.isArray() && transitions.valueStream().allMatch(JsonNode::isObject),
+        transitions.isArray()
+            && transitions.valueStream().allMatch(item -> item.isPojo() || item.isObject()),
         "%s holds no transitions",
         file);
     return List.of(Json.parse(Json.toBytes(transitions), EpochTransition[].class));

@@ -1,6 +1,7 @@
 package coop.cirrane.cli.proof;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.api.TransitionPages.getClosedEpoch;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,7 +12,6 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
-import coop.cirrane.cli.Receipts;
 import coop.cirrane.cli.Times;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
@@ -132,7 +132,7 @@ public final class VerifyCommand implements Callable<Integer> {
         snapshotFile == null || trustedHeadFile != null, "--snapshot requires --trusted-head");
     checkArgument(consistencyFile == null || headFile != null, "--consistency requires --head");
     Genesis genesis = genesisOption.readGenesis();
-    JsonNode document = ProofFiles.read(file, JsonNode.class);
+    JsonNode document = ProofFiles.readTree(file);
     checkArgument(document.isObject(), "%s must hold a JSON object", file);
     checkArgument(
         PROOF_FIELDS.stream().anyMatch(document::has)
@@ -199,10 +199,6 @@ public final class VerifyCommand implements Callable<Integer> {
         .orElse(List.of());
   }
 
-  private static long getClosedEpoch(EpochTransition transition) {
-    return transition.closingHead().header().epoch();
-  }
-
   private ReceiptVerifier verifyDocument(Genesis genesis, JsonNode document, ObjectNode result)
       throws IOException {
     if (document.has("evidence")) {
@@ -258,8 +254,8 @@ public final class VerifyCommand implements Callable<Integer> {
     Receipt receipt = receiptFile.receipt();
     ReceiptVerifier verifier = createVerifier(genesis, receipt.transitions());
     Receipt shortened =
-        Receipts.replaceTransitions(
-            receipt, selectTransitions(verifier, receipt.transitions(), receipt.entry().epoch()));
+        receipt.withTransitions(
+            selectTransitions(verifier, receipt.transitions(), receipt.entry().epoch()));
     VerifiedReceipt verified = verifier.verify(shortened);
     result.setAll(ReceiptFormat.describeDecision(genesis, verified));
     check(

@@ -10,6 +10,7 @@ import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -107,5 +108,20 @@ class VerifyCommandTest {
             directory.resolve("receipt.json"),
             "{\"ballots\":[" + "[],".repeat(ApiLimits.MAX_RESPONSE_TOKENS / 2) + "[]]}");
     verifyFile(file).assertBadInput("tokens");
+  }
+
+  /** The added changes are well formed and false, so a verdict shows that the file was read. */
+  @Test
+  void verifyReadsTransitionsBeyondTheTokenLimit(@TempDir Path directory) throws IOException {
+    JsonNode receipt = Json.readFile(VECTORS.resolve("valid/receipt-epoch-2.json"), JsonNode.class);
+    ArrayNode transitions = (ArrayNode) receipt.get("transitions");
+    JsonNode padded = transitions.get(0).deepCopy();
+    JsonNode change =
+        Json.parse("{\"kind\":\"set_weight\",\"node_id\":\"a\",\"weight\":1}", JsonNode.class);
+    ((ArrayNode) padded.get("changes")).addAll(Collections.nCopies(8_000, change));
+    transitions.addAll(Collections.nCopies(ApiLimits.MAX_RESPONSE_TOKENS / 64_000 + 1, padded));
+    Path file = Files.write(directory.resolve("receipt.json"), Json.toBytes(receipt));
+
+    verifyFile(file).assertExitCode(1);
   }
 }

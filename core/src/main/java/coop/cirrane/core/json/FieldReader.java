@@ -1,6 +1,7 @@
 package coop.cirrane.core.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.google.common.base.Ascii;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
@@ -29,6 +30,11 @@ final class FieldReader {
 
   /** Applies {@code read} to {@code node}, and refuses the fields that it did not read. */
   static <T> T readObject(JsonNode node, String path, Function<FieldReader, T> read) {
+    if (node instanceof POJONode decoded) {
+      @SuppressWarnings("unchecked") // Only ProofTree adds one, and only as a transition.
+      T transition = (T) decoded.getPojo();
+      return transition;
+    }
     checkValue(node.isObject(), path, "an object", node);
     FieldReader reader = new FieldReader(node, path);
     T value;

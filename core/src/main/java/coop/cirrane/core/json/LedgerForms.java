@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.collect.ImmutableSet;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockHeader;
@@ -40,10 +41,20 @@ import java.util.function.Function;
 
 /** Registers the JSON form of each of the ledger's types with Jackson. */
 final class LedgerForms {
+  /** The forms that are read as a {@link ProofTree}. */
+  private static final ImmutableSet<Class<?>> PROOF_TYPES =
+      ImmutableSet.of(
+          ProofTree.class,
+          Receipt.class,
+          EvidenceProof.class,
+          EpochChain.class,
+          ConsistencyProof.class);
+
   private LedgerForms() {}
 
   static SimpleModule createModule() {
     SimpleModule module = new SimpleModule("cirrane");
+    addForm(module, ProofTree.class, ProofTree::root, ProofTree::new);
     addHexForm(module, Digest.class, Digest.LENGTH, Digest::toHex, Digest::fromBytes);
     addHexForm(
         module,
@@ -196,7 +207,10 @@ final class LedgerForms {
           @Override
           public T deserialize(JsonParser parser, DeserializationContext context)
               throws IOException {
-            return fromTree.apply(context.readTree(parser));
+            return fromTree.apply(
+                PROOF_TYPES.contains(type)
+                    ? ProofTree.readTree(parser, context)
+                    : context.readTree(parser));
           }
         });
   }

@@ -38,4 +38,9 @@ public record Receipt(
     return new ReceiptBundle(
         transitions, head, List.of(new ReceiptBundle.Group(openingHeader, ballots, List.of(item))));
   }
+
+  public Receipt withTransitions(List<EpochTransition> replacement) {
+    return new Receipt(
+        proposal, openingHeader, batchPath, ballots, entry, inclusionPath, head, replacement);
+  }
 }

@@ -1,10 +1,22 @@
 package coop.cirrane.core.api;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.RandomValues;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.receipt.ReceiptBundle;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,5 +53,26 @@ class StreamFrameTest {
         StreamFrame::read,
         random,
         300);
+  }
+
+  @Test
+  void knownIssueTheStreamCannotCarryTheTransitionsOfAVeryLongChain() {
+    RandomValues values = new RandomValues(new Random(1));
+    Head closingHead =
+        Stream.generate(values::nextHead)
+            .filter(head -> head.header().closesEpoch())
+            .findFirst()
+            .orElseThrow();
+    SnapshotChange change = new SnapshotChange.SetWeight("n".repeat(64), 1);
+    EpochTransition transition =
+        new EpochTransition(closingHead, Collections.nCopies(8_000, change));
+    ByteWriter bundle = new ByteWriter();
+    ReceiptBundle.writePrefix(bundle, Collections.nCopies(125, transition), closingHead, 0);
+    byte[] frame = new StreamFrame.Receipts(bundle.toBytes()).encode();
+
+    assertThrows(
+        DecodingException.class,
+        () -> ByteReader.decode(frame, StreamFrame::read),
+        "invert this test once a stream sends transitions in parts");
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.JsonTokens;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -94,6 +95,14 @@ public record ApiRequest(
 
   long getKnownEpoch() {
     return getIndex("known_epoch", 0);
+  }
+
+  /** Returns a JSON response whose transitions are abridged if the client accepts that. */
+  ApiResponse createProofResponse(Object body) {
+    return ApiResponse.createJson(
+        headers.contains(TransitionPages.REQUEST_HEADER)
+            ? TransitionPages.editTransitions(body, TransitionPages::abridgeList)
+            : body);
   }
 
   int getPageSize() {

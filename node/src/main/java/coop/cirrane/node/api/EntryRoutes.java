@@ -104,7 +104,7 @@ final class EntryRoutes {
                 archive.findDecisions(idPrefix.get(), pageSize).stream()
                     .filter(filter::matches)
                     .toList();
-            return ApiResponse.createJson(
+            return request.createProofResponse(
                 createList(new EntryPage(decisions, OptionalLong.empty()), knownEpoch, hasBallots));
           });
     }
@@ -122,13 +122,15 @@ final class EntryRoutes {
                         .filter(page -> beforeIndex >= 0 || page.nextIndex().isPresent())
                         .map(
                             page ->
-                                ApiResponse.createJson(createList(page, knownEpoch, hasBallots))));
+                                request.createProofResponse(
+                                    createList(page, knownEpoch, hasBallots))));
     if (innerPage.isPresent()) {
       return innerPage.get();
     }
     gateway.awaitBarrier();
     return gateway.runQuery(
-        request, () -> ApiResponse.createJson(createList(search.get(), knownEpoch, hasBallots)));
+        request,
+        () -> request.createProofResponse(createList(search.get(), knownEpoch, hasBallots)));
   }
 
   /**

@@ -52,7 +52,7 @@ final class LedgerRoutes {
   private ApiResponse getHead(ApiRequest request) {
     long knownEpoch = request.getKnownEpoch();
     gateway.awaitBarrier();
-    return ApiResponse.createJson(
+    return request.createProofResponse(
         archive
             .findLatestHead()
             .map(
@@ -98,7 +98,7 @@ final class LedgerRoutes {
           findOrConfirmAbsence(
               () -> archive.findEpoch(number), () -> "the ledger has no epoch " + number);
     }
-    return ApiResponse.createJson(
+    return request.createProofResponse(
         new EpochResponse(
             epoch.getCommitQuorum(),
             epoch.snapshot().totalWeight(),

@@ -129,7 +129,7 @@ final class OpenProposalRoutes {
     return gateway.runQuery(
         request,
         () ->
-            ApiResponse.createJson(
+            request.createProofResponse(
                 open.isPresent()
                     ? createOpenTally(open.get(), knownEpoch)
                     : createFinalTally(proposalId, knownEpoch)));

@@ -210,7 +210,7 @@ final class ProposalRoutes {
     return gateway.runQuery(
         request,
         () ->
-            ApiResponse.createJson(
+            request.createProofResponse(
                 archive.createReceipt(
                     ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch)));
   }

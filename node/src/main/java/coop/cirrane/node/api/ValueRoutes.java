@@ -44,7 +44,8 @@ final class ValueRoutes {
     gateway.readState(LedgerState::epoch).getType(type);
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
-        request, () -> ApiResponse.createJson(readValue(type, key, atMs, present, knownEpoch)));
+        request,
+        () -> request.createProofResponse(readValue(type, key, atMs, present, knownEpoch)));
   }
 
   /** {@code atMs} is {@link Long#MAX_VALUE} for the present. */

@@ -1,0 +1,71 @@
+package coop.cirrane.core.api;
+
+import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.receipt.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Bounds the transitions of a response, since the chain of epochs only grows. An abridged list is a
+ * page of the first transitions, and the last one. The client fetches those in between.
+ */
+public final class TransitionPages {
+  /** A client sends this header, with any value, if it accepts abridged lists. */
+  public static final String REQUEST_HEADER = "Cirrane-Abridge-Transitions";
+
+  /** A change takes at most about 1 KB and 22 tokens of JSON. */
+  public static final int MAX_CHANGES_PER_PAGE = 2 * EpochTransition.MAX_CHANGE_COUNT;
+
+  /** What a closing head takes, in changes. */
+  private static final int CHANGES_PER_HEAD = 4;
+
+  private TransitionPages() {}
+
+  public static List<EpochTransition> abridgeList(List<EpochTransition> transitions) {
+    int changeCount = 0;
+    for (int index = 0; index < transitions.size() - 1; index++) {
+      changeCount += CHANGES_PER_HEAD + transitions.get(index).changes().size();
+      if (changeCount > MAX_CHANGES_PER_PAGE) {
+        List<EpochTransition> abridged = new ArrayList<>(transitions.subList(0, index));
+        abridged.add(transitions.getLast());
+        return abridged;
+      }
+    }
+    return transitions;
+  }
+
+  public static boolean isAbridged(List<EpochTransition> transitions) {
+    return transitions.size() > 1
+        && getClosedEpoch(transitions.getLast())
+            > getClosedEpoch(transitions.get(transitions.size() - 2)) + 1;
+  }
+
+  public static long getClosedEpoch(EpochTransition transition) {
+    return transition.closingHead().header().epoch();
+  }
+
+  /** Returns {@code response} with {@code edit} applied to its transitions, if it has any. */
+  public static Object editTransitions(Object response, UnaryOperator<List<EpochTransition>> edit) {
+    return switch (response) {
+      case Receipt receipt -> receipt.withTransitions(edit.apply(receipt.transitions()));
+      case HeadResponse(var size, var root, var epoch, var head, var transitions) ->
+          new HeadResponse(size, root, epoch, head, edit.apply(transitions));
+      case EpochResponse(var quorum, var weight, var snapshot, var transitions) ->
+          new EpochResponse(quorum, weight, snapshot, edit.apply(transitions));
+      case EntryList(var entries, var nextIndex, HeadProof(var head, var transitions)) ->
+          new EntryList(entries, nextIndex, new HeadProof(head, edit.apply(transitions)));
+      case ValueResponse(var value, var version, var index, var receipt) ->
+          new ValueResponse(value, version, index, (Receipt) editTransitions(receipt, edit));
+      case TallyResponse(var tally, var receipt, var open, var late) ->
+          new TallyResponse(
+              tally,
+              receipt == null ? null : (Receipt) editTransitions(receipt, edit),
+              open == null ? null : (OpenBallots) editTransitions(open, edit),
+              late);
+      case OpenBallots(var signed, var opening, var position, var path, var ballots, var list) ->
+          new OpenBallots(signed, opening, position, path, ballots, edit.apply(list));
+      default -> response;
+    };
+  }
+}

@@ -1,0 +1,17 @@
+# After 520,000 snapshot changes, new receipts and most answers were refused
+
+**Found by** independent model-run tests of proofs and of the ledger. `verify`, `head`, `value`, `tally` and `audit --node` all hit the limit of 4,194,304
+JSON tokens, and the count never falls.
+
+**Cause.** A proof holds all transitions from the genesis. A node sent them in one body, and the readers bounded and built one tree for the whole document.
+
+**Fix.** A node abridges a long list for a client that accepts it, and the client fetches and verifies the rest in pages. A file's transitions are decoded one
+at a time, and each has the token limit to itself.
+
+**Still open.** The binary proposal stream sends a new client's transitions in one frame of at most 64 MiB, and the format limits a file to 256 MiB. By
+arithmetic, either takes over a million changes of weights or member keys, and about 200,000 of whole nodes. Lifting them needs parts on the stream and
+receipts that start at a trusted snapshot, for which there was no time. `knownIssueTheStreamCannotCarryTheTransitionsOfAVeryLongChain` shows the first.
+
+**Tests.** `LongEpochChainTest`, and `VerifyCommandTest.verifyReadsTransitionsBeyondTheTokenLimit`.
+
+**Cost.** A client verifies an abridged chain twice, and a node reads the rest of the chain for each page. Not measured.
