@@ -11,5 +11,8 @@ the proposal's opening epoch or later is `superseded`.
 
 **Test.** `Version3RulesTest` runs each kind of change under both versions; under version 2 it passes and hits the successor.
 
+`bin/upgrade-test` first failed at the vote for version 3: its old node never votes yes on that, and three of four equal nodes lack 80%. It now
+halves that node's weight first. One of its 24 orders was run against `2ccc73b2`, and passed.
+
 **Cost.** A new rules version, and one state row per added ID. A change to a new node must be opened after the boundary that admits it, or be
 part of the proposal that adds it. Speed was not measured.

@@ -232,6 +232,15 @@ public class ChoiceConflictTest {
     assertEquals(List.of(), found);
   }
 
+  @Test
+  void knownIssueARejoinAfterBothChoicesPreventsTheEntry() {
+    runSteps("yes pass late_no rejoin");
+
+    assertFalse(
+        chain.getState().isNewEvidence(found.getFirst()),
+        "invert this test once only a rejoin between the two choices excuses them");
+  }
+
   private static ChoiceConflict decode(Evidence evidence) {
     return ChoiceConflict.decode((Evidence.OfChoices) evidence).orElseThrow();
   }
