@@ -9,4 +9,7 @@ verifies a forwarded record before it pools it, so that a forgery costs its send
 
 **Test.** Seen failing without the fix: `LateBallotTest.aLateRecordReachesAnIdleLeaderThroughTheOtherNodes`.
 
+`LeaderChangeTest` required that no escalated late record causes a write, which this fix contradicts. It now spends the signer's credit
+first, as direct records always could, and then requires the same.
+
 **Cost.** Nodes count credit from their own start, so a faulty signer can make a restarted leader lose an idle window. Not measured.

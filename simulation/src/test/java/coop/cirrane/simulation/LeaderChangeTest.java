@@ -367,31 +367,45 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   @Test
-  void escalatedLateRecordsReachNoBlock() {
+  void escalatedLateRecordsWithoutCreditReachNoBlock() {
     start(createOptions(1, 7).setBehavior(0, SCRIPTED));
     rotateLeaderUntil(SimulatedNode::isHonest);
+    int initialCredit = 16;
+    for (int sequence = 0; sequence < initialCredit; sequence++) {
+      escalateLateRecord(sequence);
+      advanceSeconds(2);
+    }
+    assertEquals(
+        initialCredit,
+        cluster.getInvariants().getBlocks().stream()
+            .mapToInt(block -> block.getBody().lateBallots().size())
+            .sum());
+    long writeCount = cluster.countDiskWrites();
+
+    escalateLateRecord(initialCredit);
+    advanceSeconds(5);
+
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  private void escalateLateRecord(int sequence) {
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
     List<LateBallots.Item> items = List.of(new LateBallots.Item(adversary.drawDigest(), Choice.NO));
     LateBallots record =
         new LateBallots(
             0,
-            0,
+            sequence,
             items,
             cluster
                 .getNode(0)
                 .getKeys()
                 .ed25519()
-                .sign(LateBallots.toSignedBytes(getEpoch().id(), 0, items)));
-    long writeCount = cluster.countDiskWrites();
-
+                .sign(LateBallots.toSignedBytes(getEpoch().id(), sequence, items)));
     adversary
         .process()
         .transmit(
             adversary.getPeerIds(),
             new Message.Escalation(0, BlockBody.ofBallotSets(List.of(), List.of(record))));
-    advanceSeconds(5);
-
-    assertEquals(writeCount, cluster.countDiskWrites());
   }
 
   @Test
