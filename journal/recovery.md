@@ -55,8 +55,8 @@ That option could still fork the ledger, and a [one-time command](restart-permis
 
 Two heads far apart show no conflict, so a node on one branch of a fork took the other's checkpoint, voted there, and noticed only
 in the backfill. It now asks for a Merkle consistency proof from its own ledger. It does not halt by itself on a failed proof, since one
-peer can lie: it keeps its branch, and the exchange of heads then halts both sides. Peers that have pruned that history can give
-no proof, and refusing them would strand every long-absent node, so that case remains with the backfill.
+peer can lie: it keeps its branch, and the exchange of heads then halts both sides. An exception for pruned peers
+was [removed later](checkpoint-without-proof.md).
 
 ## A deadlock of the first rewrite
 

@@ -61,7 +61,7 @@ record CheckpointFetcher(
       }
       List<String> askedPeerIds = List.copyOf(peerIds);
       for (PeerOffer offer : requestOffers(peerIds)) {
-        if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds, isHistoryPruned)) {
+        if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds)) {
           return true;
         }
       }
@@ -138,43 +138,36 @@ record CheckpointFetcher(
     return offers;
   }
 
-  /**
-   * A node on another branch must keep its own, so that the replica finds the fork and halts. Only
-   * if no peer can serve the next block either does it go on without the proof.
-   */
-  private void checkExtendsLocalLedger(PeerOffer offer, boolean isHistoryPruned)
-      throws CheckpointException {
+  /** A node on another branch must keep its own, so that the replica finds the fork and halts. */
+  private void checkExtendsLocalLedger(PeerOffer offer) throws CheckpointException {
     BlockHeader local = ledger.findLatestHead().map(Head::header).orElse(null);
     if (local == null || local.ledgerSize() == 0) {
       return;
     }
     BlockHeader offered = offer.offer.head().header();
-    Optional<List<Digest>> path =
+    List<Digest> path =
         client
             .sendRequest(
                 offer.peerId,
                 new SyncMessage.ConsistencyRequest(local.ledgerSize(), offered.ledgerSize()),
                 SyncMessage.Consistency.class)
             .join()
-            .flatMap(SyncMessage.Consistency::path);
-    boolean isAccepted =
-        path.map(
-                hashes ->
-                    MerkleProofs.verifyConsistency(
-                        local.ledgerSize(),
-                        local.ledgerRoot(),
-                        offered.ledgerSize(),
-                        offered.ledgerRoot(),
-                        hashes))
-            .orElse(isHistoryPruned);
-    if (!isAccepted) {
+            .flatMap(SyncMessage.Consistency::path)
+            .orElseThrow(
+                () ->
+                    new CheckpointException(
+                        "it sent no consistency proof from the local ledger size "
+                            + local.ledgerSize()
+                            + "; if it has pruned that entry, add a node without retention_days to bootstrap_peers"));
+    if (!MerkleProofs.verifyConsistency(
+        local.ledgerSize(), local.ledgerRoot(), offered.ledgerSize(), offered.ledgerRoot(), path)) {
       throw new CheckpointException(
           "it did not prove that the checkpoint extends the local ledger of size "
               + local.ledgerSize());
     }
   }
 
-  private boolean importOffer(PeerOffer offer, Set<String> peerIds, boolean isHistoryPruned) {
+  private boolean importOffer(PeerOffer offer, Set<String> peerIds) {
     long height = offer.offer.height();
     LOG.info(
         "fetching the checkpoint at height {} from peer {}; the local height is {}",
@@ -184,7 +177,7 @@ record CheckpointFetcher(
     PeerCheckpointSource source = new PeerCheckpointSource(client, offer.peerId, height, peerIds);
     long startTimeNs = System.nanoTime();
     try {
-      checkExtendsLocalLedger(offer, isHistoryPruned);
+      checkExtendsLocalLedger(offer);
       CheckpointImport.importCheckpoint(ledger, offer.offer, source);
     } catch (CheckpointException e) {
       LOG.warn("bypassing peer {} and its checkpoint: {}", offer.peerId, e.getMessage());

@@ -302,10 +302,19 @@ class LedgerSyncTest {
   }
 
   /** The heads of the two branches are far apart, so that they alone show no conflict. */
-  @ParameterizedTest(name = "isOnSameBranch={0}, withholdsProof={1}")
-  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  @ParameterizedTest(name = "isOnSameBranch={0}, withholdsProof={1}, hasNextBlock={2}")
+  @CsvSource({
+    "true, false, true",
+    "true, true, true",
+    "false, false, true",
+    "false, true, true",
+    "true, false, false",
+    "true, true, false",
+    "false, false, false",
+    "false, true, false"
+  })
   void adoptsOnlyACheckpointThatProvablyExtendsItsLedger(
-      boolean isOnSameBranch, boolean withholdsProof) throws Exception {
+      boolean isOnSameBranch, boolean withholdsProof, boolean hasNextBlock) throws Exception {
     InMemoryLedgerStore rivalStore = new InMemoryLedgerStore();
     TestChain rival = new TestChain(inputs.network(), rivalStore);
     chain.approveProposals(chain.createProposal("dispatch_rule", "key", "1"));
@@ -322,12 +331,41 @@ class LedgerSyncTest {
           isOnSameBranch ? chainStore : rivalStore,
           body ->
               Optional.of(
-                  withholdsProof && body instanceof SyncMessage.Consistency
-                      ? new SyncMessage.Consistency(Optional.empty())
-                      : body));
+                  switch (body) {
+                    case SyncMessage.Consistency _ when withholdsProof ->
+                        new SyncMessage.Consistency(Optional.empty());
+                    case SyncMessage.Status status ->
+                        new SyncMessage.Status(status.height(), status.ledgerSize(), hasNextBlock);
+                    default -> body;
+                  }));
     }
     assertEquals(
         isOnSameBranch && !withholdsProof, sync.fetchCheckpointIfBehind(Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void bypassesPrunedPeersThatCannotProveConsistency() throws Exception {
+    extendChain(30);
+    restartNode();
+    followChain();
+    extendChain(100);
+    startPeer(PEER_IDS.getFirst(), chainStore.copy(), Optional::of);
+    extendChain(5);
+    for (String peerId : Iterables.skip(PEER_IDS, 1)) {
+      startPeer(
+          peerId,
+          chainStore,
+          body ->
+              Optional.of(
+                  switch (body) {
+                    case SyncMessage.Consistency _ -> new SyncMessage.Consistency(Optional.empty());
+                    case SyncMessage.Status status ->
+                        new SyncMessage.Status(status.height(), status.ledgerSize(), false);
+                    default -> body;
+                  }));
+    }
+    assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
+    assertEquals(130, storage.getLedger().getFinalizedState().height());
   }
 
   @Test
