@@ -350,4 +350,17 @@ class StorageCommandsTest {
     Files.write(segments.getLast(), Files.readAllBytes(file));
     runCommand(isTruncated ? 0 : 1, "audit", "--data-dir", data);
   }
+
+  /** A backfill leaves an unsealed file before the files that follow its checkpoint. */
+  @Test
+  void auditAndBackupReportABackfillAsMissingBlocks() throws IOException {
+    byte[] content = Files.readAllBytes(segments.getFirst());
+    Files.write(segments.getFirst(), Arrays.copyOf(content, content.length / 2));
+    for (JsonNode result :
+        List.of(
+            runCommand(1, "audit", "--data-dir", data),
+            runCommand(1, "backup", "--data-dir", data, "--output", directory.resolve("backup")))) {
+      assertTrue(result.get("error").asText().contains("are missing"), result.toString());
+    }
+  }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -16,19 +17,31 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * Extends a directory of segment files: a backup or an exported archive. It holds blocks only,
- * never a signing journal. After a crash the next writer continues at the last intact block.
+ * never a signing journal. The last file grows as a copy in a staging directory and replaces its
+ * original once it is sealed, so the archive is readable during a write and after a crash.
  */
 public final class ArchiveWriter implements Closeable {
+  private static final String STAGING_DIRECTORY = "staging.tmp";
+
+  private final Path directory;
   private final FileChannel lockFile;
+
+  /** The log of the staging directory. */
   private final SegmentLog log;
+
   private final SegmentLog.Appender appender;
   private final Digest ledgerId;
   private Digest lastHash;
+
+  /** A failed write can leave a partial frame in the staged file. */
+  private boolean hasIncompleteWrite;
 
   public ArchiveWriter(Path directory, Digest ledgerId) throws IOException {
     checkArgument(
@@ -44,16 +57,25 @@ public final class ArchiveWriter implements Closeable {
             StandardOpenOption.WRITE);
     try {
       checkArgument(lockFile.tryLock() != null, "another process is writing to %s", directory);
-      log = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES);
-      long lastFileHeight = log.listFirstHeights().isEmpty() ? 1 : log.listFirstHeights().last();
-      if (!log.listFirstHeights().isEmpty()) {
-        checkSealedBlocks(log.getPath(lastFileHeight), lastFileHeight);
+      Path staging = directory.resolve(STAGING_DIRECTORY);
+      LedgerStorage.deleteDirectory(staging);
+      Files.createDirectory(staging);
+      Map.Entry<Long, Path> lastFile = SegmentFile.listFiles(directory).lastEntry();
+      long lastFileHeight = lastFile == null ? 1 : lastFile.getKey();
+      if (lastFile != null) {
+        checkSealedBlocks(lastFile.getValue(), lastFileHeight);
+        Files.copy(
+            lastFile.getValue(),
+            staging.resolve(SegmentFile.formatName(lastFileHeight)),
+            StandardCopyOption.COPY_ATTRIBUTES);
       }
+      log = new SegmentLog(staging, LedgerStorage.MAX_SEGMENT_BYTES);
       appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
       throw e;
     }
+    this.directory = directory;
     this.ledgerId = ledgerId;
     lastHash = ledgerId;
     try {
@@ -66,8 +88,7 @@ public final class ArchiveWriter implements Closeable {
         lastHash = readBlock(getNextHeight() - 1).block().hash();
       }
     } catch (IOException | RuntimeException e) {
-      // The recovery has removed the footer of the last file.
-      close();
+      releaseResources();
       throw e;
     }
   }
@@ -91,7 +112,12 @@ public final class ArchiveWriter implements Closeable {
 
   private ArchivedBlock readBlock(long height) throws IOException {
     byte[] payload = log.read(height);
-    check(payload != null, "block %s in %s is missing or damaged", height, log.getDirectory());
+    if (payload == null) {
+      try (SegmentLog published = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES)) {
+        payload = published.read(height);
+      }
+    }
+    check(payload != null, "block %s in %s is missing or damaged", height, directory);
     return ByteReader.decode(requireNonNull(payload), ArchivedBlock::read);
   }
 
@@ -105,13 +131,13 @@ public final class ArchiveWriter implements Closeable {
         archived.header().parentHash().equals(lastHash),
         "block %s does not continue the chain in %s",
         archived.height(),
-        log.getDirectory());
-    // The next writer checks only the last file, so the earlier ones must survive a power loss.
+        directory);
     if (appender.isFull()) {
-      appender.seal();
-      log.sync();
+      publishStagedFile();
     }
+    hasIncompleteWrite = true;
     appender.append(archived.height(), archived);
+    hasIncompleteWrite = false;
     lastHash = archived.block().hash();
   }
 
@@ -127,8 +153,9 @@ public final class ArchiveWriter implements Closeable {
         append(ByteReader.decode(payload, ArchivedBlock::read));
       }
     }
+    publishStagedFile();
     if (previousHeight > 0) {
-      SegmentReader.verifyPrefix(log.getDirectory(), ledgerId, previousHeight, previousHash);
+      SegmentReader.verifyPrefix(directory, ledgerId, previousHeight, previousHash);
       if (lastHash.equals(previousHash)) {
         checkSameChain(dataDirectory);
       }
@@ -143,17 +170,36 @@ public final class ArchiveWriter implements Closeable {
             && last.get().block().hash().equals(readBlock(last.get().height()).block().hash()),
         "%s holds no blocks, or another chain than %s",
         dataDirectory,
-        log.getDirectory());
+        directory);
   }
 
-  /** Seals and syncs the archive. */
+  /** Seals the staged file, and moves it to the archive with any orphan of its recovery. */
+  private void publishStagedFile() throws IOException {
+    hasIncompleteWrite = true;
+    appender.seal();
+    log.sync();
+    hasIncompleteWrite = false;
+    for (Path file : MoreFiles.listFiles(log.getDirectory())) {
+      Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    }
+    DurableFiles.sync(directory);
+  }
+
+  private void releaseResources() throws IOException {
+    try (lockFile) {
+      log.close();
+      LedgerStorage.deleteDirectory(log.getDirectory());
+    }
+  }
+
+  /** Seals and syncs the archive. After a failed write, it discards the staged file. */
   @Override
   public void close() throws IOException {
-    try (lockFile;
-        log) {
-      appender.seal();
-      log.sync();
-      DurableFiles.syncParent(log.getDirectory());
+    try (Closeable _ = this::releaseResources) {
+      if (!hasIncompleteWrite) {
+        publishStagedFile();
+        DurableFiles.syncParent(directory);
+      }
     }
   }
 }

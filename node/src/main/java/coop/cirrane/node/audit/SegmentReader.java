@@ -14,7 +14,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that it also reads a running node. Damage throws {@link VerificationException}.
  */
 final class SegmentReader implements Closeable {
-  private final Iterator<Map.Entry<Long, Path>> files;
+  private final NavigableMap<Long, Path> files;
   private @Nullable SegmentFile file;
   private Path path;
   private final int[] offsets = new int[SegmentFile.MAX_RECORD_COUNT];
@@ -45,7 +44,7 @@ final class SegmentReader implements Closeable {
     isDataDirectory = Files.isDirectory(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
     path = directory;
     nextHeight = Objects.requireNonNullElse(segments.floorKey(fromHeight), fromHeight);
-    files = segments.tailMap(nextHeight).entrySet().iterator();
+    files = segments.tailMap(nextHeight, true);
   }
 
   private static NavigableMap<Long, Path> listSegments(Path directory) throws IOException {
@@ -116,8 +115,10 @@ final class SegmentReader implements Closeable {
         continue;
       }
       boolean isSealed = current.hasFooter(offset, offsets, count);
+      // A backfill appends to the file before the missing blocks.
+      boolean mayBeOpen = files.isEmpty() || (isDataDirectory && files.firstKey() > nextHeight);
       boolean isIntact =
-          isSealed || (!files.hasNext() && current.hasIncompleteFrame(offset, nextHeight, length));
+          isSealed || (mayBeOpen && current.hasIncompleteFrame(offset, nextHeight, length));
       check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
       check(
           isSealed || isDataDirectory,
@@ -131,13 +132,13 @@ final class SegmentReader implements Closeable {
   }
 
   private boolean openNextFile() throws IOException {
-    if (!files.hasNext()) {
+    if (files.isEmpty()) {
       return false;
     }
-    Map.Entry<Long, Path> entry = files.next();
+    Map.Entry<Long, Path> entry = files.pollFirstEntry();
     check(
         entry.getKey() == nextHeight,
-        "blocks %s to %s are missing before %s; a file is lost, or the node has pruned them or is backfilling",
+        "blocks %s to %s are missing before %s; a file is lost or truncated, or the node has pruned them or is backfilling",
         nextHeight,
         entry.getKey() - 1,
         entry.getValue());

@@ -50,6 +50,10 @@ class AuditorTest {
         writer.append(record);
       }
     }
+    return auditDirectory(archive);
+  }
+
+  private Auditor.Report auditDirectory(Path archive) throws IOException {
     try (Auditor auditor = Auditor.create(network.genesis(), network.scheme(), (_, _) -> {})) {
       auditor.addDirectory(archive);
       return auditor.awaitChecks();
@@ -128,5 +132,26 @@ class AuditorTest {
       backup.copyFrom(directory.resolve("prefix"));
       assertThrows(VerificationException.class, () -> backup.copyFrom(directory.resolve("other")));
     }
+  }
+
+  /** The directory of an open writer is in the state that a SIGKILL leaves. */
+  @Test
+  void anInterruptedBackupKeepsItsEarlierBlocksRestorable() throws IOException {
+    Digest ledgerId = network.genesis().ledgerId();
+    Path backup = directory.resolve("backup");
+    Path interrupted = directory.resolve("interrupted");
+    try (ArchiveWriter writer = new ArchiveWriter(backup, ledgerId)) {
+      writer.append(openProposal(createProposal()));
+    }
+    try (ArchiveWriter writer = new ArchiveWriter(backup, ledgerId)) {
+      assertEquals(1, auditDirectory(backup).blockCount());
+      writer.append(openProposal(createProposal()));
+      TestFiles.copyDirectory(backup, interrupted);
+    }
+    assertEquals(1, auditDirectory(interrupted).blockCount());
+    try (ArchiveWriter writer = new ArchiveWriter(interrupted, ledgerId)) {
+      writer.copyFrom(backup);
+    }
+    assertEquals(2, auditDirectory(interrupted).blockCount());
   }
 }
