@@ -53,6 +53,9 @@ final class AwaitingBatch {
   /** The positions that wait for something and have no outcome. */
   int openCount;
 
+  /** The elapsed time at which {@link #openCount} last became 0. */
+  long closedMs;
+
   boolean isListed;
   boolean isRemoved;
 
@@ -60,12 +63,20 @@ final class AwaitingBatch {
   boolean isRetained;
 
   AwaitingBatch(PackedBatch batch) {
-    proposals = batch.proposals();
-    openingHash = batch.openingHash();
-    height = batch.openingHeader().height();
-    openedMs = batch.openingHeader().timestampMs();
-    states = new byte[batch.size()];
-    reasonIndexes = new char[batch.size()];
+    this(
+        batch.proposals(),
+        batch.openingHash(),
+        batch.openingHeader().height(),
+        batch.openingHeader().timestampMs());
+  }
+
+  AwaitingBatch(List<SignedProposal> proposals, Digest openingHash, long height, long openedMs) {
+    this.proposals = proposals;
+    this.openingHash = openingHash;
+    this.height = height;
+    this.openedMs = openedMs;
+    states = new byte[proposals.size()];
+    reasonIndexes = new char[proposals.size()];
   }
 
   int size() {

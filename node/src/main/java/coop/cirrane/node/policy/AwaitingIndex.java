@@ -142,7 +142,8 @@ final class AwaitingIndex {
       openBatches.put(batch.height, batch);
     } else if (!closedBatches.containsKey(batch)) {
       openBatches.remove(batch.height);
-      closedBatches.put(batch, clockMs.getAsLong() + LATE_RETENTION_MS);
+      batch.closedMs = clockMs.getAsLong();
+      closedBatches.put(batch, batch.closedMs + LATE_RETENTION_MS);
     }
   }
 

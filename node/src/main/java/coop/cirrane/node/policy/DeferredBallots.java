@@ -9,6 +9,7 @@ import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -105,6 +106,14 @@ final class DeferredBallots {
     evaluateBatch(batch, state -> state == State.RULES);
     if (batch.hasState(State.WEBHOOK)) {
       webhook.orElseThrow().addCommitted(batch);
+    }
+  }
+
+  /** Adds the blank {@code positions} of a batch that has left the state. */
+  void addDecidedBatch(AwaitingBatch batch, BitSet positions) {
+    batch.decidedPositions.or(positions);
+    if (!positions.isEmpty() && index.addBatch(batch, positions)) {
+      addToBacklog(batch);
     }
   }
 
@@ -228,6 +237,19 @@ final class DeferredBallots {
     return batch.hasState(State.WEBHOOK)
         || batch.hasState(State.ANSWER)
         || (batch.hasState(State.OPERATOR) && rules.findLoadError().isPresent());
+  }
+
+  /** Returns the positions that await the rules, the webhook or a valid policy file. */
+  BitSet findAutomaticPositions(AwaitingBatch batch) {
+    BitSet positions = new BitSet();
+    if (batch.hasState(State.RULES) || awaitsAutomaticChoice(batch)) {
+      boolean isPolicyInvalid = rules.findLoadError().isPresent();
+      for (int position = 0; position < batch.size(); position++) {
+        State state = batch.getState(position);
+        positions.set(position, state == State.OPERATOR ? isPolicyInvalid : state != State.NONE);
+      }
+    }
+    return positions;
   }
 
   int countWebhookRequests() {

@@ -42,6 +42,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   private final DeferredBallots deferred;
   private final ManualVoting manualVoting;
   private final ManualVoteScanner scanner;
+  private final StoredQuestions storedQuestions;
 
   /** The blank positions of batches whose block is not final. The replica thread owns it. */
   private final Map<Digest, BlankPositions> speculativeBlanks = new HashMap<>();
@@ -90,11 +91,14 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     manualVoting =
         new ManualVoting(thread, replica, ledger, deferred.index, votes, decidedProposals);
     scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
+    storedQuestions =
+        new StoredQuestions(thread, replica, deferred, decidedProposals, dataDirectory);
     status = deferred.getStatus();
   }
 
   /** Starts reloading and retrying. */
   public void start() {
+    thread.execute(storedQuestions::restoreQuestions);
     thread.schedule(this::onTick, TICK_INTERVAL_MS);
   }
 
@@ -173,6 +177,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
               deferred.replaceRules(newRules);
             });
     deferred.onTick();
+    storedQuestions.storeQuestions();
     scanner.scanSome();
     status = deferred.getStatus();
     thread.schedule(this::onTick, TICK_INTERVAL_MS);

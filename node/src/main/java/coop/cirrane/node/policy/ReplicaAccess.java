@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
  * @param finalizedState other threads than the replica's read no row through it
  * @param findValue reads the finalized state by type and key; thread-safe
  * @param readProposals returns the batch that the final block at a height opened; thread-safe
+ * @param isBatchClosed whether the block at a height is final and its batch has left the state;
+ *     thread-safe
  * @param castBallots passes choices to the replica; thread-safe
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
  *     of {@code castBallots}; waits for the replica thread
@@ -33,6 +36,7 @@ public record ReplicaAccess(
     BiFunction<String, String, Optional<KeyValue>> findValue,
     EarlierValues earlierValues,
     LongFunction<List<SignedProposal>> readProposals,
+    LongPredicate isBatchClosed,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
     Consumer<Throwable> onFailure) {
@@ -59,6 +63,9 @@ public record ReplicaAccess(
                     () ->
                         new HistoryUnavailableException(
                             "this node lacks the batch at height " + height)),
+        height ->
+            height <= ledger.getFinalizedState().height()
+                && ledger.findPackedBatch(height).isEmpty(),
         castBallots,
         hasChoice,
         onFailure);

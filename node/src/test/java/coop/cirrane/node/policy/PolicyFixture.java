@@ -70,6 +70,7 @@ final class PolicyFixture implements AutoCloseable {
   PolicyEngine engine;
   int blockReadCount;
   int proposalReadCount;
+  boolean isHistoryMissing;
 
   /** How far the node's clock is ahead of the block time, as it is during a catch-up. */
   long clockOffsetMs;
@@ -130,8 +131,12 @@ final class PolicyFixture implements AutoCloseable {
                 real.earlierValues(),
                 height -> {
                   blockReadCount++;
+                  if (isHistoryMissing) {
+                    throw new HistoryUnavailableException("no block at height " + height);
+                  }
                   return real.readProposals().apply(height);
                 },
+                real.isBatchClosed(),
                 real.castBallots(),
                 real.hasChoice(),
                 real.onFailure()),

@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -31,8 +32,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +43,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -650,19 +652,93 @@ class WebhookTest {
     assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
-  @Test
-  @Tag("known-issue")
-  void knownIssueRestartForgetsTheQuestionOnADecidedProposal() throws Exception {
+  /** Passes {@code count} proposals while the webhook fails, and lets it fail for another 11 s. */
+  private List<SignedProposal> passUnansweredProposals(int count) throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
-    SignedProposal proposal = fixture.commitProposal();
-    respond(takeRequest(), 200, Map.of());
-    fixture.passWithoutThisNode(proposal);
-    fixture.chain.advanceTime(11_000);
+    List<SignedProposal> proposals = fixture.createProposals(count);
+    fixture.commitBatch(proposals);
+    proposals.forEach(proposal -> fixture.earlierValues.put(proposal.id(), Optional.empty()));
+    fixture.passWithoutThisNode(proposals.getFirst());
+    DecidedProposals.Decision decision =
+        requireNonNull(fixture.decisions.get(proposals.getFirst().id()));
+    proposals.forEach(proposal -> fixture.decisions.put(proposal.id(), decision));
+    failRequests(11_000);
+    return proposals;
+  }
+
+  private void failRequests(long durationMs) throws Exception {
+    for (long timeMs = 0; timeMs < durationMs; timeMs += 500) {
+      fixture.advanceTime(500);
+      while (fixture.engine.countWebhookRequests() > 0) {
+        respond(takeRequest(), 502, Map.of());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1000, false", "70000, false", "10000, true"})
+  void aQuestionOnADecidedProposalSurvivesRestarts(long uptimeMs, boolean isHistoryMissing)
+      throws Exception {
+    SignedProposal proposal = passUnansweredProposals(1).getFirst();
+    fixture.chain.commitEmptyBlock();
+    fixture.isHistoryMissing = isHistoryMissing;
+    fixture.restart();
+    failRequests(uptimeMs);
+    fixture.restart();
+    failRequests(1_000);
+    fixture.isHistoryMissing = false;
+    serveRequests(40_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+    assertEquals(Set.of(), new QuestionFile(directory).getRows());
+  }
+
+  @Test
+  void aStoredQuestionIsDroppedIfTheJournalOrTheChainHoldsAChoice() throws Exception {
+    List<SignedProposal> proposals = passUnansweredProposals(4);
     fixture.chain.commitEmptyBlock();
     fixture.restart();
-    serveRequests(40_000);
-    assertEquals(
-        Choice.BLANK, fixture.getBallot(proposal), "fixed: expect YES, and rename this test");
+    fixture.ballots.put(proposals.get(0).id(), Choice.NO);
+    replaceDecision(proposals.get(1), false, Choice.BLANK);
+    replaceDecision(proposals.get(2), true, Choice.NO);
+    fixture.advanceTime(1_000);
+    assertEquals(List.of(proposals.get(3).id().toHex()), takeRequest().listIds());
+  }
+
+  private void replaceDecision(
+      SignedProposal proposal, boolean canRecordBallot, Choice earlierChoice) {
+    fixture.decisions.computeIfPresent(
+        proposal.id(),
+        (_, decision) ->
+            new DecidedProposals.Decision(
+                decision.openingHash(),
+                decision.position(),
+                decision.deadlineMs(),
+                canRecordBallot,
+                earlierChoice,
+                true));
+  }
+
+  @Test
+  void aDecidedProposalAwaitsAValidPolicyAcrossARestart() throws Exception {
+    fixture.reload("version: 0");
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    Files.writeString(fixture.policyFile, "version: 2\ndefault: no");
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aDamagedQuestionFileDoesNotPreventVoting() throws Exception {
+    Files.write(directory.resolve(QuestionFile.FILE_NAME), new byte[] {1, 1, 0});
+    fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    fixture.restart();
+    SignedProposal proposal = fixture.commitProposal();
+    serveRequests(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
 
   @Test

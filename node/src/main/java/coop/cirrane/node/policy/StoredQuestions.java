@@ -1,0 +1,162 @@
+package coop.cirrane.node.policy;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.node.policy.QuestionFile.Row;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries the decided proposals that await the rules or the webhook across a restart. The replica
+ * asks again only about the batches in its state. The policy thread owns this object.
+ */
+final class StoredQuestions {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredQuestions.class);
+
+  /**
+   * Half of the time for which a decided batch stays in the state. The write precedes the batch's
+   * removal, and a webhook that answers sooner causes none.
+   */
+  private static final long WRITE_DELAY_MS = 5_000;
+
+  private static final long ROUND_INTERVAL_MS = 5_000;
+
+  private final PolicyThread thread;
+  private final ReplicaAccess replica;
+  private final DeferredBallots deferred;
+  private final DecidedProposals decidedProposals;
+  private final QuestionFile file;
+
+  /** The rows of earlier processes that are not in the index yet. */
+  private final Set<Row> inheritedRows;
+
+  /** Those of {@link #inheritedRows} that the current round has yet to visit. */
+  private final Queue<Row> roundRows = new ArrayDeque<>();
+
+  /** The restored batches share one decoded block. Any thread reads it. */
+  private volatile CachedBlock cachedBlock = new CachedBlock(-1, List.of());
+
+  private record CachedBlock(long height, List<SignedProposal> proposals) {}
+
+  StoredQuestions(
+      PolicyThread thread,
+      ReplicaAccess replica,
+      DeferredBallots deferred,
+      DecidedProposals decidedProposals,
+      Path dataDirectory) {
+    this.thread = thread;
+    this.replica = replica;
+    this.deferred = deferred;
+    this.decidedProposals = decidedProposals;
+    file = new QuestionFile(dataDirectory);
+    inheritedRows = new HashSet<>(file.getRows());
+  }
+
+  /** Makes the file match the index. */
+  void storeQuestions() {
+    Set<Row> rows = new HashSet<>(inheritedRows);
+    for (AwaitingBatch batch : deferred.index.listClosedBatches()) {
+      BitSet positions = deferred.findAutomaticPositions(batch);
+      if (!positions.isEmpty()
+          && (thread.getElapsedMs() - batch.closedMs >= WRITE_DELAY_MS
+              || replica.isBatchClosed().test(batch.height))) {
+        rows.add(new Row(batch.height, batch.openingHash, batch.openedMs, batch.size(), positions));
+      }
+    }
+    file.replaceRows(rows);
+  }
+
+  /**
+   * Returns the inherited positions to the index, in rounds. A row waits for a later round while
+   * its batch is in the state, or while this node lacks its history.
+   */
+  void restoreQuestions() {
+    inheritedRows.stream().sorted(Comparator.comparingLong(Row::height)).forEach(roundRows::add);
+    restoreNextRow();
+  }
+
+  private void restoreNextRow() {
+    long blockTimeMs = replica.finalizedState().get().timestampMs();
+    while (!roundRows.isEmpty()) {
+      Row row = roundRows.remove();
+      if (deferred.index.findBatch(row.openingHash()).isPresent()
+          || row.openedMs() + Limits.MAX_DEADLINE_INTERVAL_MS < blockTimeMs) {
+        inheritedRows.remove(row);
+      } else if (replica.isBatchClosed().test(row.height())) {
+        var batch =
+            new AwaitingBatch(
+                createProposalView(row), row.openingHash(), row.height(), row.openedMs());
+        restorePositions(row, batch, 0, new BitSet());
+        return;
+      }
+    }
+    if (!inheritedRows.isEmpty()) {
+      thread.schedule(this::restoreQuestions, ROUND_INTERVAL_MS);
+    }
+  }
+
+  /** Checks one position per task, because each check reads the ballots of the batch. */
+  private void restorePositions(
+      Row row, AwaitingBatch batch, int fromPosition, BitSet blankPositions) {
+    int position = row.positions().nextSetBit(fromPosition);
+    if (position < 0) {
+      deferred.addDecidedBatch(batch, blankPositions);
+      inheritedRows.remove(row);
+      thread.execute(this::restoreNextRow);
+      return;
+    }
+    try {
+      blankPositions.set(position, needsChoice(batch, position));
+      thread.execute(() -> restorePositions(row, batch, position + 1, blankPositions));
+    } catch (HistoryUnavailableException | CompletionException e) {
+      LOG.debug("Cannot check the ballots on block {} yet: {}", row.height(), e.getMessage());
+      thread.execute(this::restoreNextRow);
+    }
+  }
+
+  /**
+   * The file can be older than a choice. The replica forgets a choice once the chain holds it, so
+   * the chain is read afterwards.
+   */
+  private boolean needsChoice(AwaitingBatch batch, int position) {
+    SignedProposal proposal = batch.proposals.get(position);
+    return proposal.proposal().deadlineMs() >= replica.finalizedState().get().timestampMs()
+        && !replica.hasChoice().test(batch.createChoice(position, proposal, Choice.ABSTAIN))
+        && decidedProposals
+            .find(proposal.id())
+            .filter(
+                decision -> decision.canRecordBallot() && decision.earlierChoice() == Choice.BLANK)
+            .isPresent();
+  }
+
+  private List<SignedProposal> createProposalView(Row row) {
+    return new AbstractList<>() {
+      @Override
+      public SignedProposal get(int position) {
+        CachedBlock block = cachedBlock;
+        if (block.height() != row.height()) {
+          block = new CachedBlock(row.height(), replica.readProposals().apply(row.height()));
+          cachedBlock = block;
+        }
+        return block.proposals().get(position);
+      }
+
+      @Override
+      public int size() {
+        return row.batchSize();
+      }
+    };
+  }
+}
