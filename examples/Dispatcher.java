@@ -4,8 +4,8 @@
 //       GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
 //
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
-// the journal. With a database, put both in one transaction. With --once, the program ends at the
-// end of the ledger.
+// the journal. With a database, put both in one transaction. With --once, the program ends once it
+// has applied the entries that the ledger had at its start.
 //
 // A change is to be applied at its effective_ms, unless a later change of its key lists its
 // ledger_index under "cancels". Changes that are already due apply in ledger order.
@@ -46,7 +46,8 @@ void main(String[] arguments) throws Throwable {
       CirraneClient client = new CirraneClient(context, nodeUrls)) {
     lockJournal(arguments[1]);
     long nextIndex = recoverJournal(journal);
-    while (true) {
+    long endIndex = isOnce ? client.getHead(TIMEOUT).join().ledgerSize() : Long.MAX_VALUE;
+    while (nextIndex < endIndex) {
       // The client proves each entry, and refuses a page with a gap. A filter would let a node
       // leave out a decision unnoticed, so the query has none.
       EntryQuery query = EntryQuery.forRange(nextIndex, PAGE_SIZE);
@@ -64,9 +65,6 @@ void main(String[] arguments) throws Throwable {
       if (!page.entries().isEmpty()) {
         nextIndex += page.entries().size();
         appendRecord(journal, listChanges(page), nextIndex);
-      }
-      if (isOnce && page.nextIndex() == null) {
-        return;
       }
     }
   }

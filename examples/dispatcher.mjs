@@ -3,20 +3,24 @@
 //   node examples/dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
 //
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
-// the journal. With a database, put both in one transaction. With --once, the program ends at the
-// end of the ledger.
+// the journal. With a database, put both in one transaction. With --once, the program ends once it
+// has applied the entries that the ledger had at its start.
 //
 // A change is to be applied at its effective_ms, unless a later change of its key lists its
 // ledger_index under "cancels". Changes that are already due apply in ledger order.
 import { spawnSync } from "node:child_process";
 import { appendFileSync, createReadStream, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
-import { setTimeout } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 import { addScheduledVersion, listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
 
 /** @typedef {{ledger_index: number, type: string, key: string, passed_ms?: number, effective_ms: number}} Change */
 
 const PAGE_SIZE = 1000;
 const POLL_WAIT_MS = 10_000;
+const HEAD_INTERVAL_MS = 5_000;
+/** A node ends a page at 2 MiB of encoded values. Their JSON has at least this size. */
+const MIN_FULL_PAGE_BYTES = 1 << 20;
+const READ_TIMEOUT_MS = 10_000;
 const INITIAL_TIMEOUT_MS = 30_000;
 const MAX_TIMEOUT_MS = 960_000;
 
@@ -38,7 +42,8 @@ if (lock.status !== 0) {
 
 /** @type {Map<string, Change[]>} the scheduled changes, by type and key */
 const schedules = new Map();
-let nodeIndex = 0;
+const timeoutsMs = nodeUrls.map(() => INITIAL_TIMEOUT_MS);
+let currentNodeIndex = 0;
 let verifiedLedgerSize = 0;
 
 /**
@@ -82,22 +87,95 @@ function appendRecord(record) {
 }
 
 /**
+ * Returns the body of a response. It fails after READ_TIMEOUT_MS without a byte, or at the node's total timeout. Only a
+ * download that makes progress reaches the latter, which then doubles, because the link may be slow.
+ *
+ * @param {number} nodeIndex
+ * @param {string} target
+ * @param {number} waitMs how long the node may hold the request
+ */
+async function fetchBody(nodeIndex, target, waitMs = 0) {
+  const controller = new AbortController();
+  const abortRequest = () => controller.abort(new Error(`no byte for ${READ_TIMEOUT_MS} ms`));
+  let readTimer = setTimeout(abortRequest, waitMs + READ_TIMEOUT_MS);
+  const totalTimeout = AbortSignal.timeout(timeoutsMs[nodeIndex]);
+  try {
+    const response = await fetch(nodeUrls[nodeIndex] + target, {
+      headers: { "cirrane-ledger-id": genesis.ledgerId },
+      signal: controller.signal,
+    });
+    const chunks = [];
+    for await (const chunk of response.body ?? []) {
+      if (totalTimeout.aborted) {
+        timeoutsMs[nodeIndex] = Math.min(2 * timeoutsMs[nodeIndex], MAX_TIMEOUT_MS);
+        throw totalTimeout.reason;
+      }
+      chunks.push(chunk);
+      clearTimeout(readTimer);
+      readTimer = setTimeout(abortRequest, READ_TIMEOUT_MS);
+    }
+    const bytes = Buffer.concat(chunks);
+    if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
+    return bytes;
+  } finally {
+    clearTimeout(readTimer);
+  }
+}
+
+/**
+ * Logs the failure, and selects the next node if the current one has failed.
+ *
+ * @param {number} nodeIndex
+ * @param {string} subject
+ * @param {unknown} error
+ */
+function recordFailure(nodeIndex, subject, error) {
+  console.error(`no ${subject} at ${nodeUrls[nodeIndex]}: ${JSON.stringify(String(error))}`);
+  if (nodeIndex === currentNodeIndex) currentNodeIndex = (nodeIndex + 1) % nodeUrls.length;
+}
+
+/** Returns the indexes of all nodes, from the current one on. */
+function listNodeIndexes() {
+  return nodeUrls.map((_, offset) => (currentNodeIndex + offset) % nodeUrls.length);
+}
+
+/**
+ * Raises verifiedLedgerSize to the heads of two nodes, because no signature proves the end of the ledger. Returns
+ * whether any node has answered.
+ */
+async function updateLedgerSize() {
+  let answerCount = 0;
+  for (const nodeIndex of listNodeIndexes()) {
+    try {
+      const bytes = await fetchBody(nodeIndex, "/v1/head");
+      const { head } = JSON.parse(bytes.toString());
+      if (head !== null && verifyProof(genesis, bytes).kind !== "epoch_chain") throw new Error("not a head");
+      if (head !== null) verifiedLedgerSize = Math.max(verifiedLedgerSize, head.ledger_size);
+      if (++answerCount === 2) break;
+    } catch (error) {
+      recordFailure(nodeIndex, "valid head", error);
+    }
+  }
+  return answerCount > 0;
+}
+
+async function followLedgerSize() {
+  for (;;) await Promise.all([updateLedgerSize(), sleep(HEAD_INTERVAL_MS)]);
+}
+
+/**
  * Returns a page whose entries are proved and follow each other from `fromIndex` on. A filter would
  * let a node leave out a decision unnoticed, so the query has none.
  *
- * @param {string} nodeUrl
+ * @param {number} nodeIndex
  * @param {number} fromIndex
- * @param {number} timeoutMs
- * @returns {Promise<{entries: any[], next_index: number | null}>}
  */
-async function fetchPage(nodeUrl, fromIndex, timeoutMs) {
-  const query = `from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${isOnce ? 0 : POLL_WAIT_MS}`;
-  const response = await fetch(`${nodeUrl}/v1/entries?${query}`, {
-    headers: { "cirrane-ledger-id": genesis.ledgerId },
-    signal: AbortSignal.timeout(timeoutMs),
-  });
-  const bytes = Buffer.from(await response.arrayBuffer());
-  if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
+async function fetchPage(nodeIndex, fromIndex) {
+  const expectedCount = Math.min(PAGE_SIZE, verifiedLedgerSize - fromIndex);
+  const waitMs = expectedCount > 0 ? 0 : POLL_WAIT_MS;
+  const target = `/v1/entries?from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${waitMs}`;
+  const bytes = await fetchBody(nodeIndex, target, waitMs);
+  /** @type {{entries: any[], proof: any}} */
   const page = JSON.parse(bytes.toString());
   if (!Array.isArray(page.entries)) throw new Error("entries is not an array");
   // verifyProof accepts other kinds of proof too, and such a one would say nothing about the entries.
@@ -106,38 +184,45 @@ async function fetchPage(nodeUrl, fromIndex, timeoutMs) {
     if (entry.index !== fromIndex + offset) throw new Error(`expected entry ${fromIndex + offset}, got ${entry.index}`);
   }
   if (page.entries.length > 0) verifiedLedgerSize = Math.max(verifiedLedgerSize, page.proof.head.ledger_size);
-  else if (fromIndex < verifiedLedgerSize) throw new Error(`no entry, but the verified size is ${verifiedLedgerSize}`);
+  if (
+    page.entries.length < expectedCount &&
+    Buffer.byteLength(JSON.stringify(page.entries.map(({ proposal }) => proposal))) < MIN_FULL_PAGE_BYTES
+  ) {
+    const error = new Error(`expected ${expectedCount} entries, got ${page.entries.length}`);
+    if (page.entries.length === 0) throw error;
+    recordFailure(nodeIndex, `full page from index ${fromIndex}`, error);
+  }
   return page;
 }
 
 /**
- * Returns a page with entries. An empty page has no proof, so the next node is asked. With --once, the program ends
- * when two nodes have reported the end, or one has and all others have failed.
+ * Returns a page with entries. With --once, the program ends if all nodes fail.
  *
  * @param {number} fromIndex
  */
 async function fetchPageFromAnyNode(fromIndex) {
-  for (let timeoutMs = INITIAL_TIMEOUT_MS; ; ) {
-    const minRoundDelay = setTimeout(1000);
-    let emptyCount = 0;
-    for (let count = 0; count < nodeUrls.length; count++, nodeIndex = (nodeIndex + 1) % nodeUrls.length) {
-      const nodeUrl = nodeUrls[nodeIndex];
+  for (;;) {
+    const minRoundDelay = sleep(1000);
+    for (const nodeIndex of listNodeIndexes()) {
       try {
-        const page = await fetchPage(nodeUrl, fromIndex, timeoutMs);
+        const page = await fetchPage(nodeIndex, fromIndex);
+        timeoutsMs.fill(INITIAL_TIMEOUT_MS);
         if (page.entries.length > 0) return page;
-        if (isOnce && ++emptyCount === 2) break;
+        break;
       } catch (error) {
-        console.error(`no valid page from index ${fromIndex} at ${nodeUrl}: ${JSON.stringify(String(error))}`);
+        recordFailure(nodeIndex, `valid page from index ${fromIndex}`, error);
       }
     }
-    if (isOnce) process.exit(emptyCount > 0 ? 0 : 3);
-    // If every node has failed, the link may be too slow for a page.
-    timeoutMs = emptyCount > 0 ? INITIAL_TIMEOUT_MS : Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
+    if (isOnce) process.exit(3);
     await minRoundDelay;
   }
 }
 
-for (let nextIndex = await recoverJournal(); ;) {
+let nextIndex = await recoverJournal();
+if (isOnce && !(await updateLedgerSize())) process.exit(3);
+if (!isOnce && nodeUrls.length > 1) void followLedgerSize();
+const endIndex = isOnce ? verifiedLedgerSize : Infinity;
+while (nextIndex < endIndex) {
   const page = await fetchPageFromAnyNode(nextIndex);
   const changes = page.entries
     .filter(({ entry }) => entry.outcome === "passed")

@@ -30,14 +30,20 @@ function createPage(receipt) {
 /**
  * @param {import("node:test").TestContext} context
  * @param {(fromIndex: number, path: string) => object | undefined} getPage undefined kills the dispatcher
+ * @param {(path: string) => any} getHeadReceipt gives a receipt with the newest head; undefined for an empty ledger
  */
-async function createFixture(context, getPage) {
+async function createFixture(context, getPage, getHeadReceipt = () => receipts.at(-1)) {
   const directory = mkdtempSync(join(tmpdir(), "dispatcher-"));
   const journalFile = join(directory, "journal.jsonl");
   /** @type {import("node:child_process").ChildProcess} */
   let child;
   const server = createServer((request, response) => {
     const url = new URL(`http://localhost${request.url}`);
+    if (url.pathname.endsWith("/v1/head")) {
+      const { head = null, transitions = [] } = getHeadReceipt(url.pathname) ?? {};
+      response.end(JSON.stringify({ head, transitions }));
+      return;
+    }
     const page = getPage(Number(url.searchParams.get("from")), url.pathname);
     if (page) response.end(JSON.stringify(page));
     else child.kill("SIGKILL");
@@ -51,10 +57,12 @@ async function createFixture(context, getPage) {
   return {
     journalFile,
     /** @param {string[]} prefixes the path of each node's URL */
-    async runDispatcher(prefixes = [""]) {
+    async runDispatcher(prefixes = [""], { options = ["--once"], preloadCode = "" } = {}) {
       const urls = prefixes.map((prefix) => nodeUrl + prefix).join();
       const genesisFile = join(VECTOR_DIRECTORY, "genesis.json");
-      child = spawn(process.execPath, [PROGRAM_PATH, genesisFile, journalFile, urls, "--once"], { stdio: "ignore" });
+      const preload = `--import=data:text/javascript,${encodeURIComponent(preloadCode)}`;
+      const parameters = [preload, PROGRAM_PATH, genesisFile, journalFile, urls, ...options];
+      child = spawn(process.execPath, parameters, { stdio: "ignore" });
       return (await once(child, "exit"))[0];
     },
     /** @returns {{ledger_index: number, key: string, effective_ms: number, cancels: number[]}[]} */
@@ -76,7 +84,7 @@ test("applies each passed decision once, although it is killed after every page"
     requestCount++ % 2 ? undefined : createPage(receipts[index]),
   );
   for (const { entry } of receipts) {
-    assert.equal(await fixture.runDispatcher(), null);
+    assert.equal(await fixture.runDispatcher([""], { options: [] }), null);
     // What a crash during the next append leaves.
     appendFileSync(fixture.journalFile, `{"next_index":${entry.index + 2},"changes":[]}`);
   }
@@ -91,7 +99,7 @@ test("applies each passed decision once, although it is killed after every page"
 
 test("applies all changes of one decision, with its effective time", async (context) => {
   const ledger = [readReceipt("receipt-several-changes.json")];
-  const fixture = await createFixture(context, (index) => createPage(ledger[index]));
+  const fixture = await createFixture(context, (index) => createPage(ledger[index]), () => ledger[0]);
   assert.equal(await fixture.runDispatcher(), 0);
   assert.deepEqual(
     fixture.readChanges().map((change) => `${change.key} ${change.effective_ms}`),
@@ -101,7 +109,7 @@ test("applies all changes of one decision, with its effective time", async (cont
 
 test("names the scheduled change that a decision cancels, after a restart", async (context) => {
   const { entry, proposal } = receipts[1];
-  const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 3)[index]));
+  const fixture = await createFixture(context, (index) => createPage(receipts[index]));
   const scheduled = { ledger_index: 0, type: proposal.type, key: proposal.key, effective_ms: entry.timestamp_ms + 1 };
   appendFileSync(fixture.journalFile, `${JSON.stringify({ next_index: 1, changes: [scheduled] })}\n`);
   assert.equal(await fixture.runDispatcher(), 0);
@@ -118,8 +126,10 @@ test("refuses a journal that another process has locked", async (context) => {
 });
 
 test("asks the next node after an empty page", async (context) => {
-  const fixture = await createFixture(context, (index, path) =>
-    createPage(path === "/honest/v1/entries" ? receipts[index] : undefined),
+  const fixture = await createFixture(
+    context,
+    (index, path) => createPage(path === "/honest/v1/entries" ? receipts[index] : undefined),
+    (path) => (path === "/honest/v1/head" ? receipts.at(-1) : undefined),
   );
   assert.equal(await fixture.runDispatcher(["/faulty", "/honest/"]), 0);
   assert.equal(fixture.readChanges().at(-1)?.ledger_index, 3);
@@ -129,6 +139,54 @@ test("refuses an end of the ledger that a verified head contradicts", async (con
   const fixture = await createFixture(context, (index) => createPage(receipts.slice(0, 2)[index]));
   assert.equal(await fixture.runDispatcher(), 3);
 });
+
+test("ends with --once at the ledger size of its start, although the ledger grows", async (context) => {
+  const fixture = await createFixture(
+    context,
+    (index) => receipts[index] && createPage(receipts[index]),
+    () => receipts[0],
+  );
+  assert.equal(await fixture.runDispatcher(), 0);
+});
+
+test("keeps its timeout after rounds in which each node fails at once", async (context) => {
+  let requestCount = 0;
+  const fixture = await createFixture(context, () => (requestCount++ < 2 ? {} : undefined));
+  const preloadCode = `const createSignal = AbortSignal.timeout;
+    AbortSignal.timeout = (timeoutMs) => timeoutMs > 30000 ? process.exit(9) : createSignal(timeoutMs);`;
+  assert.equal(await fixture.runDispatcher([""], { options: [], preloadCode }), null);
+});
+
+test("waits for entries at one node while the ledger is idle", async (context) => {
+  /** @type {string[]} */
+  const paths = [];
+  const fixture = await createFixture(
+    context,
+    (_, path) => (paths.push(path) < 3 ? createPage(undefined) : undefined),
+    () => undefined,
+  );
+  await fixture.runDispatcher(["/a", "/b", "/c"], { options: [] });
+  assert.deepEqual(paths, Array(3).fill("/a/v1/entries"));
+});
+
+for (const [name, getReceipt] of Object.entries({
+  "hides the entries": () => undefined,
+  "shortens its pages": (/** @type {number} */ index) => receipts[index],
+})) {
+  test(`stops following a node that ${name}`, async (context) => {
+    let lastPath = "";
+    const fixture = await createFixture(
+      context,
+      (index, path) => {
+        lastPath = path;
+        return path.startsWith("/faulty") && index < receipts.length ? createPage(getReceipt(index)) : undefined;
+      },
+      (path) => (path.startsWith("/faulty") ? undefined : receipts.at(-1)),
+    );
+    await fixture.runDispatcher(["/faulty", "/honest"], { options: [] });
+    assert.equal(lastPath, "/honest/v1/entries");
+  });
+}
 
 const [first, second] = receipts;
 const altered = createPage({ ...first, proposal: { ...first.proposal, value: "0" } });

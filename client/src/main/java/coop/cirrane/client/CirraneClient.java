@@ -81,6 +81,7 @@ public final class CirraneClient implements AutoCloseable {
   private final ReceiptTracker tracker;
   private final RequestExecutor requests;
   private final AnswerVerifier answers;
+  private final PageFetcher pages;
 
   /** Callers repeat withdrawals and evidence, and a node can acknowledge and drop them. */
   private final AtomicInteger nextNodeOffset = new AtomicInteger();
@@ -99,6 +100,7 @@ public final class CirraneClient implements AutoCloseable {
 
     requests = new RequestExecutor(context, eventLoop, distinctNodes);
     answers = new AnswerVerifier(context);
+    pages = new PageFetcher(requests, context, answers, this::getHead, distinctNodes.size());
     tracker =
         new ReceiptTracker(
             context,
@@ -236,23 +238,7 @@ public final class CirraneClient implements AutoCloseable {
    */
   public CompletableFuture<EntryList> listEntries(
       EntryQuery query, Duration wait, Duration timeout) {
-    PageRules rules = new PageRules(query, context.getVerifiedLedgerSize());
-    return requests.execute(
-        new Query<>(
-            remainingWait ->
-                query
-                    .toTarget("/v1/entries")
-                    .add("wait_ms", remainingWait.toMillis())
-                    .add("known_epoch", getKnownEpoch())
-                    .toGet(),
-            wait,
-            body ->
-                rules.removeEarlyEnd(
-                    answers.verifyEntries(
-                        TransitionFetch.parseAnswer(body, EntryList.class), rules),
-                    wait.isPositive()),
-            rules.createConfirmation()),
-        timeout);
+    return unwrapFailure(pages.fetchPage(query, wait, timeout));
   }
 
   /** Returns the path from {@code entry} to the ledger root of {@code head}. */

@@ -3,6 +3,7 @@ package coop.cirrane.client;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.common.collect.ImmutableSet;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.TimeRange;
 import java.util.List;
@@ -76,6 +77,24 @@ record PageRules(EntryQuery query, long minLedgerSize) {
     }
   }
 
+  /** Refuses a page that ends sooner than that of a node with the whole history can. */
+  void checkLength(EntryList page) {
+    check(
+        isFull(page) || getEndPosition(page) >= ApiLimits.MIN_PAGE_INDEX_COUNT,
+        "the page ends at next_index %s before it is full; the node lacks or withholds the rest",
+        page.nextIndex());
+  }
+
+  private boolean isFull(EntryList page) {
+    return page.entries().size() >= Math.min(query.pageSize(), ApiLimits.MIN_PAGE_INDEX_COUNT)
+        || page.entries().stream()
+                .mapToLong(
+                    item ->
+                        item.proposal() == null ? 0 : item.proposal().proposal().valueByteCount())
+                .sum()
+            >= ApiLimits.MAX_PAGE_VALUE_BYTES;
+  }
+
   /**
    * Replaces a claim of the end of the ledger by the next index, if the page's head has further
    * entries, or if the caller {@code isFollowing} and so needs no confirmation of the end.
@@ -97,7 +116,17 @@ record PageRules(EntryQuery query, long minLedgerSize) {
 
   Confirmation<EntryList> createConfirmation() {
     return new Confirmation<>(
-        this::mayOmitMatch, this::selectPage, _ -> true, Confirmation.RefusalRule.CONFIRM);
+        this::mayOmitMatch,
+        this::selectPage,
+        this::isShortened,
+        _ -> true,
+        Confirmation.RefusalRule.CONFIRM);
+  }
+
+  private boolean isShortened(EntryList first, EntryList second) {
+    return !isFull(first)
+        && getEndPosition(first) < getEndPosition(second)
+        && !isRefuted(second, first);
   }
 
   private boolean mayOmitMatch(EntryList page) {
@@ -113,6 +142,7 @@ record PageRules(EntryQuery query, long minLedgerSize) {
                 .toList());
   }
 
+  /** Selects the shorter of two consistent pages, since only its range has two reports. */
   private Optional<EntryList> selectPage(EntryList first, EntryList second) {
     if (isRefuted(first, second)) {
       return Optional.of(second).filter(_ -> !isRefuted(second, first));

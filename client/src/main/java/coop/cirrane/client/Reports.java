@@ -3,9 +3,11 @@ package coop.cirrane.client;
 import coop.cirrane.core.api.ApiError;
 import java.net.URI;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Compares the answers to one query that are not sufficient by themselves. */
 final class Reports<T> {
@@ -47,6 +49,22 @@ final class Reports<T> {
           Optional.of(first).filter(_ -> refusal.error().code() == other.error().code());
       case Refusal<T> _ -> combineReports(second, first);
     };
+  }
+
+  List<URI> listInferiorNodes() {
+    return streamValues()
+        .filter(
+            report ->
+                streamValues()
+                    .anyMatch(
+                        other -> confirmation.isInferior().test(report.value(), other.value())))
+        .map(Value::node)
+        .toList();
+  }
+
+  private Stream<Value<T>> streamValues() {
+    return reportsByNode.values().stream()
+        .flatMap(report -> report instanceof Value<T> value ? Stream.of(value) : Stream.empty());
   }
 
   Set<URI> getNodes() {

@@ -340,6 +340,7 @@ final class RequestExecutor {
 
     private void applyReport(Reports.Report<T> report) {
       reports.addReport(report).ifPresent(this::applyResult);
+      reports.listInferiorNodes().forEach(nodeOrder::recordFailure);
       // Two honest nodes differ if a commit lies between their answers, so a round has no delays.
       continueCall(attemptCount % nodes.size() != 0);
     }

@@ -1,5 +1,6 @@
 package coop.cirrane.cli.member;
 
+import com.google.common.base.Splitter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.api.ApiError;
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
 final class FaultyNode implements AutoCloseable {
@@ -53,6 +56,7 @@ final class FaultyNode implements AutoCloseable {
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private volatile Fault fault = Fault.NONE;
+  private volatile @Nullable Function<Map<String, String>, String> createPage;
 
   FaultyNode(ApiCluster cluster) throws IOException {
     this.cluster = cluster;
@@ -73,6 +77,12 @@ final class FaultyNode implements AutoCloseable {
 
   void setFault(Fault newFault) {
     fault = newFault;
+    createPage = null;
+  }
+
+  /** Answers each request for entries with the body that a function of its parameters gives. */
+  void replacePages(Function<Map<String, String>, String> newCreatePage) {
+    createPage = newCreatePage;
   }
 
   private void serveRequest(HttpExchange exchange) throws IOException {
@@ -93,6 +103,12 @@ final class FaultyNode implements AutoCloseable {
     }
     if (target.contains("/receipt")) {
       receiptRequestCount.incrementAndGet();
+    }
+    var pageSource = createPage;
+    if (pageSource != null && target.startsWith("/v1/entries")) {
+      Map<String, String> parameters =
+          Splitter.on('&').withKeyValueSeparator('=').split(exchange.getRequestURI().getQuery());
+      return new Answer(200, pageSource.apply(parameters).getBytes(StandardCharsets.UTF_8));
     }
     return switch (fault) {
       case NONE, STALL -> {

@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.member.FaultyNode.Fault;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
@@ -21,8 +23,10 @@ import coop.cirrane.node.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands and the Java dispatcher with a faulty node before two honest ones. */
 class FaultyNodeTest {
@@ -40,6 +45,7 @@ class FaultyNodeTest {
   private static CirraneClient honestClient;
   private static Path evidenceFile;
   private static Path oldHeadFile;
+  private static String oldPage;
   private static SignedProposal decided;
 
   @TempDir private Path directory;
@@ -54,6 +60,7 @@ class FaultyNodeTest {
     Json.writeFile(evidenceFile, cluster.createEvidence());
     passProposal(cluster.createProposal("price", "1"));
     runCommand(cluster.getUrl(1), "head", "--output", oldHeadFile).assertExitCode(0);
+    oldPage = cluster.get(1, "/v1/entries").body();
     decided = cluster.createProposal("price", "2");
     listQueries(clusterDirectory).stream()
         .filter(query -> !query.startsWith("receipt") && !query.startsWith("watch"))
@@ -184,6 +191,99 @@ class FaultyNodeTest {
         Json.parse(Files.readAllLines(journal).getLast(), JsonNode.class)
             .get("next_index")
             .longValue());
+  }
+
+  private static String createEmptyPage(Map<String, String> parameters, long indexCount) {
+    return "{\"entries\":[],\"next_index\":%d,\"proof\":null}"
+        .formatted(
+            parameters.containsKey("before")
+                ? Math.max(0, Long.parseLong(parameters.get("before")) - indexCount)
+                : Long.parseLong(parameters.get("from")) + indexCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1_000})
+  void listsAllEntriesDespiteEmptyPagesOfTheSecondNode(long indexCount) {
+    faultyNode.replacePages(parameters -> createEmptyPage(parameters, indexCount));
+    for (String query :
+        List.of(
+            "list --newest-first",
+            "list --key=price --newest-first",
+            "list --key=unset --newest-first",
+            "list --key=price",
+            "list --since=2020-01-01",
+            "list")) {
+      assertEquals(
+          runQuery(cluster.getUrl(1), query),
+          runQuery(cluster.getUrl(1) + "," + faultyNode.getUrl(), query),
+          query);
+    }
+  }
+
+  @Test
+  void demotesANodeThatShortensAFilteredPage() {
+    AtomicInteger requestCount = new AtomicInteger();
+    faultyNode.replacePages(
+        parameters -> {
+          requestCount.incrementAndGet();
+          return createEmptyPage(parameters, 1_000);
+        });
+    CirraneClient client =
+        cluster.createClient(cluster.getUrl(1), faultyNode.getUrl(), cluster.getUrl(2));
+    EntryQuery query = new EntryQuery(0, 10, false, null, null, "unset", null);
+    TestSupport.waitUntil(
+        "a query skips the faulty node",
+        () -> {
+          client.listEntries(query, TIMEOUT).join();
+          return requestCount.getAndSet(0) == 0;
+        });
+  }
+
+  @Test
+  void theDispatcherEndsAtTheLedgerSizeOfItsStart() throws IOException, InterruptedException {
+    long ledgerSize = honestClient.getHead(TIMEOUT).join().ledgerSize();
+    AtomicInteger requestCount = new AtomicInteger();
+    faultyNode.replacePages(
+        parameters -> {
+          if (requestCount.getAndIncrement() == 0) {
+            passProposal(cluster.createProposal("growth", "1"));
+          }
+          return cluster
+              .get(1, "/v1/entries?limit=" + ledgerSize + "&from=" + parameters.get("from"))
+              .body();
+        });
+    Path journal = directory.resolve("journal.jsonl");
+    assertEquals(
+        0,
+        DispatcherExampleTest.startDispatcher(
+                cluster, faultyNode.getUrl().toString(), journal, "--once")
+            .waitFor());
+    assertEquals(1, Files.readAllLines(journal).size());
+  }
+
+  @Test
+  void replacesAPageThatEndsBeforeItIsFull() {
+    faultyNode.replacePages(_ -> cluster.get(1, "/v1/entries?limit=1").body());
+    CirraneClient client = cluster.createClient(faultyNode.getUrl(), cluster.getUrl(1));
+    assertEquals(3, client.listEntries(EntryQuery.forRange(0, 3), TIMEOUT).join().entries().size());
+  }
+
+  @Test
+  void aFollowerDetectsAStaleEndOfTheLedger() {
+    faultyNode.replacePages(_ -> oldPage);
+    try (ClientContext context = new ClientContext(cluster.getGenesis());
+        CirraneClient client =
+            new CirraneClient(context, List.of(faultyNode.getUrl(), cluster.getUrl(1)))) {
+      TestSupport.waitUntil(
+          "a page has the entries after the old head",
+          () ->
+              client
+                      .listEntries(EntryQuery.forRange(0, 3), Duration.ofSeconds(30), TIMEOUT)
+                      .join()
+                      .entries()
+                      .size()
+                  == 3);
+    }
   }
 
   /** The lists of keys and of open proposals, and the status, are one node's report. */

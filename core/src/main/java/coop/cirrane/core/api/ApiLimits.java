@@ -22,6 +22,12 @@ public final class ApiLimits {
   /** A page ends with the item at which its proposals' values reach this size. */
   public static final int MAX_PAGE_VALUE_BYTES = 2 << 20;
 
+  /**
+   * A page of entries covers at least this many ledger indexes, unless it reaches its limit, {@link
+   * #MAX_PAGE_VALUE_BYTES}, the end of the list, or history that the node lacks.
+   */
+  public static final int MIN_PAGE_INDEX_COUNT = 250;
+
   /** The longest time for which one HTTP request waits for an outcome. */
   public static final int MAX_WAIT_MS = 60_000;
 

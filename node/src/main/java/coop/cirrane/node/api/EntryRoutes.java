@@ -38,7 +38,7 @@ final class EntryRoutes {
       ImmutableSet.of("id_prefix", "limit", "known_epoch", "ballots");
 
   /** Reading the ballots of an entry costs several times as much as the entry. */
-  private static final int MAX_PAGE_SIZE_WITH_BALLOTS = 250;
+  private static final int MAX_PAGE_SIZE_WITH_BALLOTS = ApiLimits.MIN_PAGE_INDEX_COUNT;
 
   private static final long HEARTBEAT_INTERVAL_MS = 10_000;
 

@@ -10,6 +10,7 @@ import java.util.List;
 final class SearchResults {
   /**
    * A page ends after this much work. An index row costs 1, and a block read {@link #BLOCK_COST}.
+   * It must suffice for {@link ApiLimits#MIN_PAGE_INDEX_COUNT} entries in separate blocks.
    */
   private static final int MAX_COST = 200_000;
 
