@@ -52,6 +52,7 @@ final class PendingProposal {
   int retryCount;
   long retryTimeNs;
   int hedgeCount;
+  int sendCount;
   long sendTimeNs;
   long hedgeDelayNs;
 

@@ -255,6 +255,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       }
     }
     pending.sendTimeNs = nowNs;
+    pending.sendCount++;
     pending.hedgeDelayNs =
         Backoff.computeDelayNs(INITIAL_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS, pending.hedgeCount);
     pool.send(connection, pending);
@@ -407,7 +408,9 @@ final class ReceiptTracker implements StreamPool.Listener {
       budget.recordRetriedReceipt(latencyNs, pending.isExcessLoad);
     }
     budget.recordReceipt(
-        latencyNs, pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0);
+        latencyNs,
+        pending.hedgeCount > 0 && pending.holders.indexOf(connection) > 0,
+        pending.proposal != null && pending.sendCount == 1);
     standbyMonitor.onReceipt(connection, pending, System.nanoTime());
     pending.holders.remove(connection);
     remove(pending);

@@ -84,14 +84,21 @@ final class ResendBudget {
     recentOfferedCount++;
   }
 
-  /** A useful hedge is free. */
-  void recordReceipt(long latencyNs, boolean isFromHedge) {
+  /**
+   * A useful hedge is free.
+   *
+   * @param isSentOnce whether {@code latencyNs} covers the decision. A node answers a second copy
+   *     of a decided proposal at once, and no retry would be prompt compared with that.
+   */
+  void recordReceipt(long latencyNs, boolean isFromHedge, boolean isSentOnce) {
     long sampleNs = Math.min(latencyNs, MAX_LATENCY_SAMPLE_NS);
     smoothedLatencyNs += smoothedLatencyNs == 0 ? sampleNs : (sampleNs - smoothedLatencyNs) / 16;
     addTokens(0, isFromHedge ? 1 : 0);
     addStandbyTokens(0.15);
     recentReceiptCount++;
-    leastLatencyNs = Math.min(leastLatencyNs, (double) latencyNs);
+    if (isSentOnce) {
+      leastLatencyNs = Math.min(leastLatencyNs, (double) latencyNs);
+    }
   }
 
   /** Returns whether the cluster decides, so that an overload refusal is not due to an outage. */

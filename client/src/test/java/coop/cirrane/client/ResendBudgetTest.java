@@ -53,7 +53,7 @@ class ResendBudgetTest {
       nowNs += 50_000_000;
       budget.advanceTime(nowNs);
       budget.recordProposal();
-      budget.recordReceipt(0, false);
+      budget.recordReceipt(0, false, true);
       retryCount += spendAll(Cause.RETRY);
     }
     assertTrue(retryCount >= 60 && retryCount < 120, retryCount + " retries");
@@ -76,7 +76,7 @@ class ResendBudgetTest {
   @Test
   void retriesFasterOnceReceiptsArrive() {
     spendAll(Cause.RETRY);
-    IntStream.range(0, 50).forEach(_ -> budget.recordReceipt(0, false));
+    IntStream.range(0, 50).forEach(_ -> budget.recordReceipt(0, false, true));
     assertEquals(100, spendAll(Cause.RETRY));
   }
 
@@ -88,7 +88,7 @@ class ResendBudgetTest {
       budget.advanceTime(nowNs);
       budget.recordProposal();
       if (index % 2 == 0) {
-        budget.recordReceipt(0, false);
+        budget.recordReceipt(0, false, true);
       }
       retryCount += spendAll(Cause.RETRY);
     }
@@ -97,7 +97,7 @@ class ResendBudgetTest {
 
   /** Offers 100 proposals per second for 5 s, and returns how many of 4,000 retries it sent. */
   private int drainBacklog(int latencyMs, boolean isExcessLoad) {
-    budget.recordReceipt(200_000_000L, false);
+    budget.recordReceipt(200_000_000L, false, true);
     long latencyNs = latencyMs * 1_000_000L;
     int[] retryCounts = new int[500];
     int sentCount = 0;
@@ -105,11 +105,11 @@ class ResendBudgetTest {
       nowNs += 10_000_000;
       budget.advanceTime(nowNs);
       budget.recordProposal();
-      budget.recordReceipt(latencyNs, false);
+      budget.recordReceipt(latencyNs, false, true);
       int sendStep = step - latencyMs / 10;
       for (int count = 0; sendStep >= 0 && count < retryCounts[sendStep]; count++) {
         budget.recordRetriedReceipt(latencyNs, isExcessLoad);
-        budget.recordReceipt(latencyNs, false);
+        budget.recordReceipt(latencyNs, false, true);
       }
       for (; sentCount < 4_000 && budget.hasToken(Cause.RETRY); sentCount++) {
         budget.spendToken(Cause.RETRY);
@@ -121,6 +121,12 @@ class ResendBudgetTest {
 
   @Test
   void aBacklogBesideASteadyLoadDrainsWithinSecondsIfItsReceiptsArePrompt() {
+    assertEquals(4_000, drainBacklog(300, true));
+  }
+
+  @Test
+  void theImmediateReceiptOfASecondCopyDoesNotSlowABacklog() {
+    budget.recordReceipt(2_000_000L, false, false);
     assertEquals(4_000, drainBacklog(300, true));
   }
 
@@ -141,7 +147,7 @@ class ResendBudgetTest {
       nowNs += 1_000_000;
       budget.advanceTime(nowNs);
       budget.recordProposal();
-      IntStream.range(0, 3).forEach(_ -> budget.recordReceipt(0, false));
+      IntStream.range(0, 3).forEach(_ -> budget.recordReceipt(0, false, true));
       retryCount += spendAll(Cause.RETRY);
     }
     assertTrue(retryCount < 1_200, "retries: " + retryCount);
