@@ -13,3 +13,6 @@ the ballots, aggregates included, that would decide too much.
 **Cost.** Such a backlog takes more sets and blocks; throughput was not measured. The stored terms of a batch gain the numbers of changes,
 so the first start reads the opening block of each open batch again. From rules version 3 on, such a block is invalid; before it, a faulty
 leader can still build one.
+
+**Rerun.** In the `add_node` case, the 150 new nodes would give one member 45%, so its proposals now [wait for the operators](dominant-member.md). With node weights of
+10,000 in place of 100, and nothing else changed, all 60 are decided.

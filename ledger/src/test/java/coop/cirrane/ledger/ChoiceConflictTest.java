@@ -81,9 +81,13 @@ public class ChoiceConflictTest {
   }
 
   private LateBallots signRecord(Choice... choices) {
+    return signRecord(proposal.id(), choices);
+  }
+
+  private LateBallots signRecord(Digest proposalId, Choice... choices) {
     int sequence = chain.getState().getLateBallotSequence(getNodeIndex());
     List<LateBallots.Item> items =
-        Arrays.stream(choices).map(choice -> new LateBallots.Item(proposal.id(), choice)).toList();
+        Arrays.stream(choices).map(choice -> new LateBallots.Item(proposalId, choice)).toList();
     byte[] message = LateBallots.toSignedBytes(chain.getState().epoch().id(), sequence, items);
     return new LateBallots(getNodeIndex(), sequence, items, sign(message));
   }
@@ -112,6 +116,12 @@ public class ChoiceConflictTest {
         case "late_yes" -> recordLate(Choice.YES);
         case "late_no" -> recordLate(Choice.NO);
         case "late_both" -> recordLate(Choice.YES, Choice.NO);
+        case "similar_id" -> {
+          Digest id = proposal.id();
+          Digest similarId = new Digest(id.word0(), id.word1(), id.word2(), ~id.word3());
+          chain.commitBlock(
+              builder -> assertTrue(builder.addLateBallots(signRecord(similarId, Choice.YES))));
+        }
         case "pass" ->
             chain.vote(
                 openingHash,
@@ -171,6 +181,7 @@ public class ChoiceConflictTest {
         "pass close late_yes late_no",
         "pass close late_yes shift_indexes restart late_no",
         "pass close late_both",
+        "pass close similar_id late_yes late_no",
         "pass late_no yes",
         "pass late_no restart boundary yes",
         "late_no yes pass",
@@ -239,6 +250,16 @@ public class ChoiceConflictTest {
     assertFalse(
         chain.getState().isNewEvidence(found.getFirst()),
         "invert this test once only a rejoin between the two choices excuses them");
+  }
+
+  @Test
+  void knownIssueALateRecordBeforeTheOpeningIsNotCompared() {
+    proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
+    recordLate(Choice.NO);
+    openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
+    runSteps("yes pass");
+
+    assertEquals(List.of(), found, "invert this test once an opening looks for earlier records");
   }
 
   private static ChoiceConflict decode(Evidence evidence) {

@@ -7,26 +7,78 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ChoiceConflict;
+import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 contradicts its recorded yes in a late record, or in the next epoch. */
 class ChangedChoiceTest extends ClusterTest {
   private Adversary adversary;
+  private Message scriptedRejoin;
+  private boolean dropsEvidence;
+  private int droppedMessageCount;
+
+  @BeforeEach
+  void startCluster() {
+    start(
+        createOptions(1, 7)
+            .setRulesVersion(RulesVersion.THIRD)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+    adversary = new Adversary(cluster.getNode(0).getProcess());
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    // Its replica would find the scripted signatures in the chain, and rejoin.
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                sender.isHonest()
+                    ? !dropEvidence(message)
+                    : message instanceof Message.Ballots
+                        || message instanceof Message.LateVote
+                        || message.equals(scriptedRejoin));
+  }
+
+  /** Returns whether the network drops {@code message}. */
+  private boolean dropEvidence(Message message) {
+    boolean isDropped = dropsEvidence && hasEvidence(message);
+    droppedMessageCount += isDropped ? 1 : 0;
+    return isDropped;
+  }
+
+  private static boolean hasEvidence(Message message) {
+    return switch (message) {
+      case Message.Submission submission -> !submission.items().evidence().isEmpty();
+      case Message.Escalation escalation -> !escalation.input().evidence().isEmpty();
+      default -> false;
+    };
+  }
 
   private long countOffenderItems() {
     return cluster.getInvariants().getBlocks().stream()
         .mapToLong(
             block ->
                 block.getBody().lateBallots().size()
+                    + block.getBody().rejoins().size()
                     + block.getBody().ballotSets().stream()
                         .filter(set -> set.signerIndex() == 0)
                         .count())
@@ -39,7 +91,7 @@ class ChangedChoiceTest extends ClusterTest {
     cluster.runUntil("the choice is recorded", TIMEOUT, () -> countOffenderItems() > previousCount);
   }
 
-  private Message signBallot(SignedProposal proposal, Choice choice) {
+  private Message.Ballots signBallot(SignedProposal proposal, Choice choice) {
     return adversary.signSheet(
         getEpoch().id(),
         new Sheet(getDecision(proposal).openingHash(), ChoiceVector.create(1, _ -> choice)));
@@ -63,27 +115,10 @@ class ChangedChoiceTest extends ClusterTest {
   @ParameterizedTest(name = "isLateRecord={0}, crashesAll={1}")
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void theChainGetsAnOffenseEntry(boolean isLateRecord, boolean crashesAll) {
-    start(
-        createOptions(1, 7)
-            .setRulesVersion(RulesVersion.THIRD)
-            .setBehavior(0, SCRIPTED)
-            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
-    adversary = new Adversary(cluster.getNode(0).getProcess());
-    rotateLeaderUntil(SimulatedNode::isHonest);
-    // Its replica would find the scripted signatures in the chain, and rejoin.
-    cluster
-        .getNetwork()
-        .setFilter(
-            (sender, _, message) ->
-                sender.isHonest()
-                    || message instanceof Message.Ballots
-                    || message instanceof Message.LateVote);
     SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
     recordMessage(signBallot(proposal, Choice.YES));
     if (!isLateRecord) {
-      passProposal(ProposalType.CHARTER_CHANGE, "new_type", "{\"threshold_percent\":70}");
-      cluster.runUntil("the epoch ends", TIMEOUT, () -> getEpoch().number() == 1);
-      advanceSeconds(1);
+      endEpoch();
     }
 
     recordMessage(isLateRecord ? signLateNo(proposal) : signBallot(proposal, Choice.NO));
@@ -99,5 +134,102 @@ class ChangedChoiceTest extends ClusterTest {
     assertEquals(
         List.of(cluster.getNode(0).getId()),
         cluster.getInvariants().getOffenses().stream().map(Entry.Offense::nodeId).toList());
+  }
+
+  private SignedClaim.OfLeaf signClaim(SignedProposal proposal, Choice choice) {
+    return SignedClaim.OfLeaf.fromSet(signBallot(proposal, choice).sets().getFirst().set(), 0);
+  }
+
+  private void endEpoch() {
+    passProposal(ProposalType.CHARTER_CHANGE, "new_type", "{\"threshold_percent\":70}");
+    cluster.runUntil("the epoch ends", TIMEOUT, () -> getEpoch().number() == 1);
+    advanceSeconds(1);
+  }
+
+  /** Returns evidence of a yes in the current epoch, and a no in the epoch before it. */
+  private Evidence signChangedChoice(SignedProposal proposal, SignedClaim.OfLeaf previousNo) {
+    long epoch = getEpoch().number();
+    BlockHeader opening =
+        cluster.getInvariants().getBlocks().stream()
+            .filter(block -> block.hash().equals(previousNo.openingHash()))
+            .map(Block::header)
+            .findFirst()
+            .orElseThrow();
+    return new ChoiceConflict(
+            opening,
+            0,
+            new LateBallot(opening.epoch(), previousNo.proof(), null),
+            new LateBallot(epoch, signClaim(proposal, Choice.YES).proof(), null),
+            null)
+        .toEvidence(0);
+  }
+
+  private void submitEvidence(SimulatedNode node, Evidence evidence) {
+    node.execute(replica -> assertEquals(Optional.empty(), replica.submitEvidence(evidence)));
+    advanceSeconds(1);
+  }
+
+  private void recordRejoin() {
+    Digest nonce = adversary.drawDigest();
+    byte[] message = Rejoin.toSignedBytes(getEpoch().id(), nonce);
+    Rejoin rejoin = new Rejoin(0, nonce, adversary.process().getKeys().ed25519().sign(message));
+    scriptedRejoin =
+        new Message.Submission(
+            getEpoch().number(), BlockBody.ofOtherInputs(List.of(), List.of(), List.of(rejoin)));
+    recordMessage(scriptedRejoin);
+  }
+
+  /** Returns a node that holds evidence of a changed choice, which no leader gets. */
+  private SimulatedNode holdChangedChoice(SignedProposal proposal) {
+    SignedClaim.OfLeaf previousNo = signClaim(proposal, Choice.NO);
+    endEpoch();
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    SimulatedNode holder =
+        cluster.getNode(
+            adversary.getStatus().leaderId().equals(cluster.getNode(1).getId()) ? 2 : 1);
+    dropsEvidence = true;
+    submitEvidence(holder, signChangedChoice(proposal, previousNo));
+    return holder;
+  }
+
+  @Test
+  void evidenceThatARejoinExcusesDoesNotDisplaceADoubleBallot() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    SimulatedNode holder = holdChangedChoice(proposal);
+    submitEvidence(
+        holder,
+        Evidence.create(1, signClaim(proposal, Choice.YES), signClaim(proposal, Choice.NO)));
+    recordRejoin();
+    assertEquals(List.of(), cluster.getInvariants().getOffenses());
+
+    dropsEvidence = false;
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  @Test
+  void evidenceThatARejoinHasExcusedLeavesTheOutbox() {
+    holdChangedChoice(passProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+    recordRejoin();
+    advanceSeconds(1);
+    int previousCount = droppedMessageCount;
+
+    advanceSeconds(10);
+    assertEquals(previousCount, droppedMessageCount);
+  }
+
+  @Test
+  void knownIssueAnUnrecordedChoiceOfAnotherEpochLeavesNoProof() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    Message previousNo = signBallot(proposal, Choice.NO);
+    endEpoch();
+    recordMessage(signBallot(proposal, Choice.YES));
+
+    adversary.process().transmit(adversary.getPeerIds(), previousNo);
+    advanceSeconds(35);
+    assertEquals(
+        List.of(),
+        cluster.getInvariants().getOffenses(),
+        "invert this test once held claims are compared with the ballots of other epochs");
   }
 }

@@ -138,7 +138,7 @@ public final class Outbox {
         }
       }
     }
-    if (!body.evidence().isEmpty()) {
+    if (!body.evidence().isEmpty() || !body.rejoins().isEmpty()) {
       evidence.values().removeIf(accepted -> !block.state().isNewEvidence(accepted.item()));
       sendOtherInputs(List.of(), listDueEvidence(), List.of());
     }

@@ -8,10 +8,12 @@ import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reads the history of a {@link DiskLedgerStore}. A pruned or damaged block counts as lacking. */
 final class DiskChainHistory implements ChainHistory {
@@ -60,12 +62,30 @@ final class DiskChainHistory implements ChainHistory {
 
   @Override
   public Optional<LateRow> findLateRow(Digest proposalId, LateRow start) {
+    return Stream.concat(
+            findFirstRow(
+                IndexKeys.forLateBallot(
+                    proposalId, start.epoch(), start.signerIndex(), start.height()),
+                IndexKeys.forLateBallot(proposalId, Long.MAX_VALUE, 0, 0))
+                .stream(),
+            findFirstRow(
+                IndexKeys.forVersion2LateBallot(
+                    proposalId, start.epoch(), start.signerIndex(), start.height()),
+                IndexKeys.forVersion2LateBallot(proposalId, Long.MAX_VALUE, 0, 0))
+                .stream())
+        .min(
+            Comparator.comparingLong(LateRow::epoch)
+                .thenComparingInt(LateRow::signerIndex)
+                .thenComparingLong(LateRow::height));
+  }
+
+  private Optional<LateRow> findFirstRow(byte[] startKey, byte[] endKey) {
     List<LateRow> rows = new ArrayList<>();
     store
         .getIndex()
         .scanState(
-            IndexKeys.forLateBallot(proposalId, start.epoch(), start.signerIndex(), start.height()),
-            IndexKeys.forLateBallot(proposalId, Long.MAX_VALUE, 0, 0),
+            startKey,
+            endKey,
             (key, _) -> {
               ByteBuffer suffix = ByteBuffer.wrap(key, key.length - 3 * Long.BYTES, 3 * Long.BYTES);
               rows.add(new LateRow(suffix.getLong(), (int) suffix.getLong(), suffix.getLong()));

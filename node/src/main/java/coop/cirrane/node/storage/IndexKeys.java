@@ -46,8 +46,15 @@ final class IndexKeys {
     return createKey('O', openingHash.word0(), openingHeight);
   }
 
-  /** Names a block with a late ballot on a proposal. */
-  static byte[] forLateBallot(Digest proposalId, long epoch, long signerIndex, long height) {
+  /** Names a block with a late ballot. Its signer chooses the ID, so the key holds all of it. */
+  static byte[] forLateBallot(Digest id, long epoch, long signerIndex, long height) {
+    return createKey(
+        'R', id.word0(), id.word1(), id.word2(), id.word3(), epoch, signerIndex, height);
+  }
+
+  /** The key that index version 2 wrote in place of {@link #forLateBallot}. */
+  static byte[] forVersion2LateBallot(
+      Digest proposalId, long epoch, long signerIndex, long height) {
     return createKey('D', proposalId.word0(), proposalId.word1(), epoch, signerIndex, height);
   }
 

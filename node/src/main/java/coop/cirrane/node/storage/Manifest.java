@@ -20,8 +20,8 @@ import java.util.Optional;
 record Manifest(
     Digest ledgerId, Position tip, Optional<Head> latestHead, Position pruned, Optional<Gap> gap)
     implements Encodable {
-  /** Version 2 has further kinds of rows, and reads an index of version 1 as it is. */
-  static final int FORMAT_VERSION = 2;
+  /** Each version has further kinds of rows, and reads an earlier index as it is. */
+  static final int FORMAT_VERSION = 3;
 
   /** A block's height and the ledger size after it. */
   record Position(long height, long ledgerSize) implements Encodable {
