@@ -75,8 +75,7 @@ clock that takes five minutes, and the ledger stayed halted after both were repa
 With only the periodic request, a page would take a quarter of a raised timeout, 1.25 s. A node therefore asks the sender of a
 reply again at once if the reply moved it. `CatchUpFaultTest` passes 190 windows within 3 s of the start.
 
-A chain segment needs a finalization within 9,216 blocks of its first block. A longer run of blocks without one cannot be served,
-and a node that lacks it needs a checkpoint.
+Chain segments had [the same fault](long-run-without-heads.md).
 
 ## Fair block serving
 

@@ -143,7 +143,7 @@ final class AnswerVerifier {
     return proof.path();
   }
 
-  static ChainSegment verifyBlocks(byte[] body, long fromHeight, Epoch epoch) {
+  static ChainSegment decodeBlocks(byte[] body, long fromHeight) {
     ChainSegment segment =
         ByteReader.decode(
             body,
@@ -157,7 +157,6 @@ final class AnswerVerifier {
         segment.blocks().getFirst().header().height() == fromHeight,
         "the first block is not at height %s",
         fromHeight);
-    check(segment.verify(SCHEME, epoch), "the blocks from height %s are not final", fromHeight);
     return segment;
   }
 

@@ -26,6 +26,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
@@ -39,6 +40,7 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.crypto.NativeSignatureScheme;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
@@ -80,6 +82,8 @@ public final class CirraneClient implements AutoCloseable {
   private final List<URI> distinctNodes;
   private final ReceiptTracker tracker;
   private final RequestExecutor requests;
+  private final SegmentVerifier segmentVerifier =
+      new SegmentVerifier(NativeSignatureScheme.INSTANCE);
   private final AnswerVerifier answers;
   private final PageFetcher pages;
 
@@ -328,10 +332,8 @@ public final class CirraneClient implements AutoCloseable {
   public CompletableFuture<ChainSegment> getBlocks(
       long fromHeight, Epoch epoch, long verifiedHeight, Duration timeout) {
     return requests.execute(
-        new Query<>(
-                new RequestTarget("/v1/blocks").add("from_height", fromHeight).toGet(),
-                Duration.ZERO,
-                body -> AnswerVerifier.verifyBlocks(body, fromHeight, epoch))
+        new SegmentFetch(segmentVerifier, fromHeight, epoch)
+            .createQuery()
             .withConfirmation(createRefusalCheck(fromHeight > 0 && fromHeight <= verifiedHeight)),
         timeout);
   }

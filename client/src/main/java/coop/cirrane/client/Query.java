@@ -5,6 +5,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,28 @@ record Query<T>(
     Function<Duration, HttpTransport.Request> createRequest,
     Duration serverWait,
     Function<byte[], T> verifyBody,
-    Confirmation<T> confirmation) {
+    Confirmation<T> confirmation,
+    PageCheck<T> pageCheck) {
+  /** Continues the verification of a value with further pages from the node that sent it. */
+  @FunctionalInterface
+  interface PageCheck<T> {
+    CompletableFuture<T> verifyValue(
+        T value, Function<String, CompletableFuture<byte[]>> fetchBody);
+  }
+
+  Query(
+      Function<Duration, HttpTransport.Request> createRequest,
+      Duration serverWait,
+      Function<byte[], T> verifyBody,
+      Confirmation<T> confirmation) {
+    this(
+        createRequest,
+        serverWait,
+        verifyBody,
+        confirmation,
+        (value, _) -> CompletableFuture.completedFuture(value));
+  }
+
   /** Creates a query that the first valid answer or a confirmed refusal ends. */
   Query(HttpTransport.Request request, Duration serverWait, Function<byte[], T> verifyBody) {
     this(
@@ -30,7 +52,11 @@ record Query<T>(
   }
 
   Query<T> withConfirmation(Confirmation<T> newConfirmation) {
-    return new Query<>(createRequest, serverWait, verifyBody, newConfirmation);
+    return new Query<>(createRequest, serverWait, verifyBody, newConfirmation, pageCheck);
+  }
+
+  Query<T> withPageCheck(PageCheck<T> newPageCheck) {
+    return new Query<>(createRequest, serverWait, verifyBody, confirmation, newPageCheck);
   }
 
   static Query<SubmissionResult> createSubmission(SignedProposal proposal) {

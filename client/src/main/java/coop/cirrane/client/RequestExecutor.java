@@ -232,9 +232,11 @@ final class RequestExecutor {
     private CompletableFuture<T> verifyResponse(URI node, HttpTransport.Response response) {
       byte[] body = getSuccessBody(response);
       return TransitionFetch.verifyAnswer(
-          () -> query.verifyBody().apply(body),
-          context.getVerifier(),
-          target -> fetchPage(node, target));
+              () -> query.verifyBody().apply(body),
+              context.getVerifier(),
+              target -> fetchPage(node, target))
+          .thenCompose(
+              value -> query.pageCheck().verifyValue(value, target -> fetchPage(node, target)));
     }
 
     /** A refusal of a page is a failure of the node, and no answer to the call. */

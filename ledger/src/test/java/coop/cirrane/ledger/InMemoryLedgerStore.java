@@ -127,6 +127,19 @@ public final class InMemoryLedgerStore implements LedgerStore {
     return copyAfterPowerLoss(getUnsyncedWriteCount());
   }
 
+  /** Leaves the store as if one finalization had committed all blocks up to {@code height}. */
+  public synchronized void removeHeadsBefore(long height) {
+    contents =
+        new Contents(
+            contents.rows,
+            contents.blocks,
+            contents.entriesByHeight,
+            contents.ballotsByBatch,
+            contents.checksByHeight,
+            contents.heads.tailMap(height),
+            contents.transitions);
+  }
+
   /** Returns the entries of all stored blocks. */
   public synchronized List<Entry> listEntries() {
     return contents.entriesByHeight.values().stream().flatMap(List::stream).toList();
@@ -275,7 +288,9 @@ public final class InMemoryLedgerStore implements LedgerStore {
         && contents.heads.ceilingKey(height) != null);
     Head head = contents.heads.ceilingEntry(height - 1).getValue();
     List<BlockHeader> laterHeaders = new ArrayList<>();
-    for (; height <= head.header().height(); height++) {
+    for (;
+        height <= head.header().height() && laterHeaders.size() < ChainSegment.MAX_HEADER_COUNT;
+        height++) {
       if (!contents.blocks.containsKey(height)) {
         return Optional.empty();
       }

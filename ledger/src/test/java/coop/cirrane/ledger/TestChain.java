@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -106,6 +107,20 @@ public final class TestChain {
 
   public ExecutedBlock commitEmptyBlock() {
     return commitBlock(_ -> {});
+  }
+
+  /**
+   * Commits more empty blocks without a head than two chain segments span, then one with a head.
+   */
+  public void commitLongRunWithoutHeads() {
+    for (int count = 0;
+        count < 2 * (ChainSegment.MAX_HEADER_COUNT + ChainSegment.MAX_BLOCK_COUNT);
+        count++) {
+      ExecutedBlock block = startBlock(getState()).build();
+      ledger.commit(block, Optional.empty());
+      onCommitted.accept(block);
+    }
+    commitEmptyBlock();
   }
 
   /** Returns a proposal of member 0 with a deadline in 60 s. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -59,6 +60,28 @@ class CatchUpFaultTest extends ClusterTest {
         Duration.ofSeconds(3),
         () -> getWindow(absent) >= lastWindow);
     assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMinutes(1)));
+  }
+
+  @Test
+  void aNodeFetchesMoreBlocksWithoutAHeadThanOneReplyLinks() {
+    start(new ClusterOptions(3, List.of(100, 100, 100, 100, 1)));
+    SimulatedNode absent = cluster.getNode(4);
+    absent.crash();
+    long endHeight =
+        getCommittedHeight() + ChainSegment.MAX_HEADER_COUNT + ChainSegment.MAX_BLOCK_COUNT + 100;
+    while (getCommittedHeight() < endHeight) {
+      client.submit(ProposalType.DISPATCH_RULE, LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    advanceSeconds(1);
+    for (int index = 0; index < 4; index++) {
+      cluster.getNode(index).getDisk().getStore().removeHeadsBefore(endHeight);
+    }
+
+    absent.start();
+
+    cluster.runUntil(
+        "the node catches up", Duration.ofMinutes(1), () -> absent.getHeadHeight() >= endHeight);
   }
 
   @Test

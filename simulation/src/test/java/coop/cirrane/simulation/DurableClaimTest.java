@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -24,11 +27,13 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +49,7 @@ class DurableClaimTest extends ClusterTest {
   private static final Duration STORE_DELAY = Duration.ofMillis(10);
 
   private Adversary adversary;
+  private boolean isVotingDisabled;
 
   enum Restart {
     STOP,
@@ -55,6 +61,11 @@ class DurableClaimTest extends ClusterTest {
   void startCluster() {
     Behavior dropsClaims =
         new Behavior() {
+          @Override
+          public boolean allowsSigning(NodeProcess process, SigningRequest request) {
+            return !(isVotingDisabled && request instanceof SigningRequest.SignBallots);
+          }
+
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
             if (!(message instanceof Message.Claims)) {
@@ -102,6 +113,46 @@ class DurableClaimTest extends ClusterTest {
     send(getFollowers().getFirst(), conflicting);
     restartHonestNodes(restart);
     assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void aRecoveryReplyReturnsEveryHeldSetOfItsReceiver() {
+    SimulatedNode holder = getFollowers().getFirst();
+    int setCount = 2 * Message.MAX_SET_CLAIM_COUNT;
+    isVotingDisabled = true;
+    for (int count = 0; count < setCount; count++) {
+      submitProposal();
+      cluster.advanceTime(STORE_DELAY);
+    }
+    advanceSeconds(1);
+    List<Integer> returnedCounts = new ArrayList<>();
+    // The holder is cut off from the other honest nodes, so no block records the sets.
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (ByteReader.decode(message.encode(), Message::read)
+                  instanceof Message.RecoveryReply reply) {
+                returnedCounts.add(reply.sets().size());
+              }
+              return !sender.equals(holder) && !(receiver.equals(holder) && sender.isHonest());
+            });
+    for (Block block : List.copyOf(cluster.getInvariants().getBlocks())) {
+      int batchSize = block.header().batchSize();
+      IntStream.range(0, batchSize)
+          .forEach(
+              position ->
+                  send(
+                      holder,
+                      adversary.signSheet(
+                          getEpoch().id(),
+                          new Sheet(
+                              block.hash(),
+                              TestNetwork.parseChoices("-".repeat(position) + "y")))));
+    }
+    send(holder, new Message.RecoveryQuery(getEpoch().number(), 1, true));
+    advanceSeconds(1);
+    assertEquals(List.of(setCount), returnedCounts);
   }
 
   @Test

@@ -3,6 +3,7 @@ package coop.cirrane.cli.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -47,6 +48,7 @@ class AuditFollowTest {
   private final TestNetwork network = TestNetwork.createNative(100, 100, 100, 100);
   private final List<HttpServer> servers = new ArrayList<>();
   @TempDir private Path directory;
+  private int maxSegmentByteCount;
 
   @AfterEach
   void stopServers() {
@@ -105,7 +107,7 @@ class AuditFollowTest {
         "/v1/blocks",
         exchange -> {
           Optional<ChainSegment> segment =
-              current.get().store().readChain(parseParameter(exchange), 0);
+              current.get().store().readChain(parseParameter(exchange), maxSegmentByteCount);
           if (segment.isPresent()) {
             sendResponse(
                 exchange,
@@ -260,5 +262,20 @@ class AuditFollowTest {
             return monitor.getFailuresByUrl().containsKey(url);
           });
     }
+  }
+
+  @Test
+  void auditsALongRunWithoutHeads() throws IOException {
+    TestChain chain = new TestChain(network);
+    chain.commitLongRunWithoutHeads();
+    maxSegmentByteCount = 2 << 20;
+    Path genesis = directory.resolve("genesis.json");
+    Json.writeFile(genesis, network.genesis());
+    CommandResult result =
+        CommandResult.runCommand("audit", "--node", startNode(chain), "--genesis", genesis);
+    assertEquals(0, result.exitCode(), result.toString());
+    assertEquals(
+        chain.getState().height(),
+        Json.parse(result.stdout(), JsonNode.class).get("block_count").asLong());
   }
 }

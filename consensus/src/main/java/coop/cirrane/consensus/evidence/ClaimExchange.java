@@ -416,7 +416,7 @@ public final class ClaimExchange {
     recentSets.passOnSetsOf(signerIndex);
     return ballotClaims
         .streamVerifiedBallots(signerIndex)
-        .limit(Message.MAX_SET_CLAIM_COUNT)
+        .limit(Message.MAX_RECOVERY_SET_COUNT)
         .toList();
   }
 

@@ -33,6 +33,9 @@ public sealed interface Message extends Encodable {
   /** More than an honest node has in flight. */
   int MAX_SET_CLAIM_COUNT = 256;
 
+  /** More than the claim budgets hold of a signer with a third of the weight. */
+  int MAX_RECOVERY_SET_COUNT = 16_384;
+
   long epoch();
 
   /** Returns the unverified certificates of {@link #epoch} that this message lists. */
@@ -77,7 +80,7 @@ public sealed interface Message extends Encodable {
               reader.readLong(),
               readCertificates(reader),
               readClaims(reader),
-              BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
+              BallotSet.readAll(reader, MAX_RECOVERY_SET_COUNT));
       case 15 ->
           new Claims(epoch, readClaims(reader), BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
       case 17 ->

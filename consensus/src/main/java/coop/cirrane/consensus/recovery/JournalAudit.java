@@ -162,9 +162,11 @@ final class JournalAudit {
               .map(leaf -> leaf.toSheet(leaf.choices().getEndPosition()))
               .filter(sheet -> !isKnown(sheet))
               .toList();
-      if (set.signerIndex() == context.selfIndex
-          && !missingSheets.isEmpty()
-          && set.verify(context.replica.scheme(), context.epoch)) {
+      if (set.signerIndex() == context.selfIndex && !missingSheets.isEmpty()) {
+        // An honest peer sends only verified sets.
+        if (!set.verify(context.replica.scheme(), context.epoch)) {
+          return;
+        }
         missingSheets.forEach(exposedSheets::add);
       }
     }

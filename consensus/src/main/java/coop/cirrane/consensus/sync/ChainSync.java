@@ -6,9 +6,12 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +43,16 @@ public final class ChainSync {
 
   private record Hint(Optional<String> peerId, long height, long dueMs) {}
 
-  /** {@code blockCount} is 0 for as many blocks as the peer has and sends. */
-  private record Request(long fromHeight, int blockCount, long sentMs) {}
+  /**
+   * {@code blockCount} is 0 for as many blocks as the peer has and sends. A request with {@code
+   * pendingLinks} only serves to prove them; see {@link SegmentVerifier}.
+   */
+  private record Request(
+      long fromHeight, int blockCount, long sentMs, List<BlockHeader> pendingLinks) {}
 
   private final ReplicaContext replica;
   private final ForkDetector forkDetector;
+  private final SegmentVerifier verifier;
   private final Map<String, Request> requestsByPeer = new LinkedHashMap<>();
 
   /** Verified segments of the current epoch, by the height of their first block. */
@@ -75,6 +83,7 @@ public final class ChainSync {
   public ChainSync(ReplicaContext replica, ForkDetector forkDetector) {
     this.replica = replica;
     this.forkDetector = forkDetector;
+    verifier = new SegmentVerifier(replica.scheme());
   }
 
   /** Sets {@link EpochContext#isReplaying}. A transfer that stalls ends that state. */
@@ -186,12 +195,21 @@ public final class ChainSync {
             Tuning.MIN_SYNC_TIMEOUT_MS,
             Tuning.MAX_SYNC_TIMEOUT_MS);
     ChainSegment segment = response.orElse(null);
+    boolean isLinkRequest = !request.pendingLinks().isEmpty();
+    List<BlockHeader> pendingLinks = new ArrayList<>(request.pendingLinks());
     if (segment == null
         || !isUseful(segment, request)
-        || !segment.verify(replica.scheme(), context.epoch)) {
+        || !verifier.verifySegment(segment, context.epoch, pendingLinks)) {
       response.ifPresent(
           found -> forkDetector.onAnnouncement(peerId, new Message.HeadAnnouncement(found.head())));
       failureCount++;
+      if (pendingLinks.size() > request.pendingLinks().size()) {
+        sendRequest(peerId, pendingLinks.getLast().height(), 1, pendingLinks);
+      }
+      return;
+    }
+    if (isLinkRequest) {
+      requestSegments(context);
       return;
     }
     long byteCount = segment.blocks().stream().mapToLong(BlockBudget::countBytes).sum();
@@ -277,7 +295,12 @@ public final class ChainSync {
 
   /** A peer gets one request at a time, since a reply does not name its request. */
   private void request(String peerId, long fromHeight) {
-    if (requestsByPeer.size() < 2 * MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
+    // Faulty peers can prolong their link requests, which therefore take no other request's slot.
+    long requestCount =
+        requestsByPeer.values().stream()
+            .filter(request -> request.pendingLinks().isEmpty())
+            .count();
+    if (requestCount < 2 * MAX_SEGMENT_COUNT && !requestsByPeer.containsKey(peerId)) {
       int blockCount =
           (int)
               LongStream.concat(
@@ -287,14 +310,20 @@ public final class ChainSync {
                   .map(height -> height - fromHeight)
                   .reduce(strideBlockCount, Math::min);
       requestMs = replica.getNowMs();
-      requestsByPeer.put(peerId, new Request(fromHeight, blockCount, requestMs));
-      replica.send(
-          peerId,
-          new Message.ChainRequest(
-              replica.getFinalizedState().epoch().number(),
-              fromHeight,
-              blockCount == 0 ? ChainSegment.MAX_BLOCK_COUNT : blockCount));
+      sendRequest(peerId, fromHeight, blockCount, List.of());
     }
+  }
+
+  private void sendRequest(
+      String peerId, long fromHeight, int blockCount, List<BlockHeader> pendingLinks) {
+    requestsByPeer.put(
+        peerId, new Request(fromHeight, blockCount, replica.getNowMs(), pendingLinks));
+    replica.send(
+        peerId,
+        new Message.ChainRequest(
+            replica.getFinalizedState().epoch().number(),
+            fromHeight,
+            blockCount == 0 ? ChainSegment.MAX_BLOCK_COUNT : blockCount));
   }
 
   private String samplePeerId(EpochContext context) {

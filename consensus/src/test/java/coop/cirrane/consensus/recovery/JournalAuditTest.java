@@ -207,6 +207,19 @@ class JournalAuditTest {
   }
 
   @Test
+  void aForgedSetEndsTheChecksOfItsReply() {
+    Batch batch = node.storeBatch();
+    start(false);
+    BallotSet later = node.signSet(0, batch, "-n");
+    node.expose(
+        4,
+        node.signSet(0, batch, "y-"),
+        new BallotSet(0, later.leaves(), node.signSet(1, batch, "-n").signature()),
+        later);
+    assertEquals(parseChoices("y-"), node.recovery.getSignedChoices(batch));
+  }
+
+  @Test
   void keepsALimitedNumberOfExposedSheets() {
     ExposedSheets sheets = new ExposedSheets();
     for (int index = 0; index < 40_000; index++) {

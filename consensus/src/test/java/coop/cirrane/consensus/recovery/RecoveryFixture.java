@@ -202,8 +202,8 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   }
 
   @CanIgnoreReturnValue
-  boolean expose(int nodeIndex, BallotSet set) {
-    return expose(nodeIndex, List.of(), List.of(), List.of(set));
+  boolean expose(int nodeIndex, BallotSet... sets) {
+    return expose(nodeIndex, List.of(), List.of(), List.of(sets));
   }
 
   long getNonce() {

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * Consecutive finalized blocks of one epoch, with the proof that they are final.
  *
  * @param laterHeaders the headers that link the last block to {@code head}, up to and including the
- *     chain's header at the head's height; empty if the last block is at that height
+ *     chain's header at the head's height; empty if the last block is at that height. See {@link
+ *     #isTruncated} for a more distant head.
  */
 public record ChainSegment(List<Block> blocks, List<BlockHeader> laterHeaders, Head head)
     implements Encodable {
@@ -45,7 +46,17 @@ public record ChainSegment(List<Block> blocks, List<BlockHeader> laterHeaders, H
     return head.isLinkedTo(listHeaders()) && head.verify(scheme, epoch);
   }
 
-  /** Returns the chain's headers from the first block up to the height of the head. */
+  /**
+   * Returns whether the headers end at their limit, below the head. Only a {@link SegmentVerifier}
+   * can prove such a segment.
+   */
+  public boolean isTruncated() {
+    return laterHeaders.size() == MAX_HEADER_COUNT
+        && blocks.getFirst().header().height() + blocks.size() + MAX_HEADER_COUNT
+            <= head.header().height();
+  }
+
+  /** Returns the headers of the blocks, and then the later ones. */
   public List<BlockHeader> listHeaders() {
     return Stream.concat(blocks.stream().map(Block::header), laterHeaders.stream()).toList();
   }

@@ -14,6 +14,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
+import java.util.Optional;
 
 /** A header with the finalization that names it. */
 public record Head(BlockHeader header, NodeSet signers, BlsSignature signature)
@@ -51,16 +52,21 @@ public record Head(BlockHeader header, NodeSet signers, BlsSignature signature)
    * ends at its block.
    */
   public boolean isLinkedTo(List<BlockHeader> headers) {
+    return computeLastHash(headers).equals(Optional.of(header.computeChainHash()));
+  }
+
+  /** Returns the hash of the last of {@code headers}, if they are a chain of this head's epoch. */
+  Optional<Digest> computeLastHash(List<BlockHeader> headers) {
     Digest parentHash = headers.getFirst().parentHash();
     for (BlockHeader linked : headers) {
       if (!linked.parentHash().equals(parentHash)
           || linked.epoch() != header.epoch()
           || linked.isTail()) {
-        return false;
+        return Optional.empty();
       }
       parentHash = linked.computeHash();
     }
-    return parentHash.equals(header.computeChainHash());
+    return Optional.of(parentHash);
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {

@@ -44,6 +44,9 @@ public record ArchivedBlock(
   public static final int MAX_PREFIX_BYTES = 320;
   private static final int LOW_BIT_COUNT = 28;
 
+  /** Above what a block can decide, expire and withdraw. It bounds the memory for a peer's copy. */
+  private static final int MAX_ENTRY_COUNT = 1 << 19;
+
   public ArchivedBlock {
     checkArgument(
         head.isPresent() || !block.header().closesEpoch(), "a boundary block needs a head");
@@ -262,7 +265,7 @@ public record ArchivedBlock(
   }
 
   private static List<Entry> readEntries(ByteReader reader, BlockHeader header) {
-    int count = reader.readCount((int) Math.min(Integer.MAX_VALUE, header.ledgerSize()));
+    int count = reader.readCount((int) Math.min(MAX_ENTRY_COUNT, header.ledgerSize()));
     List<Entry> entries = new ArrayList<>();
     for (long index = header.ledgerSize() - count; index < header.ledgerSize(); index++) {
       Digest previousHash =

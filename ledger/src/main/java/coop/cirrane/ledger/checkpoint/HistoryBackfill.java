@@ -6,6 +6,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerState;
@@ -14,6 +15,8 @@ import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.Namespaces;
 import coop.cirrane.ledger.table.StateTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -24,10 +27,12 @@ import java.util.function.BiConsumer;
 public final class HistoryBackfill {
   private final StateMachine replay;
   private final long endHeight;
+  private final SegmentVerifier verifier;
 
   private HistoryBackfill(StateMachine replay, long endHeight) {
     this.replay = replay;
     this.endHeight = endHeight;
+    verifier = new SegmentVerifier(replay.getContext().scheme);
   }
 
   /**
@@ -76,11 +81,16 @@ public final class HistoryBackfill {
    * Throws if it proves that the stored history is a branch of a fork.
    */
   public boolean applySegment(ChainSegment segment) {
+    return applySegment(segment, new ArrayList<>());
+  }
+
+  /** Also updates {@code pendingLinks}, like {@link SegmentVerifier#verifySegment}. */
+  public boolean applySegment(ChainSegment segment, List<BlockHeader> pendingLinks) {
     LedgerState state = replay.getFinalizedState();
     BlockHeader first = segment.blocks().getFirst().header();
     if (isComplete()
-        || first.height() != state.height() + 1
-        || !segment.verify(replay.getContext().scheme, state.epoch())) {
+        || !verifier.verifySegment(segment, state.epoch(), pendingLinks)
+        || first.height() != state.height() + 1) {
       return false;
     }
     checkState(

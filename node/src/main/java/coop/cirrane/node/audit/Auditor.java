@@ -124,11 +124,15 @@ public final class Auditor implements Closeable {
     return ledger.findEpoch(number).orElseThrow();
   }
 
-  /** Adds the blocks of a segment, which must start at {@link #getNextHeight}. */
+  /**
+   * Adds the blocks of a segment, which must start at {@link #getNextHeight}. The caller must have
+   * proved a truncated one.
+   */
   public void addSegment(ChainSegment segment) {
     Epoch epoch = getEpoch();
-    if (!segment.laterHeaders().isEmpty()
-        || segment.findHead(segment.blocks().getLast()).isEmpty()) {
+    if (!segment.isTruncated()
+        && (!segment.laterHeaders().isEmpty()
+            || segment.findHead(segment.blocks().getLast()).isEmpty())) {
       submitCheck(
           0,
           () ->
@@ -150,21 +154,25 @@ public final class Auditor implements Closeable {
     TaskWindow<ArchivedBlock> decoded =
         new TaskWindow<>(
             decodingPool, archived -> addBlock(archived.block(), archived.head(), archived));
-    // Blocks after the last head are not proved final, and are left out.
+    // Blocks after the last head are not proved final, and are left out. A run that is too long
+    // to hold back is executed before its head, which must then follow.
+    int maxPendingCount = ChainSegment.MAX_HEADER_COUNT + ChainSegment.MAX_BLOCK_COUNT;
     List<byte[]> pending = new ArrayList<>();
+    long countWithoutHead = 0;
     try (SegmentReader reader = new SegmentReader(directory, 1)) {
       for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
         pending.add(payload);
-        check(
-            pending.size() <= ChainSegment.MAX_HEADER_COUNT + ChainSegment.MAX_BLOCK_COUNT,
-            "%s consecutive blocks have no head",
-            pending.size());
-        if (ArchivedBlock.hasHead(payload)) {
+        countWithoutHead = ArchivedBlock.hasHead(payload) ? 0 : countWithoutHead + 1;
+        if (countWithoutHead == 0 || countWithoutHead > maxPendingCount) {
           pending.forEach(record -> decoded.submit(4 * record.length, () -> decodeRecord(record)));
           pending.clear();
         }
       }
     }
+    check(
+        countWithoutHead <= maxPendingCount,
+        "%s consecutive blocks have no head",
+        countWithoutHead);
     decoded.drain();
   }
 

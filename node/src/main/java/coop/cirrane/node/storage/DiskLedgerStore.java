@@ -376,6 +376,13 @@ public final class DiskLedgerStore implements LedgerStore {
         break;
       }
     }
+    if (head == null && laterHeaders.size() == ChainSegment.MAX_HEADER_COUNT) {
+      return findTransition(laterHeaders.getLast().epoch())
+          .map(EpochTransition::closingHead)
+          .or(this::findLatestHead)
+          .map(laterHead -> new ChainSegment(chain, laterHeaders, laterHead))
+          .filter(ChainSegment::isTruncated);
+    }
     return head == null
         ? Optional.empty()
         : Optional.of(new ChainSegment(chain.subList(0, coveredCount), laterHeaders, head));

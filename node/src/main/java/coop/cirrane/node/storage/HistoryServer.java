@@ -1,11 +1,14 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.storage.StorageMessage.BlockPartRequest;
+import coop.cirrane.node.storage.StorageMessage.BlockPartResponse;
 import coop.cirrane.node.storage.StorageMessage.BlocksRequest;
 import coop.cirrane.node.storage.StorageMessage.BlocksResponse;
 import coop.cirrane.node.storage.StorageMessage.HoldingRequest;
@@ -14,6 +17,7 @@ import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
 import coop.cirrane.node.storage.StorageMessage.ReceiptRequest;
 import coop.cirrane.node.storage.StorageMessage.ReceiptResponse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,14 +25,22 @@ import java.util.Optional;
 record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges verifiedRanges) {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
+  /** The rest of the frame is for the message's header. */
+  private static final int MAX_FRAME_BLOCK_BYTES = Message.MAX_BYTE_COUNT - 64;
+
   HistoryServer(LedgerStorage storage, boolean hasRetention) {
     this(storage, hasRetention, new VerifiedRanges(storage.getStore().getBlocks()));
   }
 
   StorageMessage.Body createResponse(StorageMessage.Request request) {
     return switch (request) {
-      case BlocksRequest(long lastHeight, int count) ->
-          new BlocksResponse(readBlocks(lastHeight, count));
+      case BlocksRequest(long lastHeight, int count) -> readBlocks(lastHeight, count);
+      case BlockPartRequest(long height, int partIndex) ->
+          createPart(
+              findBlock(new EntryReader(storage.getStore()), height)
+                  .map(ProvedBlock::encode)
+                  .orElse(new byte[0]),
+              partIndex);
       case HoldingRequest(long fromHeight) -> new HoldingResponse(getArchivedHeight(fromHeight));
       case ReceiptRequest(Digest proposalId, Head head) ->
           new ReceiptResponse(findReceipt(proposalId, head));
@@ -46,26 +58,46 @@ record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges
     return verifiedRanges.verifyBlocks(Math.max(1, fromHeight), heldHeight);
   }
 
-  private List<ProvedBlock> readBlocks(long lastHeight, int count) {
+  private StorageMessage.Body readBlocks(long lastHeight, int count) {
     EntryReader reader = new EntryReader(storage.getStore());
     List<ProvedBlock> blocks = new ArrayList<>();
     long byteCount = 0;
-    try {
-      while (blocks.size() < count && byteCount < MAX_RESPONSE_BYTES) {
-        ArchivedBlock archived = reader.getBlock(lastHeight - blocks.size());
-        long ledgerSize = archived.header().ledgerSize();
-        blocks.add(
-            new ProvedBlock(
-                archived,
-                archived.entries().isEmpty()
-                    ? List.of()
-                    : reader.proveInclusion(ledgerSize - 1, ledgerSize)));
-        byteCount += blocks.getLast().encode().length;
+    while (blocks.size() < count && byteCount < MAX_RESPONSE_BYTES) {
+      ProvedBlock block = findBlock(reader, lastHeight - blocks.size()).orElse(null);
+      if (block == null) {
+        break;
       }
-      return blocks;
-    } catch (HistoryUnavailableException _) {
-      return blocks;
+      byte[] encoding = block.encode();
+      byteCount += encoding.length;
+      if (byteCount <= MAX_FRAME_BLOCK_BYTES) {
+        blocks.add(block);
+      } else if (blocks.isEmpty()) {
+        return createPart(encoding, 0);
+      }
     }
+    return new BlocksResponse(blocks);
+  }
+
+  private static Optional<ProvedBlock> findBlock(EntryReader reader, long height) {
+    try {
+      ArchivedBlock archived = reader.getBlock(height);
+      long ledgerSize = archived.header().ledgerSize();
+      return Optional.of(
+          new ProvedBlock(
+              archived,
+              archived.entries().isEmpty()
+                  ? List.of()
+                  : reader.proveInclusion(ledgerSize - 1, ledgerSize)));
+    } catch (HistoryUnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static BlockPartResponse createPart(byte[] encoding, int partIndex) {
+    int offset = Math.min(encoding.length, partIndex * StorageMessage.BLOCK_PART_BYTES);
+    return new BlockPartResponse(
+        Arrays.copyOfRange(
+            encoding, offset, Math.min(encoding.length, offset + StorageMessage.BLOCK_PART_BYTES)));
   }
 
   private Optional<ReceiptBundle.Group> findReceipt(Digest proposalId, Head head) {

@@ -1,15 +1,20 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.rpc.PeerOrder;
+import coop.cirrane.node.storage.StorageMessage.BlockPartRequest;
+import coop.cirrane.node.storage.StorageMessage.BlockPartResponse;
 import coop.cirrane.node.storage.StorageMessage.BlocksRequest;
 import coop.cirrane.node.storage.StorageMessage.BlocksResponse;
 import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
@@ -38,12 +43,7 @@ record RepairFetcher(
             PeerOrder.drawPeerIds(storage.getLatestEpoch().snapshot(), ownNodeId),
             MAX_PEER_COUNT)) {
       List<ArchivedBlock> blocks = new ArrayList<>();
-      for (ProvedBlock proved :
-          peers
-              .sendRequest(peerId, request, BlocksResponse.class)
-              .get()
-              .map(BlocksResponse::blocks)
-              .orElse(List.of())) {
+      for (ProvedBlock proved : requestBlocks(peerId, request)) {
         if (blocks.size() == count
             || proved.archived().height() != lastHeight - blocks.size()
             || !isAuthentic(proved, blocks.isEmpty() ? child : Optional.of(blocks.getLast()))) {
@@ -60,6 +60,35 @@ record RepairFetcher(
       }
     }
     return List.of();
+  }
+
+  /** Returns one peer's unauthenticated blocks. */
+  private List<ProvedBlock> requestBlocks(String peerId, BlocksRequest request) {
+    Optional<StorageMessage.Body> response =
+        peers.sendRequest(peerId, request, StorageMessage.Body.class).get();
+    if (response.orElse(null) instanceof BlocksResponse(List<ProvedBlock> blocks)) {
+      return blocks;
+    }
+    List<byte[]> parts = new ArrayList<>();
+    while (response.orElse(null) instanceof BlockPartResponse(byte[] bytes)) {
+      parts.add(bytes);
+      response =
+          bytes.length < StorageMessage.BLOCK_PART_BYTES
+                  || parts.size() == StorageMessage.MAX_BLOCK_PART_COUNT
+              ? Optional.empty()
+              : peers
+                  .sendRequest(
+                      peerId,
+                      new BlockPartRequest(request.lastHeight(), parts.size()),
+                      StorageMessage.Body.class)
+                  .get();
+    }
+    try {
+      return List.of(
+          ByteReader.decode(Bytes.concat(parts.toArray(byte[][]::new)), ProvedBlock::read));
+    } catch (DecodingException _) {
+      return List.of();
+    }
   }
 
   private boolean isAuthentic(ProvedBlock proved, Optional<ArchivedBlock> child) {

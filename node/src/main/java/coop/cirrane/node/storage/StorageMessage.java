@@ -18,6 +18,10 @@ import java.util.Optional;
 record StorageMessage(long requestId, Body body) implements Encodable {
   static final int FORMAT_VERSION = 1;
   static final int MAX_BLOCK_COUNT = 1_024;
+  static final int BLOCK_PART_BYTES = 4 << 20;
+
+  /** Covers a full block whose decisions all have the longest reason. */
+  static final int MAX_BLOCK_PART_COUNT = 16;
 
   static StorageMessage read(ByteReader reader) {
     int version = reader.readByte();
@@ -28,7 +32,7 @@ record StorageMessage(long requestId, Body body) implements Encodable {
         version);
     return new StorageMessage(
         reader.readLong(),
-        switch (reader.readTag(7)) {
+        switch (reader.readTag(9)) {
           case 0 -> new BlocksRequest(reader.readLong(), reader.readCount(MAX_BLOCK_COUNT));
           case 1 -> new BlocksResponse(reader.readList(MAX_BLOCK_COUNT, ProvedBlock::read));
           case 2 ->
@@ -37,7 +41,10 @@ record StorageMessage(long requestId, Body body) implements Encodable {
           case 3 -> new HoldingResponse(reader.readLong());
           case 4 -> new ReceiptRequest(Digest.read(reader), Head.read(reader));
           case 5 -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
-          default -> new HoldingRequest(reader.readLong());
+          case 6 -> new HoldingRequest(reader.readLong());
+          case 7 -> new BlockPartResponse(reader.readBytes(BLOCK_PART_BYTES));
+          default ->
+              new BlockPartRequest(reader.readLong(), reader.readCount(MAX_BLOCK_PART_COUNT - 1));
         });
   }
 
@@ -48,6 +55,9 @@ record StorageMessage(long requestId, Body body) implements Encodable {
       case BlocksRequest(long lastHeight, int count) ->
           writer.writeByte(0).writeLong(lastHeight).writeCount(count);
       case BlocksResponse(List<ProvedBlock> blocks) -> writer.writeByte(1).writeList(blocks);
+      case BlockPartRequest(long height, int partIndex) ->
+          writer.writeByte(8).writeLong(height).writeCount(partIndex);
+      case BlockPartResponse(byte[] bytes) -> writer.writeByte(7).writeBytes(bytes);
       case HoldingRequest(long fromHeight) -> writer.writeByte(6).writeLong(fromHeight);
       case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
       case ReceiptRequest(Digest proposalId, Head head) ->
@@ -72,6 +82,14 @@ record StorageMessage(long requestId, Body body) implements Encodable {
   record BlocksRequest(long lastHeight, int count) implements Request {}
 
   record BlocksResponse(List<ProvedBlock> blocks) implements Body {}
+
+  record BlockPartRequest(long height, int partIndex) implements Request {}
+
+  /**
+   * A part of an encoded {@link ProvedBlock} that exceeds a frame. The first part answers a {@link
+   * BlocksRequest}, and the last has fewer than {@link #BLOCK_PART_BYTES}.
+   */
+  record BlockPartResponse(byte[] bytes) implements Body {}
 
   /** Asks the peer to check its copies of the blocks from {@code fromHeight} on. */
   record HoldingRequest(long fromHeight) implements Request {}

@@ -2,10 +2,14 @@ package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -36,6 +40,7 @@ record BackfillTask(
   @Override
   public void run() {
     RateLimiter logLimiter = RateLimiter.create(0.1);
+    Map<String, List<BlockHeader>> pendingLinksByPeer = new HashMap<>();
     int failureCount = 0;
     int requestCount = 0;
     String peerId = drawPeerId();
@@ -51,7 +56,8 @@ record BackfillTask(
             backfill.getEndHeight(),
             failureCount);
       }
-      Optional<Duration> workTime = fetchSegment(peerId);
+      Optional<Duration> workTime =
+          fetchSegment(peerId, pendingLinksByPeer.computeIfAbsent(peerId, _ -> new ArrayList<>()));
       if (workTime.isEmpty() || ++requestCount % REQUESTS_PER_DRAW == 0) {
         peerId = drawPeerId();
       }
@@ -71,20 +77,25 @@ record BackfillTask(
   }
 
   /** Returns the time that executing the segment took, or empty if the peer delivered none. */
-  private Optional<Duration> fetchSegment(String peerId) {
+  private Optional<Duration> fetchSegment(String peerId, List<BlockHeader> pendingLinks) {
+    boolean isLinkRequest = !pendingLinks.isEmpty();
     Optional<ChainSegment> segment =
         client
             .sendRequest(
                 peerId,
-                new SyncMessage.ChainRequest(backfill.getHeight() + 1),
+                new SyncMessage.ChainRequest(
+                    isLinkRequest ? pendingLinks.getLast().height() : backfill.getHeight() + 1),
                 SyncMessage.Chain.class)
             .join()
             .flatMap(SyncMessage.Chain::segment);
     if (segment.isEmpty()) {
+      pendingLinks.clear();
       return Optional.empty();
     }
     long startTimeNs = System.nanoTime();
-    if (!backfill.applySegment(segment.get())) {
+    if (!backfill.applySegment(segment.get(), pendingLinks)
+        && !isLinkRequest
+        && pendingLinks.isEmpty()) {
       LOG.warn("peer {} served a false segment at height {}", peerId, backfill.getHeight() + 1);
       return Optional.empty();
     }

@@ -20,6 +20,7 @@ import coop.cirrane.node.audit.Auditor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -153,5 +154,15 @@ class AuditorTest {
       writer.copyFrom(backup);
     }
     assertEquals(2, auditDirectory(interrupted).blockCount());
+  }
+
+  @Test
+  void auditsALongRunWithoutHeadsOnlyIfAHeadFollows() throws IOException {
+    List<ArchivedBlock> records = new ArrayList<>();
+    chain.setCommitListener(executed -> records.add(createRecord(executed)));
+    chain.commitLongRunWithoutHeads();
+    assertEquals(records.size(), auditRecords(records.toArray(ArchivedBlock[]::new)).blockCount());
+    records.removeLast();
+    assertRefused("consecutive blocks have no head", records.toArray(ArchivedBlock[]::new));
   }
 }

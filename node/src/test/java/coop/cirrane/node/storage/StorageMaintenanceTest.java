@@ -1,10 +1,13 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
@@ -15,6 +18,8 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -29,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -80,9 +86,10 @@ class StorageMaintenanceTest {
               StorageMessage.Body response =
                   new HistoryServer(peerStorage, hasRetention.test(peerId))
                       .createResponse((StorageMessage.Request) request.body());
-              maintenance.onMessage(
-                  peerId,
-                  new StorageMessage(request.requestId(), editResponse.apply(response)).encode());
+              byte[] frame =
+                  new StorageMessage(request.requestId(), editResponse.apply(response)).encode();
+              assertTrue(frame.length <= Message.MAX_BYTE_COUNT, "frame.length=" + frame.length);
+              maintenance.onMessage(peerId, frame);
             });
   }
 
@@ -135,6 +142,58 @@ class StorageMaintenanceTest {
     scrubAll();
     assertTrue(maintenance.getScrubber().getRepairedBlockCount() > 0);
     assertRepaired();
+  }
+
+  @Test
+  void repairsABlockWhoseEntriesExceedAFrame() throws IOException {
+    TestChain chain = sample.chain();
+    List<Digest> openingHashes = new ArrayList<>();
+    while (openingHashes.size() < BallotLimits.MAX_LOAD_PER_BLOCK / Limits.MAX_BATCH_SIZE) {
+      chain.advanceTime(10_000);
+      openingHashes.add(
+          chain.openBatch(
+              IntStream.range(0, Limits.MAX_BATCH_SIZE)
+                  .mapToObj(
+                      _ ->
+                          chain
+                              .network()
+                              .createProposal(
+                                  TestNetwork.getMemberId(0),
+                                  ProposalType.DISPATCH_RULE,
+                                  "superseded",
+                                  "1",
+                                  chain.getTimeMs() + 3_600_000,
+                                  Limits.MAX_JSON_INTEGER))
+                  .toArray(SignedProposal[]::new)));
+    }
+    int[] nodeIndexes =
+        IntStream.range(0, chain.getState().epoch().snapshot().nodeCount()).toArray();
+    long height =
+        chain
+            .commitBlock(
+                builder ->
+                    openingHashes.forEach(
+                        hash ->
+                            assertTrue(
+                                builder.addBallots(
+                                    hash,
+                                    chain.signSheet(
+                                        hash, "y".repeat(Limits.MAX_BATCH_SIZE), nodeIndexes)))))
+            .state()
+            .height();
+    sample.addRandomBatches(new Random(2), 10, 5);
+    sample.copyTo(peerStorage.getLedger(), sample.getHeight());
+    startNode();
+    Path file = storage.getLog().getPath(storage.getLog().listFirstHeights().floor(height));
+    stopNode();
+    assertTrue(Files.size(file) > Message.MAX_BYTE_COUNT, "file size: " + Files.size(file));
+    TestFiles.flipBit(file, Files.size(file) / 2);
+    startNode();
+
+    scrubAll();
+
+    assertEquals(1, maintenance.getScrubber().getRepairedBlockCount());
+    assertArrayEquals(peerStorage.getLog().read(height), storage.getLog().read(height));
   }
 
   @Test

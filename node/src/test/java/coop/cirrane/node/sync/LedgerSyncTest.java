@@ -22,6 +22,7 @@ import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.RandomInputs;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.checkpoint.CheckpointExport;
@@ -75,6 +76,7 @@ class LedgerSyncTest {
   private @TempDir Path directory;
   private LedgerStorage storage;
   private LedgerSync sync;
+  private LedgerSync.Settings settings = SETTINGS;
   private List<String> bootstrapPeerIds = PEER_IDS;
 
   enum Fault {
@@ -128,6 +130,19 @@ class LedgerSyncTest {
       String peerId,
       InMemoryLedgerStore store,
       Function<SyncMessage.Body, Optional<SyncMessage.Body>> alterBody) {
+    startPeer(
+        peerId,
+        store,
+        (oldSize, newSize) ->
+            new MerkleTree(store.listEntries()).proveConsistency(oldSize, newSize),
+        alterBody);
+  }
+
+  private void startPeer(
+      String peerId,
+      LedgerStore store,
+      LedgerSync.ConsistencyProver prover,
+      Function<SyncMessage.Body, Optional<SyncMessage.Body>> alterBody) {
     BiConsumer<String, Encodable> send =
         (_, frame) -> {
           SyncMessage message = ByteReader.decode(frame.encode(), SyncMessage::read);
@@ -147,16 +162,7 @@ class LedgerSyncTest {
     endpoints.put(
         peerId,
         peerResources.add(
-            new LedgerSync(
-                ledger,
-                store,
-                (oldSize, newSize) ->
-                    new MerkleTree(store.listEntries()).proveConsistency(oldSize, newSize),
-                peerId,
-                List.of(),
-                SETTINGS,
-                send,
-                send)));
+            new LedgerSync(ledger, store, prover, peerId, List.of(), SETTINGS, send, send)));
   }
 
   private void startHonestPeers() {
@@ -182,7 +188,7 @@ class LedgerSyncTest {
                 storage.getArchive()::proveConsistency,
                 OWN_ID,
                 bootstrapPeerIds,
-                SETTINGS,
+                settings,
                 send,
                 send));
     endpoints.put(OWN_ID, sync);
@@ -366,6 +372,35 @@ class LedgerSyncTest {
     }
     assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
     assertEquals(130, storage.getLedger().getFinalizedState().height());
+  }
+
+  @Test
+  void backfillsALongRunWithoutHeadsFromADiskStore(@TempDir Path peerDirectory) throws Exception {
+    LedgerStorage peer =
+        peerResources.add(
+            LedgerStorage.open(
+                peerDirectory,
+                inputs.network().genesis(),
+                inputs.network().scheme(),
+                failures::add));
+    TestChain served = new TestChain(inputs.network(), peer.getStore());
+    served.openBatch(served.createProposal("dispatch_rule", "key", "1"));
+    served.commitLongRunWithoutHeads();
+    for (NodeInfo node : Iterables.skip(served.getState().epoch().snapshot().nodes(), 1)) {
+      startPeer(node.nodeId(), peer.getStore(), peer.getArchive()::proveConsistency, Optional::of);
+    }
+    settings = new LedgerSync.Settings(500, PROBE_TIMEOUT);
+    restartNode();
+    assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
+
+    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    for (long height = 0;
+        height < served.getState().height();
+        height = storage.getStore().getContiguousHeight()) {
+      long previousHeight = height;
+      TestSupport.waitUntil(
+          "the next segment", () -> storage.getStore().getContiguousHeight() > previousHeight);
+    }
   }
 
   @Test

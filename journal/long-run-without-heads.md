@@ -1,0 +1,19 @@
+# A long run of blocks without a head could not be served or restored
+
+Predicted in [catch-up.md](catch-up.md), and listed by an independent model-run review. A stall that notarizes blocks and finalizes none leaves such
+a run. So does a peer that serves each segment with a later head, since the receiver then stores none.
+
+**Symptom.** With over 9,216 such blocks, a returning node and a backfill never advanced, `audit --node` exited with 3, and the audit of
+a directory, which `restore` uses, refused the valid chain.
+
+**Cause.** A segment had to reach a head within 8,192 headers, and the auditor held back every block until its head.
+
+**Fix.** A node serves a truncated segment, and [further requests](../docs/internals/fast-sync.md#blocks-far-from-a-head) prove its last part.
+No format changes; an earlier release refuses such a segment as it did the empty answer. A higher limit was rejected, since a stall has no longest duration.
+The auditor executes a long run before its head, and fails if none follows.
+
+**Tests.** These failed before the fix: `CatchUpFaultTest.aNodeFetchesMoreBlocksWithoutAHeadThanOneReplyLinks`,
+`LedgerSyncTest.backfillsALongRunWithoutHeadsFromADiskStore`, `AuditFollowTest.auditsALongRunWithoutHeads` and
+`AuditorTest.auditsALongRunWithoutHeadsOnlyIfAHeadFollows`. `SegmentVerifierTest` tries forged links.
+
+**Cost.** Each segment of such a run carries 8,192 headers, and its server reads as many blocks. Other segments are unchanged.
