@@ -14,3 +14,6 @@ On real processes the three reads now succeed. That case required the node to pr
 that requirement was run.
 
 **Cost.** A node keeps up to the longest recent proposal's duration beyond its period.
+
+The case of [the denied outcome](missing-history-denies-outcome.md) no longer prunes either, because its last batches close only three days later. It passes with two more
+proposals, 12 s apart, before the clocks advance.

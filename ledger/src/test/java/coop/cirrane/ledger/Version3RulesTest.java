@@ -195,20 +195,39 @@ class Version3RulesTest {
     assertEquals(Outcome.PASSED, getOutcome(chain.approveBatch(openingHash)));
   }
 
-  @Test
-  void anOpenChangeDoesNotApplyToTheNextMemberWithItsId() {
+  @ParameterizedTest(name = "addsNode={0}")
+  @ValueSource(booleans = {false, true})
+  void anOpenChangeDoesNotApplyToTheNextMemberWithItsId(boolean addsNode) {
     String memberId = TestNetwork.getMemberId(7);
     KeyChange removal =
         new KeyChange(MEMBERSHIP_CHANGE, memberId, "{\"action\":\"remove_member\"}");
-    Digest openingHash = chain.openBatch(createProposal(removal));
+    Digest openingHash =
+        chain.openBatch(createProposal(addsNode ? createFirstNode(memberId) : removal));
     passChanges(removal);
-    passChanges(
-        new KeyChange(
-            MEMBERSHIP_CHANGE,
-            memberId,
-            "{\"action\":\"add_member\",\"key\":\"%s\"}"
-                .formatted(chain.network().getEd25519Signer("next").getPublicKey())));
+    passChanges(createMemberAddition(memberId));
     assertEquals(Outcome.SUPERSEDED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  @Test
+  void aNewMemberAndItsNodeCanBeOpenTogether() {
+    Digest openingHash = chain.openBatch(createProposal(createFirstNode("lake")));
+    passChanges(createMemberAddition("lake"));
+    assertEquals(Outcome.PASSED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  private KeyChange createMemberAddition(String memberId) {
+    return new KeyChange(
+        MEMBERSHIP_CHANGE,
+        memberId,
+        "{\"action\":\"add_member\",\"key\":\"%s\"}"
+            .formatted(chain.network().getEd25519Signer("next").getPublicKey()));
+  }
+
+  private KeyChange createFirstNode(String memberId) {
+    return new KeyChange(
+        MEMBERSHIP_CHANGE,
+        "first",
+        TestNetwork.formatNodeAddition(chain.network().createNode("first", memberId, 1, "east")));
   }
 
   private SignedProposal createNodeAddition(String nodeId, int weight) {

@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.execution;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -9,6 +10,7 @@ import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.StateKeys;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * From rules version 3 on, the state holds the epoch whose decision last added each node and member
@@ -17,7 +19,20 @@ import java.util.Optional;
 record AdmissionEpochs(Overlay overlay, Epoch epoch) {
   /** Returns why a proposal that was opened in {@code openingEpoch} is superseded, if it is. */
   Optional<String> checkSubjects(List<KeyChange> changes, long openingEpoch) {
-    for (Subject subject : listSubjects(changes)) {
+    // A node can be proposed before its member's admission.
+    Function<KeyChange, Optional<Subject>> findKnownOwner =
+        change ->
+            Subject.findOwner(change)
+                .filter(
+                    owner ->
+                        overlay
+                            .getEpoch(openingEpoch)
+                            .snapshot()
+                            .findMember(owner.id())
+                            .isPresent());
+    for (Subject subject :
+        Iterables.concat(
+            listSubjects(changes, Subject::findSubject), listSubjects(changes, findKnownOwner))) {
       byte[] row = subject.isAdded() ? null : overlay.getState(createKey(subject));
       if (row != null && Longs.fromByteArray(row) >= openingEpoch) {
         return Optional.of(
@@ -30,7 +45,7 @@ record AdmissionEpochs(Overlay overlay, Epoch epoch) {
   }
 
   void recordAdmissions(List<KeyChange> appliedChanges) {
-    for (Subject subject : listSubjects(appliedChanges)) {
+    for (Subject subject : listSubjects(appliedChanges, Subject::findSubject)) {
       if (subject.isAdded()) {
         byte[] key = createKey(subject);
         byte[] row = Longs.toByteArray(epoch.number());
@@ -43,10 +58,11 @@ record AdmissionEpochs(Overlay overlay, Epoch epoch) {
     }
   }
 
-  private List<Subject> listSubjects(List<KeyChange> changes) {
+  private List<Subject> listSubjects(
+      List<KeyChange> changes, Function<KeyChange, Optional<Subject>> findSubject) {
     return epoch.rulesVersion() < RulesVersion.THIRD
         ? List.of()
-        : changes.stream().map(Subject::findSubject).flatMap(Optional::stream).toList();
+        : changes.stream().map(findSubject).flatMap(Optional::stream).toList();
   }
 
   private static byte[] createKey(Subject subject) {

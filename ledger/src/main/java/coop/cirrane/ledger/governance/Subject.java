@@ -23,4 +23,12 @@ public record Subject(String id, boolean isMember, boolean isAdded) {
       default -> Optional.empty();
     };
   }
+
+  /** Returns the member of the node that an accepted change adds. */
+  public static Optional<Subject> findOwner(KeyChange change) {
+    return findSubject(change)
+        .filter(subject -> subject.isAdded && !subject.isMember)
+        .map(_ -> ValueFields.parseJson(change.value()).path("node"))
+        .map(node -> new Subject(node.path("member_id").asText(), true, false));
+  }
 }
