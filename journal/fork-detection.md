@@ -28,6 +28,6 @@ the headers conflict. A certificate without a header is located by bisection ove
 
 ## Consequences
 
-Both sides halt in all 11 cases. The keys of a commit quorum of any past epoch can halt the network, which is why the
-fault bound applies to every past snapshot. Two finalizations of different views name nobody: an honest node may sign
+Both sides halt in all 11 cases. The keys of a commit quorum of any past epoch could halt the network, until
+[a later fix](retired-keys-halt-nodes.md). Two finalizations of different views name nobody: an honest node may sign
 both, and the nullification that would complete the proof is not stored.

@@ -15,6 +15,7 @@ import coop.cirrane.node.runtime.ForkReport;
 import coop.cirrane.node.transport.PeerTransport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -74,16 +75,34 @@ record ReplicaEventHandler(
 
   @Override
   public void onFork(EpochCertificate first, EpochCertificate second) {
-    byte[] report = Json.toBytes(ForkReport.create(first, second));
-    // The log keeps the certificates even if the disk is full.
-    LOG.error("conflicting finalizations: {}", new String(report, StandardCharsets.UTF_8));
     try {
-      DurableFiles.replace(directory.getForkFile(), report);
+      writeForkReport(directory.getForkFile(), first, second);
       onFailure.accept(
           new IOException(
               "saw two conflicting finalizations; both are in " + directory.getForkFile()));
     } catch (IOException e) {
       onFailure.accept(e);
     }
+  }
+
+  @Override
+  public void onRetiredFork(EpochCertificate own, EpochCertificate other) {
+    try {
+      writeForkReport(directory.getRetiredForkFile(), own, other);
+      LOG.error(
+          "a commit quorum of epoch {} has signed a finalization that contradicts the chain; its keys cannot block a commit now, so this node continues; both finalizations are in {}",
+          other.epoch().number(),
+          directory.getRetiredForkFile());
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  private static void writeForkReport(Path file, EpochCertificate first, EpochCertificate second)
+      throws IOException {
+    byte[] report = Json.toBytes(ForkReport.create(first, second));
+    // The log keeps the certificates even if the disk is full.
+    LOG.error("conflicting finalizations: {}", new String(report, StandardCharsets.UTF_8));
+    DurableFiles.replace(file, report);
   }
 }

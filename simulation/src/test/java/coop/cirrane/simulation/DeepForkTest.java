@@ -20,7 +20,9 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Invariants;
 import java.time.Duration;
@@ -70,13 +72,7 @@ class DeepForkTest extends ClusterTest {
     SimulatedNode node = cluster.getNode(2);
     submitProposals(node, 3);
     advanceSeconds(1);
-    Ledger ledger = node.getProcess().getLedger();
-    Block rival =
-        ledger
-            .startBlock(
-                ledger.getFinalizedState(), node.getStatus().view(), 0, cluster.getWallTimeMs())
-            .build()
-            .block();
+    Block rival = createRivalBlock(node);
     submitProposals(node, 20);
     changeWeights(node, weights);
     node.crash();
@@ -93,6 +89,55 @@ class DeepForkTest extends ClusterTest {
       Evidence evidence = fork.first().findEvidence(fork.second()).orElseThrow();
       assertTrue(((Evidence.OfClaims) evidence).verify(cluster.getScheme(), fork.first().epoch()));
     }
+  }
+
+  /** Nodes 0 to 2 sign the rival. Node 0 keeps its key, and has a quarter of the weight. */
+  @ParameterizedTest(name = "hasHeader={0}, {1} rotated keys")
+  @CsvSource({"false, 2, false", "true, 2, false", "false, 1, true", "true, 1, true"})
+  void anOldFinalizationHaltsOnlyIfItsCurrentKeysCanBlockCommits(
+      boolean hasHeader, int rotatedCount, boolean expectsHalt) {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    SimulatedNode node = cluster.getNode(3);
+    submitProposals(node, 3);
+    advanceSeconds(1);
+    Block rival = createRivalBlock(node);
+    submitProposals(node, 3);
+    for (int index = 1; index <= rotatedCount; index++) {
+      SimulatedNode successor =
+          cluster.addNode(
+              cluster.getNode(index).getId(),
+              SimulatedKeys.derive(cluster.getScheme(), "successor" + index),
+              Behavior.HONEST);
+      client.submitNode(successor, 10, LIFETIME);
+      runUntilEpoch(index);
+      cluster.getNode(index).crash();
+      successor.start();
+      cluster.runUntilCaughtUp(TIMEOUT);
+      cluster.runUntilReady(TIMEOUT);
+    }
+    cluster.getInvariants().disable();
+
+    sendFinalization(node, rival, 3, hasHeader);
+    sendFinalization(node, rival, 3, hasHeader);
+    if (expectsHalt) {
+      runUntilHalted(node);
+      return;
+    }
+    advanceSeconds(5);
+    assertEquals(ReplicaStatus.Phase.READY, node.getStatus().phase());
+    long height = node.getHeadHeight();
+    submitProposals(node, 5);
+    assertTrue(node.getHeadHeight() > height);
+    Invariants.Fork reported = Iterables.getOnlyElement(cluster.getInvariants().getForks());
+    assertEquals(rival.hash(), reported.second().certificate().blockHash());
+  }
+
+  private Block createRivalBlock(SimulatedNode node) {
+    Ledger ledger = node.getProcess().getLedger();
+    return ledger
+        .startBlock(ledger.getFinalizedState(), node.getStatus().view(), 0, cluster.getWallTimeMs())
+        .build()
+        .block();
   }
 
   private void sendFinalization(

@@ -56,4 +56,10 @@ public interface ReplicaListener {
    * keep both durably and serve nothing more.
    */
   default void onFork(EpochCertificate first, EpochCertificate second) {}
+
+  /**
+   * The finalization {@code other}, of a past epoch, contradicts {@code own}. Its keys have too
+   * little weight now to block a commit, so the replica continues. Called at most once per process.
+   */
+  default void onRetiredFork(EpochCertificate own, EpochCertificate other) {}
 }

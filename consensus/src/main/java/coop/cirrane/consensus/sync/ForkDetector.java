@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -12,16 +13,20 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsPublicKey;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +66,7 @@ public final class ForkDetector {
   private long nextComparisonMs = ReplicaContext.NEVER_MS;
   private long announcedMs = ReplicaContext.NEVER_MS;
   private int announcementCount;
+  private boolean hasReportedRetiredFork;
 
   public ForkDetector(ReplicaContext replica, Consumer<ChainComparator.Fork> onFork) {
     this.replica = replica;
@@ -175,7 +181,34 @@ public final class ForkDetector {
                   nowMs
                       + Math.min(
                           Tuning.MAX_COMPARISON_PAUSE_MS, IDLE_TIME_FACTOR * (nowMs - startMs));
-              fork.ifPresent(onFork);
+              fork.ifPresent(this::reportFork);
             });
+  }
+
+  private void reportFork(ChainComparator.Fork fork) {
+    if (canSignersBlockCommits(fork.other())) {
+      onFork.accept(fork);
+    } else if (!hasReportedRetiredFork) {
+      hasReportedRetiredFork = true;
+      replica.listener().onRetiredFork(fork.own(), fork.other());
+    }
+  }
+
+  /**
+   * Returns whether each commit quorum of the current epoch holds a BLS key that signed {@code
+   * finalization}. Other keys must not be able to halt this node: retired ones can leak at any
+   * time.
+   */
+  private boolean canSignersBlockCommits(EpochCertificate finalization) {
+    Set<BlsPublicKey> signerKeys =
+        finalization.certificate().signers().stream()
+            .mapToObj(index -> finalization.epoch().snapshot().getNode(index).blsKey())
+            .collect(Collectors.toSet());
+    Epoch current = replica.getFinalizedState().epoch();
+    return current.snapshot().nodes().stream()
+            .filter(node -> !signerKeys.contains(node.blsKey()))
+            .mapToLong(NodeInfo::weight)
+            .sum()
+        < current.getCommitQuorum();
   }
 }

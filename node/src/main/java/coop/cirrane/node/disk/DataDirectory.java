@@ -52,6 +52,10 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("fork.json");
   }
 
+  public Path getRetiredForkFile() {
+    return root.resolve("retired-fork.json");
+  }
+
   /** Returns the file that holds the ID of the ledger whose genesis keys this node has verified. */
   public Path getLedgerIdFile() {
     return root.resolve("ledger-id");

@@ -57,6 +57,11 @@ public final class ListenerList implements ReplicaListener {
   }
 
   @Override
+  public void onRetiredFork(EpochCertificate own, EpochCertificate other) {
+    listeners.forEach(listener -> listener.onRetiredFork(own, other));
+  }
+
+  @Override
   public void onProposalAccepted(Digest proposalId) {
     listeners.forEach(listener -> listener.onProposalAccepted(proposalId));
   }

@@ -446,4 +446,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     cluster.getTrace().log(node, () -> "halts on a fork");
     cluster.getInvariants().onFork(node, first, second);
   }
+
+  @Override
+  public void onRetiredFork(EpochCertificate own, EpochCertificate other) {
+    cluster.getInvariants().onFork(node, own, other);
+  }
 }
