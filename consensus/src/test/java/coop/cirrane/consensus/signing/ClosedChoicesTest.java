@@ -21,6 +21,7 @@ import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The signer refuses a second choice on a proposal, in every form. */
@@ -70,6 +71,35 @@ class ClosedChoicesTest {
             LateBallots.toSignedBytes(
                 createEpochId(1), 0, List.of(new LateBallots.Item(createDigest(0), Choice.YES)))),
         fixture.process(createLateRequest(0, Choice.YES)).ed25519().orElseThrow());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAFalseOpeningHashGetsASecondLateChoiceSigned() {
+    assertTrue(signLateChoice(0, Choice.YES));
+    assertFalse(signLateChoice(0, Choice.NO));
+    var choice = new DeferredChoice(createDigest(0), Digest.ZERO, 0, DEADLINE_MS, Choice.NO);
+    assertTrue(
+        fixture.isAccepted(
+            new SigningRequest.SignLateBallots(createEpochId(1), 1, List.of(choice))),
+        "once this bug is fixed, expect a refusal");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAnUnprovedReleaseGetsASecondChoiceSignedInTheNextEpoch() {
+    var secondSheet =
+        new SignBallots(
+            createEpochId(1),
+            List.of(
+                new SigningRequest.BatchChoices(
+                    SHEET.batches().getFirst().opening(),
+                    createSheet(0, 1, "n--").batches().getFirst().choices())),
+            false);
+    assertTrue(fixture.isAccepted(SHEET));
+    assertFalse(fixture.isAccepted(secondSheet));
+    raiseFloor(0, OPENING_HASH);
+    assertTrue(fixture.isAccepted(secondSheet), "once this bug is fixed, expect a refusal");
   }
 
   @Test
