@@ -1,5 +1,6 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,12 +15,15 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.simulation.byzantine.CensoringLeader;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dissent that arrives after the outcome stays on the record. */
@@ -27,9 +31,12 @@ class LateBallotTest extends ClusterTest {
   private static final int DISSENTER_INDEX = 6;
 
   private SignedProposal passWithoutDissenter(Duration lifetime) {
+    return passWithoutDissenter(createOptions(1, 7), lifetime);
+  }
+
+  private SignedProposal passWithoutDissenter(ClusterOptions options, Duration lifetime) {
     start(
-        createOptions(1, 7)
-            .setVotePattern((index, _) -> index == DISSENTER_INDEX ? Choice.BLANK : Choice.YES));
+        options.setVotePattern((index, _) -> index == DISSENTER_INDEX ? Choice.BLANK : Choice.YES));
     SignedProposal proposal = client.submit(ProposalType.DISPATCH_RULE, lifetime);
     assertOutcome(Outcome.PASSED, proposal);
     return proposal;
@@ -66,6 +73,42 @@ class LateBallotTest extends ClusterTest {
     advanceSeconds(11);
     assertProposalPasses();
     advanceSeconds(1);
+  }
+
+  /** Throws {@code LOST_BALLOT} if the chain lacks {@code choice} for too long. */
+  private void dissentUnderCensoringLeader(Choice choice, boolean closesBatch, boolean isIdle) {
+    SignedProposal proposal =
+        passWithoutDissenter(
+            createOptions(1, 7).setBehavior(0, new CensoringLeader(false)), LIFETIME);
+    if (closesBatch) {
+      closeBatches();
+    }
+    rotateLeaderUntil(node -> !node.isHonest());
+    cluster.getInvariants().startDelayChecks();
+    castChoice(proposal, choice);
+    for (int step = 0; step < 80; step++) {
+      if (!isIdle) {
+        submitProposal();
+      }
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+  }
+
+  @ParameterizedTest(name = "{0} closesBatch={1} isIdle={2}")
+  @CsvSource({
+    "NO, false, true",
+    "NO, false, false",
+    "NO, true, true",
+    "NO, true, false",
+    "ABSTAIN, false, true",
+    "ABSTAIN, true, true"
+  })
+  void aFaultyLeaderCannotOmitLateDissent(Choice choice, boolean closesBatch, boolean isIdle) {
+    assertDoesNotThrow(() -> dissentUnderCensoringLeader(choice, closesBatch, isIdle));
+  }
+
+  static void censorLateRecord() {
+    new LateBallotTest().dissentUnderCensoringLeader(Choice.NO, true, true);
   }
 
   @Test
@@ -138,8 +181,7 @@ class LateBallotTest extends ClusterTest {
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) ->
-                sender.getIndex() != DISSENTER_INDEX || !(message instanceof Message.Ballots));
+            (sender, _, message) -> sender.getIndex() != DISSENTER_INDEX || !carriesSets(message));
     rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
     castNo(proposal);
     closeBatches();
@@ -167,8 +209,13 @@ class LateBallotTest extends ClusterTest {
         .setFilter(
             (sender, _, message) ->
                 sender.getIndex() != DISSENTER_INDEX
-                    || !(message instanceof Message.Ballots
-                        || message instanceof Message.LateVote));
+                    || !(carriesSets(message) || message instanceof Message.LateVote));
+  }
+
+  private static boolean carriesSets(Message message) {
+    return message instanceof Message.Ballots
+        || (message instanceof Message.Escalation escalation
+            && !escalation.input().ballotSets().isEmpty());
   }
 
   private void breakLinkToLeader() {
@@ -323,10 +370,28 @@ class LateBallotTest extends ClusterTest {
   void aChoiceOnABatchThatAnIdleLedgerNeverClosesIsRecordedDespiteABrokenLink() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     breakLinkToLeader();
-    castNo(proposal);
+    castChoice(proposal, Choice.YES);
     advanceSeconds(20);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.YES)), listLateItems());
+  }
+
+  /** The next block closes the batch after the deadline, which rules out a late record. */
+  @Test
+  void lateDissentNearItsDeadlineReachesAnIdleLeaderThroughTheOtherNodes() {
+    SignedProposal proposal = passWithoutDissenter(Duration.ofSeconds(10));
+    advanceSeconds(2);
+    breakLinkToLeader();
+    castNo(proposal);
+    advanceSeconds(9);
+    cluster.getNetwork().heal();
+    assertProposalPasses();
+    advanceSeconds(20);
+
+    assertTrue(
+        cluster
+            .getInvariants()
+            .isBallotRecorded(cluster.getNode(DISSENTER_INDEX).getId(), proposal.id()));
   }
 
   @Test

@@ -502,8 +502,8 @@ public final class BallotCaster {
   }
 
   /**
-   * Returns own sets for open proposals, and a late record, that an honest leader would have
-   * recorded by now.
+   * Returns own sets for open proposals or with dissent, and a late record, that an honest leader
+   * would have recorded by now.
    */
   public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
     return Stream.concat(

@@ -9,6 +9,8 @@ import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -16,6 +18,7 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Sends this node's signed sets to the leaders until final blocks hold all their ballots: once per
@@ -292,7 +295,8 @@ final class SetSender {
     return sets.stream()
         .filter(
             sent ->
-                lastWholeMs <= signedBeforeMs && isOverdue(sent, signedBeforeMs - sent.signedMs))
+                lastWholeMs <= signedBeforeMs
+                    && isOverdue(sent, signedBeforeMs - sent.signedMs, true))
         .limit(maxCount)
         .map(sent -> sent.shared.set())
         .toList();
@@ -303,23 +307,41 @@ final class SetSender {
    * longer.
    */
   private boolean isOverdue(SentSet sent, long overdueMs) {
+    return isOverdue(sent, overdueMs, false);
+  }
+
+  /** With {@code includesLateDissent}, a no or an abstention on a decided proposal counts too. */
+  private boolean isOverdue(SentSet sent, long overdueMs, boolean includesLateDissent) {
     if (overdueMs < 0 || context.isReplaying()) {
       return false;
     }
     LedgerState tip = getTipState();
-    return sent.shared.set().leaves().stream().anyMatch(leaf -> isOverdue(leaf, overdueMs, tip));
+    return sent.shared.set().leaves().stream()
+        .anyMatch(leaf -> isOverdue(leaf, overdueMs, includesLateDissent, tip));
   }
 
-  private boolean isOverdue(BallotLeaf leaf, long overdueMs, LedgerState tip) {
+  private boolean isOverdue(
+      BallotLeaf leaf, long overdueMs, boolean includesLateDissent, LedgerState tip) {
     Batch batch = tip.findBatch(leaf.openingHash()).orElse(null);
-    return batch != null
-        && overdueMs
-            >= BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), true)
-                - BallotTuning.HOLD_MS
-        && batch.hasOpenBallot(
-            leaf.choices()
-                .toVector(batch.size())
-                .subtract(batch.getRecordedChoices(context.selfIndex)));
+    if (batch == null || !hasHoldEnded(batch, true, overdueMs)) {
+      return false;
+    }
+    ChoiceVector unrecorded =
+        leaf.choices().toVector(batch.size()).subtract(batch.getRecordedChoices(context.selfIndex));
+    return batch.hasOpenBallot(unrecorded)
+        || (includesLateDissent && hasHoldEnded(batch, false, overdueMs) && hasDissent(unrecorded));
+  }
+
+  private boolean hasHoldEnded(Batch batch, boolean hasOpenBallot, long overdueMs) {
+    return overdueMs
+        >= BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), hasOpenBallot)
+            - BallotTuning.HOLD_MS;
+  }
+
+  private static boolean hasDissent(ChoiceVector choices) {
+    return IntStream.range(0, choices.size())
+        .mapToObj(choices::get)
+        .anyMatch(choice -> choice == Choice.NO || choice == Choice.ABSTAIN);
   }
 
   /** The state after a boundary block has the tallies and node indexes of the next epoch. */

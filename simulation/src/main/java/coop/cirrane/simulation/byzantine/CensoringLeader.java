@@ -7,7 +7,7 @@ import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 
 /**
- * Stays responsive and keeps its window, but ignores the submissions or the sheets of other nodes.
+ * Stays responsive and keeps its window, but ignores the submissions or the ballots of other nodes.
  */
 public final class CensoringLeader implements Behavior {
   private final boolean censorsSubmissions;
@@ -23,7 +23,7 @@ public final class CensoringLeader implements Behavior {
             || message instanceof Message.Escalation
             || (censorsSubmissions
                 ? message instanceof Submission
-                : message instanceof Message.Ballots);
+                : message instanceof Message.Ballots || message instanceof Message.LateVote);
     if (!isCensored) {
       Behavior.super.receive(process, peerId, message);
     }

@@ -3,6 +3,7 @@ package coop.cirrane.simulation.invariant;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
@@ -91,17 +92,19 @@ public final class DelayInvariant {
   }
 
   /** Expects that the chain records a choice, before or after the outcome. */
-  void expectBallot(SimulatedNode node, SignedProposal proposal) {
-    // A faulty leader can omit a ballot that decides nothing until its batch has closed.
+  void expectBallot(SimulatedNode node, SignedProposal proposal, Choice choice) {
+    // A faulty leader can omit a yes that decides nothing until its batch has closed.
     if (!isStopped) {
       expect(
           Kind.LOST_BALLOT,
-          () -> "the chain lacks the ballot of " + node + " on " + proposal,
+          () -> "the chain lacks the " + choice + " of " + node + " on " + proposal,
           BALLOT_DELAY_MS,
           () ->
               invariants.isBallotRecorded(node.getId(), proposal.id())
                   || isNearDeadline(proposal)
-                  || (isLeaderFaulty && invariants.findDecision(proposal.id()).isPresent()));
+                  || (choice == Choice.YES
+                      && isLeaderFaulty
+                      && invariants.findDecision(proposal.id()).isPresent()));
     }
   }
 

@@ -104,7 +104,7 @@ public final class Invariants {
     return epochs.get((int) epochNumber);
   }
 
-  boolean isBallotRecorded(String nodeId, Digest proposalId) {
+  public boolean isBallotRecorded(String nodeId, Digest proposalId) {
     return tally.isBallotRecorded(nodeId, proposalId);
   }
 
@@ -267,7 +267,7 @@ public final class Invariants {
         choices.onAskedWhileOpen(node.getId(), proposal.id());
       }
       if (delays != null && node.isHonest() && choice != Choice.BLANK) {
-        delays.expectBallot(node, proposal);
+        delays.expectBallot(node, proposal, choice);
       }
     }
   }
