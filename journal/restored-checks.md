@@ -1,4 +1,4 @@
-# Checks that had been loosened without need
+# Checks that had been loosened
 
 Found by an independent model-run review of the history of the tests.
 
@@ -13,3 +13,18 @@ The old forms pass, so the product needed no change. They cost only test time.
 `DeadlineRefusalTest` once required an unchanged leader, and that form is not restored. A trace showed two voluntary handovers during
 the test, from view 3 to view 65, at `2ccc73b2` too. The old form passed there only because the schedule drew the same leader again.
 Leaders hand over by design, and the present form still fails if a window is nullified against its leader.
+
+## Checks that had been loosened after a failure
+
+| Check | Verdict on the old form | Now |
+| --- | --- | --- |
+| `LeaderChangeTest`, a gap of 55 ms that became 80 | It needed [the early start](leader-handoff.md#the-early-start-is-removed), by which a leader could void its successor's window. | Also `aNewLeaderWaitsForNothingButItsWindow`: a first block comes within 55 ms, or at once when its leader enters the window. |
+| `StreamingTest`, 48 forwarded parts | It allowed parts for 12 views, and a node now takes those of a whole window. | The old workload is back. Only the window's 32 views are forwarded, each in at most two messages. |
+| `BallotAdmissionTest`, faulty nodes that send only ballots | Their rejoins end windows by design. | The filter drops only their submissions and escalations. |
+| `SubmissionQueueTest`, a refusal beyond 8 proposals | The limit now follows the drain rate. | `aDelayedMemberIsRefusedExactlyAtItsLimit` checks the documented limit to one proposal. |
+| `SimulatedPolicy`, choices only on final batches | The old form broke the contract of `Replica.castBallots`, which the replica does not check. | Unchanged. Each real caller takes its batch from a commit or a stored decision. `PolicyEngineTest.proposalAwaitsOnlyOnceItsBlockIsFinal` and `WebhookTest.sendsFinalProposalsInSeveralRequestsAtOnce` check that. |
+| `ByzantineScenarios`, which went on after 30 s | An ignored attacker may never become ready. | Each attacker must be ready, or ignored by an honest node for a message of this attack. |
+| `chosen_once` | It excused nothing, against the promise. | The excuse covers only proposals that were open at the loss. |
+| `no_lost_ballots` | It required a ballot in the deciding epoch, however short. | A lifetime of 5 s is checked again whatever its boundaries. After a short deciding epoch, a ballot of any epoch suffices. |
+| `LOST_BALLOT` | | It excuses only a `yes`, which [showed a bug](late-dissent-not-escalated.md). |
+| A planted fault for `LOST_WINDOW` | Deleted with the early start | `extendingAnUnnotarizedBlockOfThePreviousLeaderIsCaught` |

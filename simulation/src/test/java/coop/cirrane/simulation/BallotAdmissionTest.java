@@ -47,7 +47,11 @@ class BallotAdmissionTest extends ClusterTest {
     // Their replicas would rejoin on seeing ballots that their journals lack, which ends windows.
     cluster
         .getNetwork()
-        .setFilter((sender, _, message) -> sender.isHonest() || message instanceof Message.Ballots);
+        .setFilter(
+            (sender, _, message) ->
+                sender.isHonest()
+                    || !(message instanceof Message.Submission
+                        || message instanceof Message.Escalation));
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedWindowCount = cluster.getNewestStatus().nullifiedWindowCount();
 

@@ -148,6 +148,25 @@ class ClockRuleTest extends ClusterTest {
     assertProposalPasses();
   }
 
+  /** No block shows that the old time was wrong, so the correction counts as a forward step. */
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void correctingAllClocksThatNoBlockContradictsTakesASixtiethOrARestart(boolean restarts) {
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.advanceTime(Duration.ofHours(2));
+    setAllClocks(-Duration.ofHours(1).toMillis());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5);
+    setAllClocks(0);
+    if (restarts) {
+      cluster.getNodes().forEach(SimulatedNode::crash);
+      cluster.getNodes().forEach(SimulatedNode::start);
+    }
+    advanceSeconds(restarts ? 5 : 60);
+    assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofSeconds(10)));
+  }
+
   /** A process that starts during a step cannot notice it. */
   @Test
   void aLedgerWhoseTimeIsAheadKeepsDeciding() {

@@ -1,8 +1,11 @@
 package coop.cirrane.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Message;
@@ -11,6 +14,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.entry.Outcome;
@@ -89,6 +93,41 @@ class LeaderChangeTest extends ClusterTest {
     List<Long> gapsMs = listHandoffGapsMs(height);
     assertTrue(gapsMs.size() >= 6 && Collections.max(gapsMs) <= maxGapMs, "gaps in ms: " + gapsMs);
     assertEquals(0, countNullifiedWindows());
+  }
+
+  /** Unlike the gap between the blocks, this bound excludes the wait for the notarization. */
+  @ParameterizedTest(name = "blockIntervalMs={0}")
+  @CsvSource({"45, 55", "55, 55", "100, 100"})
+  void aNewLeaderWaitsForNothingButItsWindow(int blockIntervalMs, long maxGapMs) {
+    start(createOptions(1, 9).setConfig(Configs.createWithInterval(blockIntervalMs)));
+    int height = (int) getCommittedHeight();
+    Table<Integer, Long, Long> entryTimesMs = HashBasedTable.create();
+    recordWindowEntries(entryTimesMs);
+
+    submitFor(Duration.ofSeconds(10));
+
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    List<Long> delaysMs = new ArrayList<>();
+    for (int index = height + 1; index < blocks.size(); index++) {
+      BlockHeader header = blocks.get(index).header();
+      if (Views.isWindowStart(header.view())) {
+        long entryMs =
+            requireNonNull(entryTimesMs.get(header.leaderIndex(), Views.getWindow(header.view())));
+        long dueMs = blocks.get(index - 1).header().timestampMs() + maxGapMs;
+        delaysMs.add(header.timestampMs() - Math.max(entryMs, dueMs));
+      }
+    }
+    assertTrue(delaysMs.size() >= 6 && Collections.max(delaysMs) <= 0, "delays in ms: " + delaysMs);
+  }
+
+  /** Polls each millisecond for the wall time at which a node index first is in a window. */
+  private void recordWindowEntries(Table<Integer, Long, Long> entryTimesMs) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      entryTimesMs
+          .row(node.getIndex())
+          .putIfAbsent(Views.getWindow(node.getStatus().view()), cluster.getWallTimeMs());
+    }
+    cluster.getEvents().schedule(1, () -> recordWindowEntries(entryTimesMs));
   }
 
   /** Returns the longest time between two blocks after {@code fromHeight}. */
@@ -370,6 +409,7 @@ class LeaderChangeTest extends ClusterTest {
   void escalatedLateRecordsWithoutCreditReachNoBlock() {
     start(createOptions(1, 7).setBehavior(0, SCRIPTED));
     rotateLeaderUntil(SimulatedNode::isHonest);
+    long nullifiedCount = countNullifiedWindows();
     int initialCredit = 16;
     for (int sequence = 0; sequence < initialCredit; sequence++) {
       escalateLateRecord(sequence);
@@ -386,6 +426,7 @@ class LeaderChangeTest extends ClusterTest {
     advanceSeconds(5);
 
     assertEquals(writeCount, cluster.countDiskWrites());
+    assertEquals(nullifiedCount, countNullifiedWindows());
   }
 
   private void escalateLateRecord(int sequence) {

@@ -3,8 +3,11 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.recovery.Recovery;
+import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
@@ -12,6 +15,7 @@ import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.HolderCrashScenario;
@@ -116,12 +120,20 @@ public class PlantedFaultTest {
 
   /** The random seeds find these faults too, but need a minute. */
   private void assertChoiceChanges(String scenarioName) {
+    assertScenarioViolates("CHANGED_CHOICE", SingleChoiceTest.class, scenarioName);
+  }
+
+  @Test
+  void lettingALeaderOmitALateNoIsCaught() {
+    patch("consensus.ballot.LateRecordPool", "isUseful", returnConstant(false));
+    assertScenarioViolates("LOST_BALLOT", LateBallotTest.class, "censorLateRecord");
+  }
+
+  private void assertScenarioViolates(String expectedKind, Class<?> owner, String scenarioName) {
     String violation =
-        assertThrows(
-                AssertionError.class,
-                () -> classLoader.invokeStatic(SingleChoiceTest.class, scenarioName))
+        assertThrows(AssertionError.class, () -> classLoader.invokeStatic(owner, scenarioName))
             .getMessage();
-    assertTrue(violation.startsWith("CHANGED_CHOICE"), violation);
+    assertTrue(violation.startsWith(expectedKind), violation);
   }
 
   @Test
@@ -222,6 +234,37 @@ public class PlantedFaultTest {
         "getWindowLimitMs",
         replaceBody(code -> code.ldc(60_000L).lreturn()));
     assertCaught("(PROPOSAL|EXPIRY)_DELAY", BehaviorKind.ADAPTIVE_LEADER);
+  }
+
+  @Test
+  void extendingAnUnnotarizedBlockOfThePreviousLeaderIsCaught() {
+    patch(
+        "consensus.ordering.Proposer",
+        "extendBlock",
+        prependCode(
+            code -> {
+              callStatic(code.aload(0).aload(3).lload(4), "findUnnotarizedChild").astore(3);
+              callStatic(code.aload(0).aload(3).lload(1), "getBlockView").lstore(1);
+            }));
+    assertCaught("LOST_WINDOW", BehaviorKind.ADAPTIVE_LEADER);
+  }
+
+  /** Returns {@code parentHash} unless it has an executed child from the previous window on. */
+  public static Digest findUnnotarizedChild(Proposer proposer, Digest parentHash, long view)
+      throws ReflectiveOperationException {
+    return ((BlockTree) readField(proposer, "tree"))
+        .getBlocksFrom(Views.getFirstView(Views.getWindow(view) - 1)).stream()
+            .filter(block -> block.view() < view && block.getExecuted() != null)
+            .filter(block -> block.header().parentHash().equals(parentHash))
+            .map(PendingBlock::hash)
+            .findFirst()
+            .orElse(parentHash);
+  }
+
+  public static long getBlockView(Proposer proposer, Digest blockHash, long defaultView)
+      throws ReflectiveOperationException {
+    PendingBlock block = ((BlockTree) readField(proposer, "tree")).find(blockHash);
+    return block == null ? defaultView : block.view();
   }
 
   private static Object readField(Object owner, String name) throws ReflectiveOperationException {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -389,6 +391,39 @@ class StreamingTest extends ClusterTest {
     // 16 MiB at 8 KiB each, and one variant of each to the three other nodes of the zone.
     assertEquals(2_048, forwardedIds.elementSet().size());
     assertTrue(forwardedIds.entrySet().stream().allMatch(entry -> entry.getCount() <= 3));
+  }
+
+  @Test
+  void variantsOfPartsForManyViewsAreForwardedOnceAndOnlyInTheLeadersWindow() {
+    Adversary adversary = startWithFaultyLeader();
+    long firstView = adversary.getStatus().view();
+    SimulatedNode gateway = getFollowers().getFirst();
+    Multiset<Long> forwardedViews = TreeMultiset.create();
+    countMessages(
+        (sender, _, message) -> {
+          if (sender.isHonest() && message instanceof Message.Part sent) {
+            forwardedViews.add(sent.part().id().view());
+          }
+          return true;
+        });
+    for (long view = firstView; view < firstView + 200; view++) {
+      for (int variant = 0; variant < 10; variant++) {
+        BlockPart part = PartForger.signPart(adversary, new PartId(view, 0), new byte[variant]);
+        adversary
+            .process()
+            .transmit(List.of(gateway.getId()), new Message.Part(0, part, List.of(), 0));
+      }
+    }
+    cluster.advanceTime(Duration.ofMillis(300));
+
+    assertEquals(
+        LongStream.rangeClosed(firstView, Views.getLastView(Views.getWindow(firstView)))
+            .boxed()
+            .toList(),
+        List.copyOf(forwardedViews.elementSet()));
+    assertTrue(
+        forwardedViews.entrySet().stream().allMatch(entry -> entry.getCount() <= 2),
+        forwardedViews.toString());
   }
 
   @Test

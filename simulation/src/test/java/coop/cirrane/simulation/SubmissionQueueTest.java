@@ -158,6 +158,17 @@ class SubmissionQueueTest extends ClusterTest {
     assertEquals(256, countAccepted(1, 257, value));
   }
 
+  /** A new member has 32 proposals, and 1,000 for one second and for each second of a stall. */
+  @ParameterizedTest(name = "stallMs={0}")
+  @CsvSource({"1000, 12000", "1001, 2033", "2000, 3032", "10000, 11032", "15000, 11032"})
+  void aDelayedMemberIsRefusedExactlyAtItsLimit(long stallMs, int expectedCount) {
+    startWithoutQuorum();
+    assertEquals(1, countAccepted(0, 1, "1"));
+    cluster.advanceTime(Duration.ofMillis(stallMs));
+    assertEquals(expectedCount, 1 + countAccepted(0, 11_999, "1"));
+    assertEquals(100, countAccepted(1, 100, "1"));
+  }
+
   @Test
   void queuesAMembersRateThroughAStallOfTenSecondsAndRefusesTheExcess() {
     start(createOptions(1, 4));

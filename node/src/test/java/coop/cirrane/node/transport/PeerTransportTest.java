@@ -125,6 +125,20 @@ class PeerTransportTest {
   }
 
   @Test
+  void completesNoHandshakeWithADialerThatHasAWrongKey() throws IOException {
+    Endpoint node = startWithoutDialing(0);
+    Endpoint impostor = fixture.start(1, TlsKey.generate(), LEDGER_ID, fixture.nodes);
+    waitUntil(
+        "several dials have failed",
+        () -> {
+          impostor.send("n0", new byte[1]);
+          return node.getMetric("invalid.inputs") >= 3;
+        });
+    assertEquals(0, node.getMetric("handshakes") + impostor.getMetric("handshakes"));
+    assertTrue(node.received.isEmpty());
+  }
+
+  @Test
   void exchangesOnlyRequestsAndResponsesWithAnUnknownKey() throws IOException {
     Endpoint node = fixture.start(0);
     Endpoint rotated = fixture.start(1, TlsKey.generate(), LEDGER_ID, fixture.nodes);

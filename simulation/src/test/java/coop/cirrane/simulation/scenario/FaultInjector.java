@@ -78,8 +78,13 @@ final class FaultInjector {
     stepsClocks = true;
   }
 
+  /**
+   * Before the first block, the correction of clocks that started slow pauses commits for a
+   * sixtieth of the error. The bound of 2^21 ms keeps that pause within 35 s.
+   */
   private long drawClockErrorMs() {
-    return random.nextLong(1L << random.nextInt(12, 33));
+    int maxExponent = cluster.getInvariants().getBlocks().isEmpty() ? 21 : 32;
+    return random.nextLong(1L << random.nextInt(12, maxExponent + 1));
   }
 
   /** The clock is corrected within 8 s. Only a backward step can reach most of the nodes. */
@@ -99,9 +104,7 @@ final class FaultInjector {
   }
 
   void injectFault() {
-    // Without a block of the right time, a common correction looks like a wrong step, and pauses
-    // commits.
-    if (stepsClocks && !cluster.getInvariants().getBlocks().isEmpty() && random.nextInt(3) == 0) {
+    if (stepsClocks && random.nextInt(3) == 0) {
       stepClocks();
     }
     SimulatedNode node = drawNode();

@@ -12,6 +12,7 @@ import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -83,6 +84,9 @@ class ScenariosTest {
             List.of("--time-scale", 0.06, "--delay-command", "true"),
             List.of("--rate", 30, "--peak-rates", 40, "--backlog", 200))
         .getJson();
+    // The next run would restart a node that has exited, and so hide the exit.
+    JsonNode nodes = runCommand("devnet", "status", "--dir", network).getJson();
+    assertEquals(Collections.nCopies(4, "running"), nodes.findValuesAsText("state"));
     return Json.parse(runCommand("scenarios", "report", outputDirectory).stdout(), JsonNode.class);
   }
 
