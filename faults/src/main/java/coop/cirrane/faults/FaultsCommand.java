@@ -235,7 +235,7 @@ public final class FaultsCommand {
       throws IOException {
     List<Event> events = new ArrayList<>(History.read(historyFile).events());
     if (lostJournalIds != null) {
-      lostJournalIds.forEach(nodeId -> events.add(new Event.LostJournal(nodeId)));
+      lostJournalIds.forEach(nodeId -> events.add(new Event.LostJournal(nodeId, null)));
     }
     HistoryChecker.Report report = HistoryChecker.checkHistory(new History(events));
     System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));

@@ -11,7 +11,6 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +26,7 @@ import java.util.stream.IntStream;
  * submitted in it and decided with the node's ballot by the end of the next one. A node that votes
  * in every second from before a proposal's submission until its expiry must have a ballot on it. A
  * boundary voids all ballots. If the deciding epoch is shorter than the margin, the ballot must
- * therefore be in the chain in any epoch, provided that one of them was long enough.
+ * therefore be in the chain in any epoch.
  */
 final class ExpiryCheck {
   /** The margin that docs/reference/ledger.md promises to a ballot while no leader is faulty. */
@@ -49,10 +48,7 @@ final class ExpiryCheck {
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     Map<Long, Set<String>> voterIdsBySecond = new HashMap<>();
     // A receipt that is read again later says nothing about the lifetime.
-    Map<Digest, Long> receiptTimesNs = new HashMap<>();
-    history.forEachAnswer(
-        Answer.Decided.class,
-        (reply, decided) -> receiptTimesNs.merge(decided.proposalId(), reply.endNs(), Math::min));
+    Map<Digest, Long> receiptTimesNs = history.computeReceiptTimesNs();
     Map<Answer.Decided, Lifetime> expiries = new HashMap<>();
     history.forEachAnswer(
         Answer.Decided.class,
@@ -89,10 +85,7 @@ final class ExpiryCheck {
               ExpectedChoices.isDelayed(proposal)
                   ? MIN_DELAYED_LIFETIME_SECONDS
                   : MIN_LIFETIME_SECONDS;
-          List<Long> durations =
-              splitLifetime(
-                  lifetime, ledger.getItem(decided.ledgerIndex()).entry().epoch(), history, ledger);
-          if (durations.stream().allMatch(seconds -> seconds < marginSeconds)) {
+          if (lifetime.lastSecond - lifetime.firstSecond < marginSeconds) {
             return;
           }
           Set<String> missingIds =
@@ -104,7 +97,8 @@ final class ExpiryCheck {
                           && expectedChoices.getChoice(node, decided.proposalId(), proposal)
                               != Choice.BLANK);
           missingIds.removeAll(faultyIds);
-          if (durations.getFirst() < marginSeconds) {
+          long epoch = ledger.getItem(decided.ledgerIndex()).entry().epoch();
+          if (lifetime.lastSecond - getStartSecond(epoch, history, ledger) < marginSeconds) {
             recordedIdsByProposal
                 .getOrDefault(decided.proposalId(), List.of())
                 .forEach(missingIds::remove);
@@ -127,23 +121,13 @@ final class ExpiryCheck {
     return requireNonNull(ledger.getItem(decided.ledgerIndex()).proposal());
   }
 
-  /** Returns the part of the lifetime that lies in each epoch, from the deciding one backward. */
-  private static List<Long> splitLifetime(
-      Lifetime lifetime, long lastEpoch, History history, FinalLedger ledger) {
+  private static long getStartSecond(long epoch, History history, FinalLedger ledger) {
     long originMs = ((Event.Start) history.events().getFirst()).wallTimeMs();
-    List<Long> durations = new ArrayList<>();
-    long endSecond = lifetime.lastSecond;
-    for (long epoch = lastEpoch; epoch >= 0 && endSecond > lifetime.firstSecond; epoch--) {
-      long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
-      long startSecond =
-          ledger.contains(boundaryIndex)
-              ? TimeUnit.MILLISECONDS.toSeconds(
-                  ledger.getItem(boundaryIndex).entry().timestampMs() - originMs)
-              : 0;
-      durations.add(endSecond - Math.max(startSecond, lifetime.firstSecond));
-      endSecond = startSecond;
-    }
-    return durations;
+    long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
+    return ledger.contains(boundaryIndex)
+        ? TimeUnit.MILLISECONDS.toSeconds(
+            ledger.getItem(boundaryIndex).entry().timestampMs() - originMs)
+        : 0;
   }
 
   /** {@code isSelected} gets each node, and whether the receipt has its ballot. */

@@ -51,17 +51,29 @@ public final class HistoryChecker {
         violations.getCounts(), violations.getExamples(), counts, computeMaxCommitGapMs(history));
   }
 
-  /** A lost journal excuses a second choice only where the webhook varies its answers. */
+  /**
+   * A lost journal excuses a second choice only on a proposal that was open at the loss, and on
+   * which the webhook varies its answers.
+   */
   private static void checkChoices(History history, FinalLedger ledger, Violations violations) {
     Set<String> faultyIds = history.computeFaultyIds();
     List<Event.LostJournal> lostJournals = history.listEvents(Event.LostJournal.class);
+    Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
+    Map<Digest, Long> receiptTimesNs = history.computeReceiptTimesNs();
     for (Event.ChangedChoice change : history.listEvents(Event.ChangedChoice.class)) {
       long index = ledger.getDecisionIndex(change.proposalId());
       Proposal proposal = ledger.contains(index) ? ledger.getItem(index).proposal() : null;
+      long submitTimeNs = submitTimesNs.getOrDefault(change.proposalId(), 0L);
+      long receiptTimeNs = receiptTimesNs.getOrDefault(change.proposalId(), Long.MAX_VALUE);
       boolean isExcused =
           proposal != null
               && ExpectedChoices.isVarying(proposal)
-              && lostJournals.contains(new Event.LostJournal(change.nodeId()));
+              && lostJournals.stream()
+                  .filter(loss -> loss.nodeId().equals(change.nodeId()))
+                  .anyMatch(
+                      loss ->
+                          loss.timeNs() == null
+                              || (submitTimeNs <= loss.timeNs() && loss.timeNs() <= receiptTimeNs));
       violations.check(
           isExcused || faultyIds.contains(change.nodeId()),
           Promise.CHOSEN_ONCE,
@@ -113,10 +125,7 @@ public final class HistoryChecker {
 
   /** Returns the longest interval between the first receipts of two proposals. */
   private static long computeMaxCommitGapMs(History history) {
-    Map<Digest, Long> receiptTimesNs = new HashMap<>();
-    history.forEachAnswer(
-        Answer.Decided.class,
-        (reply, decided) -> receiptTimesNs.merge(decided.proposalId(), reply.endNs(), Math::min));
+    Map<Digest, Long> receiptTimesNs = history.computeReceiptTimesNs();
     long[] timesNs = receiptTimesNs.values().stream().mapToLong(Long::longValue).sorted().toArray();
     return IntStream.range(1, timesNs.length)
             .mapToLong(index -> timesNs[index] - timesNs[index - 1])

@@ -47,8 +47,12 @@ public sealed interface Event {
   /** An interval throughout which a node was stopped or paused. */
   record Outage(long startNs, long endNs, String nodeId) implements Event {}
 
-  /** The node's disk was wiped or rolled back at some time, so it may have chosen twice. */
-  record LostJournal(String nodeId) implements Event {}
+  /**
+   * The node's disk was wiped or rolled back, so it may choose again on the proposals open then.
+   *
+   * @param timeNs a time at which the node was stopped for the loss, or null if that is unknown
+   */
+  record LostJournal(String nodeId, @Nullable Long timeNs) implements Event {}
 
   /** Whether a node served a head and the requested entries after the faults had ended. */
   record FinalRead(String nodeId, boolean isComplete) implements Event {}

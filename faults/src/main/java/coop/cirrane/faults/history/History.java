@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,15 @@ public record History(List<Event> events) {
     return listEvents(Event.Submission.class).stream()
         .collect(
             Collectors.toMap(Event.Submission::proposalId, Event.Submission::startNs, Math::min));
+  }
+
+  /** Returns the time of each proposal's first receipt. */
+  public Map<Digest, Long> computeReceiptTimesNs() {
+    Map<Digest, Long> receiptTimesNs = new HashMap<>();
+    forEachAnswer(
+        Answer.Decided.class,
+        (reply, decided) -> receiptTimesNs.merge(decided.proposalId(), reply.endNs(), Math::min));
+    return receiptTimesNs;
   }
 
   /** Passes each reply whose answer is of {@code type} to {@code action}. */

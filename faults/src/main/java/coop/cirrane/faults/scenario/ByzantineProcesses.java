@@ -29,15 +29,17 @@ final class ByzantineProcesses implements AutoCloseable {
           "--enable-native-access.*|--sun-misc.*|-Djava.library.path=.*|-Dcom.amazon.*");
 
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
-  private final Map<Path, Long> earlierReadyCounts = new HashMap<>();
+  private final Map<String, Long> earlierLineCounts = new HashMap<>();
+  private final Run run;
   private final Thread killOnExit = new Thread(this::killProcesses);
 
   ByzantineProcesses(Run run, List<String> faultyIds, Attack attack) throws IOException {
+    this.run = run;
     Runtime.getRuntime().addShutdownHook(killOnExit);
     for (String nodeId : faultyIds) {
       run.history.append(new Event.Byzantine(run.history.getTimeNs(), nodeId, Json.toName(attack)));
       Path logFile = run.network.getLogFile(nodeId);
-      earlierReadyCounts.put(logFile, countReadyLines(logFile));
+      earlierLineCounts.put(nodeId, countActivityLines(nodeId));
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
@@ -65,17 +67,30 @@ final class ByzantineProcesses implements AutoCloseable {
     }
   }
 
-  boolean areAllReady() {
-    return earlierReadyCounts.entrySet().stream()
-        .allMatch(earlier -> countReadyLines(earlier.getKey()) > earlier.getValue());
+  /**
+   * Returns whether each process is ready, or an honest node ignores it for a message of its
+   * attack. An ignored process may never become ready.
+   */
+  boolean areAllActive() {
+    checkRunning();
+    return earlierLineCounts.entrySet().stream()
+        .allMatch(earlier -> countActivityLines(earlier.getKey()) > earlier.getValue());
   }
 
-  private static long countReadyLines(Path logFile) {
+  private long countActivityLines(String faultyId) {
+    return countLines(faultyId, ByzantineNode.READY_TEXT)
+        + run.nodeIds.stream()
+            .mapToLong(nodeId -> countLines(nodeId, "ignoring " + faultyId + " for the rest"))
+            .sum();
+  }
+
+  private long countLines(String nodeId, String text) {
+    Path logFile = run.network.getLogFile(nodeId);
     try {
       return Files.exists(logFile)
           ? Files.readString(logFile, StandardCharsets.ISO_8859_1)
               .lines()
-              .filter(line -> line.endsWith(ByzantineNode.READY_TEXT))
+              .filter(line -> line.contains(text))
               .count()
           : 0;
     } catch (IOException e) {

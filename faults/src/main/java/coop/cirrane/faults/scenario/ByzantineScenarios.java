@@ -9,7 +9,6 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.faults.byzantine.Attack;
-import coop.cirrane.faults.recorder.Polling;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
@@ -19,9 +18,6 @@ import java.util.stream.LongStream;
 
 /** Scenarios in which the nodes without an honest process run the simulator's behaviors. */
 final class ByzantineScenarios {
-  /** A process that the other nodes ignore for an invalid signature never becomes ready. */
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
-
   private static final int MIN_FAULTY_WINDOW_COUNT = 3;
 
   /** For a proposal that needs no ballot of a faulty node. */
@@ -84,8 +80,7 @@ final class ByzantineScenarios {
             });
     try (ByzantineProcesses processes = new ByzantineProcesses(run, faultyIds, attack)) {
       run.awaitCommits();
-      boolean areReady = Polling.pollUntil(START_TIMEOUT, processes::areAllReady);
-      run.history.appendNote("the faulty nodes are " + (areReady ? "ready" : "not all ready"));
+      run.waitUntil("each faulty node is ready or ignored with " + attack, processes::areAllActive);
       long firstWindow = getWindow(run);
       Epoch epoch = run.recorder.getLatestEpoch();
       Schedule schedule = new Schedule(epoch);

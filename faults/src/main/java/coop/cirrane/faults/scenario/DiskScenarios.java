@@ -132,9 +132,9 @@ final class DiskScenarios {
   }
 
   static void tearNodeFiles(Run run, String nodeId) throws Exception {
-    run.addLostJournal(nodeId);
     long activeSinceMs = System.currentTimeMillis() - 500;
     run.killNodes(List.of(nodeId));
+    run.addLostJournal(nodeId);
     for (Path file : Disks.listFiles(run.network.getDataDirectory(nodeId))) {
       if (Files.getLastModifiedTime(file).toMillis() >= activeSinceMs
           && run.random.nextInt(4) > 0) {
@@ -153,13 +153,13 @@ final class DiskScenarios {
             .toList();
     for (int round = 0; round <= kinds.size(); round++) {
       String nodeId = run.drawNodeId();
-      run.addLostJournal(nodeId);
       boolean isRunning = round == kinds.size();
       if (isRunning) {
         run.pauseNodes(List.of(nodeId));
       } else {
         run.killNodes(List.of(nodeId));
       }
+      run.addLostJournal(nodeId);
       List<Path> files = Disks.listFiles(run.network.getDataDirectory(nodeId));
       for (Path file : files) {
         boolean isTarget = isRunning || Disks.getFileKind(file).equals(kinds.get(round));

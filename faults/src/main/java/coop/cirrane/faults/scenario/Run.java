@@ -120,9 +120,10 @@ final class Run implements AutoCloseable {
     }
   }
 
+  /** Requires that the node is stopped or paused. */
   void addLostJournal(String nodeId) {
     lostJournalIds.add(nodeId);
-    history.append(new Event.LostJournal(nodeId));
+    history.append(new Event.LostJournal(nodeId, history.getTimeNs()));
   }
 
   void wipeNodes(List<String> targetIds) throws IOException {

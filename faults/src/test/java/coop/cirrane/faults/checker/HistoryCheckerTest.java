@@ -19,7 +19,9 @@ import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.testbed.votes.DelayedPattern;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test adds one fault to a valid history, and expects exactly the promises that it breaks. */
@@ -120,14 +123,45 @@ class HistoryCheckerTest {
     fixture.advanceSecond();
     Digest id = fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0).proposalId();
     fixture.events.add(new Event.ChangedChoice("node-2", id, 1, Choice.YES, Choice.NO));
-    fixture.events.add(new Event.LostJournal("node-1"));
+    fixture.events.add(new Event.LostJournal("node-1", null));
     assertBroken(Promise.CHOSEN_ONCE);
-    fixture.events.add(new Event.LostJournal("node-2"));
+    fixture.events.add(new Event.LostJournal("node-2", null));
     if (key.equals("constant")) {
       assertBroken(Promise.CHOSEN_ONCE);
     } else {
       assertBroken();
     }
+  }
+
+  @ParameterizedTest(name = "lossIndex={0}")
+  @CsvSource({"0, false", "1, true", "2, false"})
+  void excusesASecondChoiceOnlyOnAProposalThatWasOpenAtTheLoss(int lossIndex, boolean isExcused) {
+    Proposal proposal = fixture.createProposal(TYPE, "delayed/varying/1", "1");
+    long[] lossTimesNs = new long[3];
+    lossTimesNs[0] = fixture.advanceTime();
+    fixture.events.add(
+        new Event.Submission(fixture.advanceTime(), proposal.computeId(), TYPE, proposal.key()));
+    lossTimesNs[1] = fixture.advanceTime();
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    Digest id = fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0).proposalId();
+    lossTimesNs[2] = fixture.advanceTime();
+    fixture.events.add(new Event.ChangedChoice("node-2", id, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.LostJournal("node-2", lossTimesNs[lossIndex]));
+    if (isExcused) {
+      assertBroken();
+    } else {
+      assertBroken(Promise.CHOSEN_ONCE);
+    }
+  }
+
+  @Test
+  void readsALostJournalWithoutATime(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("history.jsonl");
+    new HistoryWriter(file, fixture.epochs.getFirst().genesis()).close();
+    Files.writeString(
+        file, "{\"event\":\"LostJournal\",\"node_id\":\"node-2\"}\n", StandardOpenOption.APPEND);
+    assertEquals(new Event.LostJournal("node-2", null), History.read(file).events().getLast());
   }
 
   @Test
@@ -376,10 +410,6 @@ class HistoryCheckerTest {
       fixture.passProposal(TYPE, "other", "1");
     }
     fixture.decideProposal(proposal, Outcome.EXPIRED, "-yy-", 50);
-    if (boundarySecond == 6) {
-      assertBroken();
-      return;
-    }
     assertBroken(Promise.NO_LOST_BALLOTS);
     fixture.events.add(new Event.RecordedVoters(proposal.computeId(), List.of("node-0", "node-3")));
     if (boundarySecond == 5) {
