@@ -78,7 +78,7 @@ record SteppingHost(
   }
 
   @Override
-  public List<byte[]> takeStoredClaims() {
+  public Iterable<byte[]> takeStoredClaims() {
     return host.takeStoredClaims();
   }
 

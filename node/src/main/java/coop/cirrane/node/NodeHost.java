@@ -261,7 +261,7 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
-  public List<byte[]> takeStoredClaims() {
+  public Iterable<byte[]> takeStoredClaims() {
     return claimFiles.takeStoredChunks();
   }
 

@@ -57,7 +57,7 @@ public interface Host {
   void pruneBlocks(EpochView floor);
 
   /** Returns the chunks of earlier processes: both generations, then the pending claims. */
-  List<byte[]> takeStoredClaims();
+  Iterable<byte[]> takeStoredClaims();
 
   /** Appends to the claim files, and syncs them as soon as the disk allows. */
   void appendClaims(ClaimChunk chunk);

@@ -263,7 +263,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
   }
 
   @Override
-  public List<byte[]> takeStoredClaims() {
+  public Iterable<byte[]> takeStoredClaims() {
     return host.takeStoredClaims();
   }
 

@@ -1,15 +1,24 @@
 package coop.cirrane.node.disk;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.ClaimChunk;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two generations of the claim log, and the file of pending claims. A file holds records of
@@ -18,11 +27,12 @@ import java.util.List;
  */
 public final class ClaimFiles implements AutoCloseable {
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int PAGE_BYTES = 1 << 20;
 
   private final Path previousFile;
   private final AppendFile current;
   private final AppendFile pending;
-  private List<byte[]> storedChunks = new ArrayList<>();
+  private List<Path> unreadFiles;
 
   /** A file that is open for appends. */
   private static final class AppendFile {
@@ -31,10 +41,12 @@ public final class ClaimFiles implements AutoCloseable {
     long endOffset;
     boolean isDirty;
 
-    /** Drops what follows {@code chunks}, which are the valid content of the file. */
-    AppendFile(Path path, List<byte[]> chunks) throws IOException {
+    /** Drops what follows the valid records of the file. */
+    AppendFile(Path path) throws IOException {
       this.path = path;
-      endOffset = chunks.stream().mapToLong(chunk -> RECORD_HEADER_BYTES + chunk.length).sum();
+      for (byte[] chunk : readChunks(path)) {
+        endOffset += RECORD_HEADER_BYTES + chunk.length;
+      }
       channel = openChannel().truncate(endOffset);
     }
 
@@ -67,45 +79,70 @@ public final class ClaimFiles implements AutoCloseable {
   public ClaimFiles(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     previousFile = directory.resolve("previous");
-    storedChunks.addAll(readChunks(previousFile));
-    current = openFile(directory.resolve("current"));
-    pending = openFile(directory.resolve("pending"));
+    current = new AppendFile(directory.resolve("current"));
+    pending = new AppendFile(directory.resolve("pending"));
+    unreadFiles = List.of(previousFile, current.path, pending.path);
     DurableFiles.sync(directory);
   }
 
-  private AppendFile openFile(Path path) throws IOException {
-    List<byte[]> chunks = readChunks(path);
-    storedChunks.addAll(chunks);
-    return new AppendFile(path, chunks);
-  }
-
-  /** Returns the chunks of earlier processes, oldest first, and keeps no reference to them. */
-  public List<byte[]> takeStoredChunks() {
-    List<byte[]> chunks = storedChunks;
-    storedChunks = List.of();
+  /**
+   * Returns the chunks of earlier processes once, oldest first. The iteration reads the files, so
+   * it must precede any write.
+   */
+  public Iterable<byte[]> takeStoredChunks() {
+    Iterable<byte[]> chunks =
+        Iterables.concat(Lists.transform(unreadFiles, ClaimFiles::readChunks));
+    unreadFiles = List.of();
     return chunks;
   }
 
-  private static List<byte[]> readChunks(Path file) throws IOException {
-    return Files.exists(file) ? decodeChunks(ByteBuffer.wrap(Files.readAllBytes(file))) : List.of();
+  /** Holds one page of the file in memory at a time. */
+  private static Iterable<byte[]> readChunks(Path file) {
+    return () ->
+        new AbstractIterator<>() {
+          private final Deque<byte[]> page = new ArrayDeque<>();
+          private long offset;
+
+          @Override
+          protected byte @Nullable [] computeNext() {
+            if (page.isEmpty() && Files.exists(file)) {
+              page.addAll(readPage(file, offset));
+            }
+            if (page.isEmpty()) {
+              return endOfData();
+            }
+            offset += RECORD_HEADER_BYTES + page.getFirst().length;
+            return page.removeFirst();
+          }
+        };
   }
 
-  static List<byte[]> decodeChunks(ByteBuffer content) {
-    List<byte[]> chunks = new ArrayList<>();
-    while (content.remaining() >= RECORD_HEADER_BYTES) {
-      int length = content.getInt();
-      int checksum = content.getInt();
-      if (length <= 0 || length > content.remaining()) {
-        break;
+  /** Returns the valid chunks from {@code startOffset} on, until they reach {@link #PAGE_BYTES}. */
+  private static List<byte[]> readPage(Path file, long startOffset) {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      long fileSize = Files.size(file);
+      input.skipNBytes(startOffset);
+      List<byte[]> chunks = new ArrayList<>();
+      long offset = startOffset;
+      while (offset - startOffset < PAGE_BYTES && fileSize - offset >= RECORD_HEADER_BYTES) {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        offset += (long) RECORD_HEADER_BYTES + length;
+        if (length <= 0 || offset > fileSize) {
+          break;
+        }
+        byte[] chunk = new byte[length];
+        input.readFully(chunk);
+        if (checksum != Checksums.computeCrc32c(ByteBuffer.wrap(chunk))) {
+          break;
+        }
+        chunks.add(chunk);
       }
-      byte[] chunk = new byte[length];
-      content.get(chunk);
-      if (checksum != Checksums.computeCrc32c(ByteBuffer.wrap(chunk))) {
-        break;
-      }
-      chunks.add(chunk);
+      return chunks;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the claims in " + file, e);
     }
-    return chunks;
   }
 
   private static byte[] encodeRecord(byte[] chunk) {

@@ -3,9 +3,11 @@ package coop.cirrane.node.disk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.ClaimChunk.Target;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,7 +29,7 @@ class ClaimFilesTest {
 
   private List<Integer> loadNumbers() throws IOException {
     try (ClaimFiles files = new ClaimFiles(directory)) {
-      return files.takeStoredChunks().stream().map(chunk -> (int) chunk[0]).toList();
+      return Streams.stream(files.takeStoredChunks()).map(chunk -> (int) chunk[0]).toList();
     }
   }
 
@@ -70,5 +72,27 @@ class ClaimFilesTest {
         assertTrue(List.of(List.of(3), List.of(1, 3)).contains(loadNumbers()), "offset " + index);
       }
     }
+  }
+
+  @Test
+  void opensAFileThatExceedsTheLargestArray() throws IOException {
+    appendChunk(1, false);
+    try (RandomAccessFile file =
+        new RandomAccessFile(directory.resolve("current").toFile(), "rw")) {
+      file.setLength(3L << 30);
+    }
+    assertEquals(List.of(1), loadNumbers());
+  }
+
+  @Test
+  void readsChunksAcrossPages() throws IOException {
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      for (byte number = 1; number <= 5; number++) {
+        files.append(
+            new ClaimChunk(Target.CURRENT_GENERATION, Arrays.copyOf(new byte[] {number}, 700_000)));
+      }
+    }
+    appendChunk(6, false);
+    assertEquals(List.of(1, 2, 3, 4, 5, 6), loadNumbers());
   }
 }
