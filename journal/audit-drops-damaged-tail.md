@@ -10,4 +10,4 @@ Found by an independent model-run test of storage.
 
 **Test.** `auditAndRestoreRefuseADamagedTail` failed before the fix.
 
-**Cost.** A killed backup must be repeated, or moved to `segments/`, before it is restored.
+**Cost.** A truncated backup must be repeated, or moved to `segments/`, before it is restored. At first so did [a killed one](interrupted-backup.md).

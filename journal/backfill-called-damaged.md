@@ -8,6 +8,7 @@ Suspected by an independent model-run test of storage.
 
 **Fix.** In a data directory that file may be unsealed too, so the commands name the missing heights and the backfill. They still exit with 1.
 
-**Test.** `StorageCommandsTest.auditAndBackupReportABackfillAsMissingBlocks` failed before the fix.
+**Test.** `StorageCommandsTest.auditAndBackupReportABackfillAsMissingBlocks` failed before the fix. A real backfilling node gave the wrong
+message with `2ccc73b2`, and the right one with the fix.
 
 **Cost.** None.

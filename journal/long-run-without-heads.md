@@ -16,4 +16,7 @@ The auditor executes a long run before its head, and fails if none follows.
 `LedgerSyncTest.backfillsALongRunWithoutHeadsFromADiskStore`, `AuditFollowTest.auditsALongRunWithoutHeads` and
 `AuditorTest.auditsALongRunWithoutHeadsOnlyIfAHeadFollows`. `SegmentVerifierTest` tries forged links.
 
+**Real processes**, one run. The heads of blocks 50 to 9,500 were removed from the files of three nodes, and the fourth lost its ledger. With `2ccc73b2` its
+backfill stayed at block 49 and both audits failed. With the fix all three succeeded.
+
 **Cost.** Each segment of such a run carries 8,192 headers, and its server reads as many blocks. Other segments are unchanged.

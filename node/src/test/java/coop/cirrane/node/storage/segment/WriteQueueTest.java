@@ -65,4 +65,16 @@ class WriteQueueTest {
       assertThrows(IOException.class, log::sync);
     }
   }
+
+  @Test
+  void failsEverySyncAfterAFailedSync() throws IOException {
+    Path logDirectory = directory.resolve("log");
+    try (SegmentLog log = new SegmentLog(logDirectory, 1 << 20)) {
+      log.createAppender(1).append(1, writer -> writer.writeLong(1));
+      Path movedDirectory = Files.move(logDirectory, directory.resolve("moved"));
+      assertThrows(IOException.class, log::sync);
+      Files.move(movedDirectory, logDirectory);
+      assertThrows(IOException.class, log::sync);
+    }
+  }
 }
