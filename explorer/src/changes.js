@@ -11,6 +11,14 @@ export const SHOWN_CHANGE_COUNT = 3;
 export const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change", "charter_change"];
 
 /**
+ * Returns the version in force, or for a governance type the last decided one.
+ * @param {import("./api.js").Key} item
+ */
+export function getShownVersion({ type, in_force, latest }) {
+  return in_force ?? (GOVERNANCE_TYPES.includes(type) ? latest : null);
+}
+
+/**
  * @param {Proposal} proposal
  * @returns {Change[]}
  */

@@ -4,6 +4,7 @@ import {
   createScheduleList,
   createValueBlock,
   createValueSummary,
+  getShownVersion,
   GOVERNANCE_TYPES,
 } from "./changes.js";
 import { createStepChart, readNumbers } from "./chart.js";
@@ -41,7 +42,8 @@ export function createKeyPage(query, signal) {
       fetchHistory({ type, key, before: pager.cursor, limit: PAGE_SIZE }),
       fetchOpenProposals({ type, key, limit: PAGE_SIZE }),
     ]);
-    const { in_force, schedule } = keys.find((item) => item.key === key) ?? {};
+    const keyItem = keys.find((item) => item.key === key);
+    const shown = keyItem && getShownVersion(keyItem);
     const table = createTable(
       versions,
       [
@@ -56,9 +58,9 @@ export function createKeyPage(query, signal) {
     );
     const fields = {
       Type: type,
-      [isGovernance ? "Last decided" : "Value in force"]: in_force ? createValueBlock(in_force.value) : "None",
-      Version: in_force?.version,
-      Scheduled: createScheduleList(schedule),
+      [isGovernance ? "Last decided" : "Value in force"]: shown ? createValueBlock(shown.value) : "None",
+      Version: shown?.version,
+      Scheduled: createScheduleList(keyItem?.schedule),
     };
     // A line would claim that a governance value held until the next one.
     const charts = isGovernance ? [] : createCharts(versions);

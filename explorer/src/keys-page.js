@@ -4,6 +4,7 @@ import {
   createKeyLink,
   createScheduleList,
   createValueSummary,
+  getShownVersion,
   GOVERNANCE_TYPES,
 } from "./changes.js";
 import { createGroup, createHeading, createSection } from "./dom.js";
@@ -39,8 +40,9 @@ export async function createKeyTable(keys) {
 
   /** @param {import("./api.js").Key} item */
   function describeValue(item) {
-    if (!item.in_force) return "Not in force yet";
-    const summary = createValueSummary(item.in_force.value);
+    const shown = getShownVersion(item);
+    if (!shown) return "Not in force yet";
+    const summary = createValueSummary(shown.value);
     return currentEpoch && GOVERNANCE_TYPES.includes(item.type)
       ? createGroup("Last decided: ", summary, createGovernanceNote(item, currentEpoch))
       : summary;
@@ -53,8 +55,14 @@ export async function createKeyTable(keys) {
       ["Value", describeValue, "wrapped"],
       ["Scheduled", ({ schedule }) => createScheduleList(schedule), "wrapped"],
       ["Type", ({ type }) => type],
-      ["Version", ({ in_force }) => in_force?.version, "numeric"],
-      ["Decided", ({ in_force }) => in_force?.changed_ms && formatTime(in_force.changed_ms)],
+      ["Version", (item) => getShownVersion(item)?.version, "numeric"],
+      [
+        "Decided",
+        (item) => {
+          const changedMs = getShownVersion(item)?.changed_ms;
+          return changedMs && formatTime(changedMs);
+        },
+      ],
     ],
     ({ type, key }) => `${type} ${key}`,
     "No passed proposal has set such a key.",

@@ -30,6 +30,7 @@ import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
@@ -362,7 +363,9 @@ public final class CirraneClient implements AutoCloseable {
         ValueResponse.class,
         timeout,
         response -> answers.verifyValue(response, type, key, atMs),
-        Confirmation.selectNewest(Comparator.comparingLong(receipt -> receipt.entry().index())));
+        Confirmation.<VerifiedReceipt>selectNewest(
+                Comparator.comparingLong(receipt -> receipt.entry().index()))
+            .withRefutation(_ -> !ProposalType.isSetting(type)));
   }
 
   /**
@@ -499,7 +502,9 @@ public final class CirraneClient implements AutoCloseable {
                 HttpTransport.Request.createPost("/v1/proposals/dry-run", proposal, false),
                 Duration.ZERO,
                 body -> Json.parse(body, DryRunResult.class))
-            .withConfirmation(Confirmation.requireEquality()),
+            .withConfirmation(
+                Confirmation.<DryRunResult>requireEquality()
+                    .withInterpolation(DryRunInterpolation::confirmResult)),
         timeout);
   }
 

@@ -13,15 +13,38 @@ import java.util.function.Predicate;
  *
  * @param isRequired whether an answer that has passed its verification needs a second node
  * @param combine selects one of the answers of two nodes; empty if they contradict each other
+ * @param interpolation resolves a contradiction that a change of the state explains
  * @param isInferior whether the first of two answers demotes its node, even if it is selected
  * @param refutesRefusal whether an answer proves that another node's refusal is false
  */
 record Confirmation<T>(
     Predicate<T> isRequired,
     BiFunction<T, T, Optional<T>> combine,
+    Interpolation<T> interpolation,
     BiPredicate<T, T> isInferior,
     Predicate<T> refutesRefusal,
     RefusalRule refusalRule) {
+  Confirmation(
+      Predicate<T> isRequired,
+      BiFunction<T, T, Optional<T>> combine,
+      Predicate<T> refutesRefusal,
+      RefusalRule refusalRule) {
+    this(
+        isRequired,
+        combine,
+        (_, _, _) -> Optional.empty(),
+        (_, _) -> false,
+        refutesRefusal,
+        refusalRule);
+  }
+
+  /** Compares one node's answer with two successive answers of another node. */
+  @FunctionalInterface
+  interface Interpolation<T> {
+    /** Returns the part of {@code answer} that the other two confirm; empty if they refute it. */
+    Optional<T> confirmAnswer(T answer, T earlier, T later);
+  }
+
   /** The effect of an error that is not retryable. */
   enum RefusalRule {
     /** It ends the call once a second node gives the same code. */
@@ -35,8 +58,7 @@ record Confirmation<T>(
 
   /** Accepts the first answer that passes its verification. */
   static <T> Confirmation<T> forRefusals(RefusalRule rule) {
-    return new Confirmation<>(
-        _ -> false, (first, _) -> Optional.of(first), (_, _) -> false, _ -> true, rule);
+    return new Confirmation<>(_ -> false, (first, _) -> Optional.of(first), _ -> true, rule);
   }
 
   /** For answers that are proved but can be stale. */
@@ -44,7 +66,6 @@ record Confirmation<T>(
     return new Confirmation<>(
         _ -> true,
         BinaryOperator.maxBy(order).andThen(Optional::of),
-        (_, _) -> false,
         _ -> true,
         RefusalRule.CONFIRM);
   }
@@ -54,12 +75,22 @@ record Confirmation<T>(
     return new Confirmation<>(
         _ -> true,
         (first, second) -> Optional.of(first).filter(second::equals),
-        (_, _) -> false,
         _ -> false,
         RefusalRule.CONFIRM);
   }
 
   Confirmation<T> withRefutation(Predicate<T> newRefutesRefusal) {
-    return new Confirmation<>(isRequired, combine, isInferior, newRefutesRefusal, refusalRule);
+    return new Confirmation<>(
+        isRequired, combine, interpolation, isInferior, newRefutesRefusal, refusalRule);
+  }
+
+  Confirmation<T> withInterpolation(Interpolation<T> newInterpolation) {
+    return new Confirmation<>(
+        isRequired, combine, newInterpolation, isInferior, refutesRefusal, refusalRule);
+  }
+
+  Confirmation<T> withDemotion(BiPredicate<T, T> newIsInferior) {
+    return new Confirmation<>(
+        isRequired, combine, interpolation, newIsInferior, refutesRefusal, refusalRule);
   }
 }

@@ -116,11 +116,8 @@ record PageRules(EntryQuery query, long minLedgerSize) {
 
   Confirmation<EntryList> createConfirmation() {
     return new Confirmation<>(
-        this::mayOmitMatch,
-        this::selectPage,
-        this::isShortened,
-        _ -> true,
-        Confirmation.RefusalRule.CONFIRM);
+            this::mayOmitMatch, this::selectPage, _ -> true, Confirmation.RefusalRule.CONFIRM)
+        .withDemotion(this::isShortened);
   }
 
   private boolean isShortened(EntryList first, EntryList second) {

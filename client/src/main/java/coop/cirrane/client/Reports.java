@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the answers to one query that are not sufficient by themselves. */
 final class Reports<T> {
@@ -29,11 +30,27 @@ final class Reports<T> {
 
   /** Returns the result of the query, if {@code report} and that of another node determine it. */
   Optional<Report<T>> addReport(Report<T> report) {
-    reportsByNode.put(report.node(), report);
+    Report<T> earlier = reportsByNode.put(report.node(), report);
     return reportsByNode.values().stream()
         .filter(other -> !other.node().equals(report.node()))
-        .flatMap(other -> combineReports(other, report).stream())
+        .flatMap(
+            other ->
+                combineReports(other, report)
+                    .or(() -> interpolateReport(other, earlier, report))
+                    .stream())
         .findFirst();
+  }
+
+  private Optional<Report<T>> interpolateReport(
+      Report<T> middle, @Nullable Report<T> earlier, Report<T> later) {
+    return middle instanceof Value<T> answer
+            && earlier instanceof Value<T> first
+            && later instanceof Value<T> last
+        ? confirmation
+            .interpolation()
+            .confirmAnswer(answer.value(), first.value(), last.value())
+            .map(value -> new Value<>(answer.node(), value))
+        : Optional.empty();
   }
 
   private Optional<Report<T>> combineReports(Report<T> first, Report<T> second) {

@@ -41,7 +41,7 @@ final class RequestExecutor {
   /** An attempt fails after this time without a byte. A failing read barrier takes less. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How long a value waits for a second node. A refusal waits for the timeout of its call. */
+  /** How long a value waits for silent nodes. A refusal waits for the timeout of its call. */
   private static final long CONFIRMATION_TIMEOUT_NS = 5_000_000_000L;
 
   private final ClientContext context;
@@ -103,6 +103,9 @@ final class RequestExecutor {
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
     private final Set<URI> unreachableNodes = new HashSet<>();
+
+    /** The nodes whose answer has begun to arrive, and is not verified yet. */
+    private final Set<URI> answeringNodes = new HashSet<>();
 
     private List<URI> nodes = List.of();
     private @Nullable Future<?> nextAttempt;
@@ -201,7 +204,10 @@ final class RequestExecutor {
               node,
               query.createRequest().apply(serverWait),
               serverWait.plus(READ_TIMEOUT),
-              () -> readCount++);
+              () -> {
+                readCount++;
+                answeringNodes.add(node);
+              });
       attemptsByNode.put(node, attempt);
       scheduleHedge(node);
       attempt
@@ -211,6 +217,7 @@ final class RequestExecutor {
               (value, failure) -> {
                 attemptsByNode.remove(node);
                 unreachableNodes.remove(node);
+                answeringNodes.remove(node);
                 if (!attempt.isCompletedExceptionally()) {
                   answerCountsByNode.merge(node, 1L, Long::sum);
                 }
@@ -287,7 +294,12 @@ final class RequestExecutor {
     }
 
     private void acceptUnconfirmedValue() {
-      if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
+      if (!answeringNodes.isEmpty()) {
+        // A current answer has more transitions than a stale one, and so takes longer.
+        confirmationTimer =
+            eventLoop.schedule(
+                this::acceptUnconfirmedValue, CONFIRMATION_TIMEOUT_NS, TimeUnit.NANOSECONDS);
+      } else if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
         streamOtherNodes(report).forEach(nodeOrder::recordMissedConfirmation);
         applyResult(report);
       }

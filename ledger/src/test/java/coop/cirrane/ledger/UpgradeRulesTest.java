@@ -14,6 +14,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.governance.GovernedValues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,18 @@ class UpgradeRulesTest {
             .findTransition(0)
             .orElseThrow()
             .verifyAndApply(chain.network().scheme(), last));
+  }
+
+  @Test
+  void aCharterValueOfRulesVersion1IsNeverOverridden() {
+    TestChain upgraded = new TestChain(TestNetwork.createModelled(10, 10, 10, 10, 10));
+    for (TestChain each : List.of(chain, upgraded)) {
+      for (String value : List.of("\"text\"", "{\"a\":1,\"a\":2}")) {
+        assertTrue(
+            GovernedValues.hasSetting(
+                each.getState().epoch().snapshot(), ProposalType.CHARTER_CHANGE, "key", value));
+      }
+    }
   }
 
   @Test

@@ -6,10 +6,12 @@ import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.core.json.Json;
+import java.util.Currency;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Converts the cells of a spreadsheet's value column to JSON text, and never guesses a number. */
 final class ValueCells {
@@ -17,13 +19,29 @@ final class ValueCells {
   private static final Pattern THOUSANDS_OR_DECIMAL =
       Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
 
-  /** Digits with signs, separators and symbols, and perhaps a currency code, but no words. */
+  /**
+   * An optional currency of letters before a number. Without a symbol, a period or a space, the
+   * letters must be an ISO 4217 code or precede decimals, since v1.10 and CO2 are names.
+   */
+  private static final String CURRENCY_PREFIX =
+      "([-+(\u2212]?(\\p{L}{1,3}[\\p{Sc}./]|(\\p{L}{1,2}|[A-Z]{3})\\h"
+          + "|(?![vV][0-9])\\p{L}{1,3}(?=\\h?[0-9]+[.,][0-9]{2})|"
+          + Currency.getAvailableCurrencies().stream()
+              .map(Currency::getCurrencyCode)
+              .collect(Collectors.joining("|"))
+          + "))?";
+
+  /** Digits with signs, separators and symbols, and perhaps a currency, but no words. */
   private static final Pattern FORMATTED_NUMBER =
       Pattern.compile(
-          "([A-Z]{3}\\h)?[^\\p{L}\\p{N}]*\\p{N}[^\\p{L}]*([eE][+-]?[0-9]+|\\h[A-Z]{3})?");
+          CURRENCY_PREFIX + "[^\\p{L}\\p{N}]*\\p{N}[^\\p{L}]*([eE][+-]?[0-9]+|\\h[A-Z]{3})?");
 
+  /** A formula, an error in any language, or a number that was converted to a date. */
   private static final Pattern SPREADSHEET_ARTIFACT =
-      Pattern.compile("=.*|#[A-Z/0]+[!?]?|Err:[0-9]+", Pattern.DOTALL);
+      Pattern.compile(
+          "=.*|#[\\p{Lu}/0]+|#\\S+[!?]|Err:[0-9]+"
+              + "|([0-9]{1,2}[- ])?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[- ][0-9]{2,4}",
+          Pattern.DOTALL);
 
   /** A number with a letter for a digit, or a placeholder for a number. */
   private static final Pattern NEAR_NUMBER =
@@ -34,7 +52,8 @@ final class ValueCells {
   /** A number, perhaps after a currency, and a unit such as m3, EUR / kWh or ct per kWh. */
   private static final Pattern NUMBER_WITH_UNIT =
       Pattern.compile(
-          "([A-Z]{3}\\h)?[^\\p{L}\\p{N}]*+[0-9][0-9.,'\u2019\\h]*+((?!per\\h)[^0-9\\h/]++[23]?\\h?)?"
+          CURRENCY_PREFIX
+              + "[^\\p{L}\\p{N}]*+[0-9][0-9.,'\u2019\\h]*+((?!per\\h)[^0-9\\h/]++[23]?\\h?)?"
               + "((/|per\\h)\\h?[^0-9\\h/]++[23]?\\h?){0,4}");
 
   private final boolean mayHaveDecimalCommas;

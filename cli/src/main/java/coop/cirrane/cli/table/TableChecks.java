@@ -63,10 +63,12 @@ record TableChecks(Path file, TableSchema schema, Header header) {
 
   /** Two ditto marks quote everything between them, which would hide a row. */
   void checkNoLoneQuote(long lineNumber, String untrimmedCell) {
+    CharMatcher separator = CharMatcher.anyOf("\r\n" + header.delimiter());
     if (CharMatcher.anyOf("\r\n").matchesAnyOf(untrimmedCell)
         && untrimmedCell.indexOf(header.delimiter()) >= 0
-        && CharMatcher.anyOf("\r\n" + header.delimiter())
-            .matches(untrimmedCell.charAt(CharMatcher.isNot(' ').indexIn(untrimmedCell)))) {
+        && separator.matches(
+            untrimmedCell.charAt(
+                CharMatcher.whitespace().negate().or(separator).indexIn(untrimmedCell)))) {
       throw createError(
           lineNumber,
           "a lone double quote on an earlier line joins several rows into one cell; remove the ditto marks");

@@ -1,6 +1,7 @@
 package coop.cirrane.cli.member;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.core.api.ApiError;
@@ -18,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +57,8 @@ final class FaultyNode implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
+  private volatile Runnable beforeRequest = () -> {};
+  private volatile int slowByteCount;
   private volatile Fault fault = Fault.NONE;
   private volatile @Nullable Function<Map<String, String>, String> createPage;
 
@@ -78,6 +82,16 @@ final class FaultyNode implements AutoCloseable {
   void setFault(Fault newFault) {
     fault = newFault;
     createPage = null;
+    beforeRequest = () -> {};
+  }
+
+  /** Sends the first {@code count} bytes of each body at one byte per second. */
+  void setSlowByteCount(int count) {
+    slowByteCount = count;
+  }
+
+  void runBeforeEachRequest(Runnable action) {
+    beforeRequest = action;
   }
 
   /** Answers each request for entries with the body that a function of its parameters gives. */
@@ -92,7 +106,13 @@ final class FaultyNode implements AutoCloseable {
     try (exchange) {
       Answer answer = createAnswer(exchange, exchange.getRequestBody().readAllBytes());
       exchange.sendResponseHeaders(answer.status, answer.body.length);
-      exchange.getResponseBody().write(answer.body);
+      int slowCount = Math.min(slowByteCount, answer.body.length);
+      for (int index = 0; index < slowCount; index++) {
+        exchange.getResponseBody().write(answer.body[index]);
+        exchange.getResponseBody().flush();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      }
+      exchange.getResponseBody().write(answer.body, slowCount, answer.body.length - slowCount);
     }
   }
 
@@ -104,6 +124,7 @@ final class FaultyNode implements AutoCloseable {
     if (target.contains("/receipt")) {
       receiptRequestCount.incrementAndGet();
     }
+    beforeRequest.run();
     var pageSource = createPage;
     if (pageSource != null && target.startsWith("/v1/entries")) {
       Map<String, String> parameters =

@@ -12,6 +12,7 @@ import coop.cirrane.cli.member.FaultyNode.Fault;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
@@ -283,6 +284,33 @@ class FaultyNodeTest {
                       .entries()
                       .size()
                   == 3);
+    }
+  }
+
+  @Test
+  void previewsAProposalOnAKeyThatChangesBeforeEachAnswer() throws IOException {
+    try (FaultyNode secondProxy = new FaultyNode(cluster)) {
+      for (FaultyNode proxy : List.of(faultyNode, secondProxy)) {
+        proxy.runBeforeEachRequest(() -> passProposal(cluster.createProposal("changing", "1")));
+      }
+      DryRunResult result =
+          cluster
+              .createClient(faultyNode.getUrl(), secondProxy.getUrl())
+              .previewProposal(cluster.createProposal("changing", "2").proposal(), TIMEOUT)
+              .join();
+      assertTrue(result.currentVersion() > 0);
+    }
+  }
+
+  @Test
+  void acceptsNoStaleValueWhileAnotherAnswerIsArriving() throws IOException {
+    faultyNode.setFault(Fault.REPLAY);
+    String query = "value --type=dispatch_rule --key=price";
+    try (FaultyNode slowProxy = new FaultyNode(cluster)) {
+      slowProxy.setSlowByteCount(7);
+      assertEquals(
+          runQuery(cluster.getUrl(1), query),
+          runQuery(faultyNode.getUrl() + "," + slowProxy.getUrl(), query));
     }
   }
 

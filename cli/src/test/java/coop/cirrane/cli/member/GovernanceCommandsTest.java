@@ -113,6 +113,63 @@ class GovernanceCommandsTest {
     assertTrue(actual.toString().contains(expected), actual.toString());
   }
 
+  private List<String> listStatuses(String type, String key) {
+    return listColumn(run(0, "history", "--type", type, "--key", key).get("entries"), "status");
+  }
+
+  @Test
+  void theWeightOfABannedNodeIsNotInForce() {
+    propose(0, "weight_change", "node-3", "16");
+    awaitEpoch(1);
+    propose(0, "weight_change", "node-4", "11");
+    awaitEpoch(2);
+    Object[] query = {"value", "--type", "weight_change", "--key", "node-4"};
+    String decisionTime = run(0, query).get("time").asText();
+    propose(0, "node_ban", "node-4", "\"signed twice\"");
+    awaitEpoch(3);
+
+    JsonNode keys = run(0, "keys", "--type", "weight_change").get("keys");
+    assertEquals(List.of("16", "null"), listColumn(keys, "value"));
+    assertEquals(List.of("", "11"), listColumn(keys, "latest_value"));
+    assertEquals(List.of("in_force"), listStatuses("weight_change", "node-3"));
+    assertEquals(List.of("replaced"), listStatuses("weight_change", "node-4"));
+    assertContains("under another key", run(1, query));
+    run(1, ObjectArrays.concat(query, new Object[] {"--at", "2200-01-01"}, Object.class));
+    run(0, ObjectArrays.concat(query, new Object[] {"--at", decisionTime}, Object.class));
+  }
+
+  @Test
+  void oneNodeCannotPresentABannedWeightAsInForce() throws IOException {
+    propose(0, "weight_change", "node-3", "16");
+    awaitEpoch(1);
+    propose(0, "weight_change", "node-4", "11");
+    awaitEpoch(2);
+    try (FaultyNode faultyNode = new FaultyNode(cluster)) {
+      List<String> query =
+          List.of("value", "--type=weight_change", "--key=node-4", "--timeout=90s");
+      Path genesisFile = cluster.getGenesisFile();
+      CommandResult.runCommand(query, "--genesis", genesisFile, "--node", faultyNode.getUrl())
+          .assertExitCode(0);
+      propose(0, "node_ban", "node-4", "\"signed twice\"");
+      awaitEpoch(3);
+      faultyNode.setFault(FaultyNode.Fault.REPLAY);
+      String urls = faultyNode.getUrl() + "," + cluster.getUrl(1) + "," + cluster.getUrl(2);
+      CommandResult.runCommand(query, "--genesis", genesisFile, "--node", urls).assertExitCode(1);
+    }
+  }
+
+  @Test
+  void aThresholdThatAnotherTypeHasRaisedIsNotInForce() {
+    propose(0, "charter_change", "charter_change", "{\"threshold_percent\": 91}");
+    awaitEpoch(1);
+    assertEquals(List.of("in_force"), listStatuses("charter_change", "charter_change"));
+    propose(0, "charter_change", "dispatch_rule", "{\"threshold_percent\":95}");
+    awaitEpoch(2);
+
+    assertEquals(List.of("replaced"), listStatuses("charter_change", "charter_change"));
+    assertEquals(List.of("in_force"), listStatuses("charter_change", "dispatch_rule"));
+  }
+
   @Test
   void doublingAllWeightsInOneFileKeepsTheShares() throws IOException {
     List<String> percents = listColumn(run(0, "weights", "current").get("nodes"), "percent");

@@ -152,11 +152,45 @@ class ProposalFileTest {
         "-20 °C",
         "15 m³",
         "15 m3/h",
-        "Err:502"
+        "Err:502",
+        "kr 0,15",
+        "kr 15",
+        "R$ 0,15",
+        "US$0.15",
+        "Fr. 0.15",
+        "Rs. 15",
+        "R0.15",
+        "lei 0,15",
+        "EUR0.15",
+        "EUR15",
+        "-kr 0,15",
+        "(US$15)",
+        "kr 0,15/kWh",
+        "#¡VALOR!",
+        "#ЗНАЧ!",
+        "#Н/Д",
+        "Jan-15",
+        "15 Jan 2027"
       })
   void refusesANumberWithAUnitAsTheOnlyValue(String cell) throws IOException {
     signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\n")
         .assertBadInput("line 2: value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1.10", "Q1", "CO2", "ISO9001", "day 3", "#ff00aa", "May"})
+  void readsAShortNameAsText(String cell) throws IOException {
+    assertEquals(
+        List.of('"' + cell + '"'),
+        signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\n")
+            .assertExitCode(0)
+            .findValuesAsText("value"));
+  }
+
+  @Test
+  void refusesADittoMarkBeforeATab() throws IOException {
+    signFile("a.csv", "type,key,value,notes\ndispatch_rule,a,1.5,\"\t\ndispatch_rule,b,2.5,\"\n")
+        .assertBadInput("a lone double quote");
   }
 
   @Test

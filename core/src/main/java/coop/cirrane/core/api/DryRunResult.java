@@ -19,6 +19,10 @@ public record DryRunResult(
     @Nullable String currentValue,
     @Nullable String supersededReason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Key> keys) {
+  public DryRunResult {
+    keys = keys == null ? null : List.copyOf(keys);
+  }
+
   /** Returns the current version of the key of the change at {@code changeIndex}. */
   public long getVersion(int changeIndex) {
     return keys == null ? currentVersion : keys.get(changeIndex).currentVersion();

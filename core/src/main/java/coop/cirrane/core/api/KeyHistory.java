@@ -34,5 +34,10 @@ public record KeyHistory(List<Version> versions, @Nullable Long nextIndex) {
       Digest proposalId,
       String memberId,
       String value,
-      String rationale) {}
+      String rationale) {
+    public Version withStatus(Status newStatus) {
+      return new Version(
+          version, ledgerIndex, newStatus, startMs, endMs, proposalId, memberId, value, rationale);
+    }
+  }
 }

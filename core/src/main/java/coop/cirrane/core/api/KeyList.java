@@ -13,7 +13,8 @@ public record KeyList(List<Item> keys, @Nullable String nextCursor) {
   /**
    * One key.
    *
-   * @param inForce null if each version has an effective time that is still to come
+   * @param inForce null if each version has an effective time that is still to come, or if a
+   *     decision under another key has overridden a weight or a threshold
    * @param latest the highest version, if it is not the one in force
    */
   public record Item(

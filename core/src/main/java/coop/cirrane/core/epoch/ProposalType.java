@@ -48,6 +48,11 @@ public record ProposalType(String name, int thresholdPercent) implements Encodab
     };
   }
 
+  /** Returns whether its keys name settings of the snapshot, which other keys can override. */
+  public static boolean isSetting(String typeName) {
+    return typeName.equals(WEIGHT_CHANGE) || typeName.equals(CHARTER_CHANGE);
+  }
+
   /** Throws {@link IllegalArgumentException} for a repeated name or a count out of range. */
   static List<ProposalType> sortByName(Collection<ProposalType> types, int maxCount) {
     checkArgument(

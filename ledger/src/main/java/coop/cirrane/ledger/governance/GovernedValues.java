@@ -20,7 +20,7 @@ public final class GovernedValues {
   private GovernedValues() {}
 
   public static boolean isGoverned(String type) {
-    return type.equals(ProposalType.WEIGHT_CHANGE) || type.equals(ProposalType.CHARTER_CHANGE);
+    return ProposalType.isSetting(type);
   }
 
   /**
@@ -49,6 +49,29 @@ public final class GovernedValues {
             stored.ledgerIndex(),
             stored.changedMs(),
             stored.effectiveMs()));
+  }
+
+  /** Returns whether {@code snapshot} has the setting that a passed {@code value} of a key gave. */
+  public static boolean hasSetting(Snapshot snapshot, String type, String key, String value) {
+    if (!ProposalType.isGovernance(type, snapshot.rulesVersion())) {
+      return true;
+    }
+    try {
+      Governance.checkForm(new KeyChange(type, key, value), snapshot.rulesVersion());
+    } catch (IllegalArgumentException e) {
+      return true; // It passed under rules version 1, as a plain value that gave no setting.
+    }
+    KeyValue row = new KeyValue(value, 1, 0);
+    JsonNode current =
+        ValueFields.parseJson(
+            findCurrent(snapshot, type, key, Optional.of(row)).orElseThrow().value());
+    JsonNode decided = ValueFields.parseJson(value);
+    // A change of the charter can name only some of the fields.
+    return decided.isObject()
+        ? decided
+            .propertyStream()
+            .allMatch(field -> field.getValue().equals(current.get(field.getKey())))
+        : decided.equals(current);
   }
 
   private static Optional<String> findWeight(Snapshot snapshot, String nodeId) {

@@ -26,6 +26,7 @@ final class KeySearch {
   private static final int HISTORY_COST = 250;
 
   private final LedgerArchive archive;
+  private final GovernedSettings settings;
   private final String prefix;
   private final String lowercasePart;
   private final int pageSize;
@@ -35,8 +36,10 @@ final class KeySearch {
   private int cost;
 
   /** A key must start with {@code prefix}, and hold {@code part} in any letter case. */
-  KeySearch(LedgerArchive archive, String prefix, String part, int pageSize) {
+  KeySearch(
+      LedgerArchive archive, GovernedSettings settings, String prefix, String part, int pageSize) {
     this.archive = archive;
+    this.settings = settings;
     this.prefix = prefix;
     lowercasePart = part.toLowerCase(Locale.ROOT);
     this.pageSize = pageSize;
@@ -69,7 +72,10 @@ final class KeySearch {
     cost += 1 + latest.value().length() / 1_024;
     if (key.toLowerCase(Locale.ROOT).contains(lowercasePart)) {
       Optional<KeyValue> inForce =
-          archive.findValueInForce(type, key, latest, Long.MAX_VALUE, present.getTimeMs(latest));
+          archive
+              .findValueInForce(type, key, latest, Long.MAX_VALUE, present.getTimeMs(latest))
+              .filter(
+                  value -> !settings.isOverridden(type, key, value.value(), value.ledgerIndex()));
       boolean isLatestInForce = inForce.equals(Optional.of(latest));
       items.add(
           new KeyList.Item(

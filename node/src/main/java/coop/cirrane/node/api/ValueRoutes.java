@@ -7,6 +7,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.epoch.Epoch;
@@ -41,16 +42,24 @@ final class ValueRoutes {
     long atMs = request.getInteger("at_ms", 0, Limits.MAX_JSON_INTEGER, Long.MAX_VALUE);
     long knownEpoch = request.getKnownEpoch();
     gateway.awaitBarrier();
-    gateway.readState(LedgerState::epoch).getType(type);
+    Epoch epoch = gateway.readState(LedgerState::epoch);
+    epoch.getType(type);
+    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), atMs);
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
-        () -> request.createProofResponse(readValue(type, key, atMs, present, knownEpoch)));
+        () ->
+            request.createProofResponse(readValue(type, key, atMs, present, settings, knownEpoch)));
   }
 
   /** {@code atMs} is {@link Long#MAX_VALUE} for the present. */
   private ValueResponse readValue(
-      String type, String key, long atMs, PresentTime present, long knownEpoch) {
+      String type,
+      String key,
+      long atMs,
+      PresentTime present,
+      GovernedSettings settings,
+      long knownEpoch) {
     KeyValue latest =
         archive
             .findLatestValue(type, key)
@@ -69,6 +78,12 @@ final class ValueRoutes {
                         ErrorCode.NOT_FOUND,
                         "no version of the %s key \"%s\" is in force at %s; its history lists %d"
                             .formatted(type, key, Instant.ofEpochMilli(timeMs), latest.version())));
+    if (settings.isOverridden(type, key, value.value(), value.ledgerIndex())) {
+      throw new ApiException(
+          ErrorCode.NOT_FOUND,
+          "version %d of the %s key \"%s\" is not in force at %s, because a decision under another key has changed or removed that setting"
+              .formatted(value.version(), type, key, Instant.ofEpochMilli(timeMs)));
+    }
     return new ValueResponse(
         value.value(),
         value.version(),
@@ -78,14 +93,13 @@ final class ValueRoutes {
   }
 
   private ApiResponse listKeys(ApiRequest request) throws InterruptedException {
-    KeySearch search =
-        new KeySearch(
-            archive,
-            checkKey("prefix", request.findText("prefix").orElse("")),
-            checkKey("contains", request.findText("contains").orElse("")),
-            request.getPageSize());
+    String prefix = checkKey("prefix", request.findText("prefix").orElse(""));
+    String part = checkKey("contains", request.findText("contains").orElse(""));
+    int pageSize = request.getPageSize();
     gateway.awaitBarrier();
     Epoch epoch = gateway.readState(LedgerState::epoch);
+    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), Long.MAX_VALUE);
+    KeySearch search = new KeySearch(archive, settings, prefix, part, pageSize);
     List<ProposalType> types =
         request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
     PresentTime present = gateway.readPresentTime();
@@ -100,7 +114,9 @@ final class ValueRoutes {
     long endIndex = request.getIndex("before", Limits.MAX_JSON_INTEGER);
     int pageSize = request.getPageSize();
     gateway.awaitBarrier();
-    gateway.readState(LedgerState::epoch).getType(type);
+    Epoch epoch = gateway.readState(LedgerState::epoch);
+    epoch.getType(type);
+    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), Long.MAX_VALUE);
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
@@ -110,7 +126,19 @@ final class ValueRoutes {
                   .findLatestValue(type, key)
                   .map(present::getTimeMs)
                   .orElse(present.ledgerTimeMs());
-          return ApiResponse.createJson(archive.readHistory(type, key, endIndex, pageSize, nowMs));
+          KeyHistory page = archive.readHistory(type, key, endIndex, pageSize, nowMs);
+          return ApiResponse.createJson(
+              new KeyHistory(
+                  page.versions().stream()
+                      .map(
+                          version ->
+                              version.status() == KeyHistory.Status.IN_FORCE
+                                      && settings.isOverridden(
+                                          type, key, version.value(), version.ledgerIndex())
+                                  ? version.withStatus(KeyHistory.Status.REPLACED)
+                                  : version)
+                      .toList(),
+                  page.nextIndex()));
         });
   }
 

@@ -1,0 +1,13 @@
+# Prices with a currency of letters were signed as text
+
+**Found by** an independent model-run test of clients. `kr 0,15`, `US$0.15`, `#¡VALOR!` and `Jan-15` in a table became JSON strings, with exit code 0.
+A ditto mark before a tab also hid the next row.
+
+**Cause.** The patterns of [the earlier fix](number-with-unit.md) knew only symbols, three capitals with a space, and errors in ASCII. The check for ditto marks skipped only spaces.
+
+**Fix.** Both number patterns share one currency prefix. Errors in any script and dates with an English month abbreviation are refused. The ditto check skips all white space.
+The check remains a heuristic: `lei 15` reads like `day 3`, and is text.
+
+**Test.** 18 new cases of `ProposalFileTest.refusesANumberWithAUnitAsTheOnlyValue`, and `refusesADittoMarkBeforeATab`, failed without the fix.
+
+**Cost.** Text such as `B 3` or `No. 7` needs JSON quotes.

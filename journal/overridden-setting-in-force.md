@@ -1,0 +1,21 @@
+# The API reported a banned node's weight as in force
+
+**Found by** an independent model-run test of [the explorer](explorer-banned-weight.md), whose fix left the API unchanged.
+
+**Symptom.** After a `weight_change` and a `node_ban` of one node, `keys` still showed the weight. `history` called a threshold of
+`charter_change` `in_force` after another type had raised it.
+
+**Cause.** The three routes read only the versions of one type and key. A decision under another key changes the snapshot and leaves them as they are.
+
+**Fix.** `GovernedSettings` compares a weight or charter value with the snapshot of the requested time. A value that the snapshot has lost is not in force.
+The receipt of the old decision stays valid, so for these types it no longer refutes another node's 404. A first form of the fix missed that, and one
+faulty node could still show the weight. A plain `charter_change` value of rules version 1 gave no setting, and stays in force.
+
+**Test.** The two `...IsNotInForce` tests of `GovernanceCommandsTest`, on a cluster in one process. Both failed without the fix, and
+`oneNodeCannotPresentABannedWeightAsInForce` with its first form. `UpgradeRulesTest` covers the values of rules version 1.
+
+**Cost.** One read of an epoch transition per such request, and a binary search over them with `at_ms`. Not measured. No format changes.
+With two URLs, a false 404 makes such a value `unavailable`.
+
+**Not changed.** A `node_ban` or `membership_change` is an action, not a setting. The routes still give the key's last decision as `in_force`.
+`end_ms` of an overridden version is null.
