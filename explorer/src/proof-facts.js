@@ -54,6 +54,12 @@ export function describeProof(result) {
     "Ledger root": createCode(result.ledger_root),
     "Extends ledger size": result.kind === "consistency" && result.old_ledger_size,
     Entries: result.kind === "entries" && result.entry_count,
+    Offenders:
+      result.kind === "entries" &&
+      (result.offenses
+        .map((each) => `${each.node_id} (${each.offense_kind} in epoch ${each.offense_epoch})`)
+        .join(", ") ||
+        "None"),
   };
   const name = { epoch_chain: "head", consistency: "consistency proof", entries: "page of entries" }[result.kind];
   return [`Valid ${name}.`, createFields(fields)];

@@ -33,7 +33,7 @@ function handleRequest({ ledgerId, genesisBytes, proofBytes, otherFiles = [] }) 
     const detail = /** @type {Error} */ (error).message;
     if (error instanceof NotAProofError)
       return { status: "unverified", summary: "Not verified: this file is not a proof.", detail };
-    if (error instanceof MissingProofError)
+    if (error instanceof MissingProofError && detail.startsWith("the head "))
       return {
         status: "incomplete",
         summary:

@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
+import { parseGenesis } from "../../verifier-js/src/index.js";
 import { getVectorPath, readJsonVector } from "../../verifier-js/test/vectors.js";
 import { startDevnet } from "./devnet.js";
 
@@ -316,6 +317,17 @@ test("says that a genesis is no proof, and verifies a head with the transitions 
   await waitForText("drop this head together with");
   await dropFile(JSON.stringify(receipt.head), JSON.stringify(receipt));
   await waitForText("All 2 files are valid");
+});
+
+test("names the offenders of a page of entries, and does not call bare evidence a head", async () => {
+  const genesisPath = getVectorPath("upgrade/genesis.json");
+  await openPage("verify");
+  await page.getByLabel("Genesis file").setInputFiles(genesisPath);
+  await page.getByLabel("Genesis hash").fill(parseGenesis(readFileSync(genesisPath)).ledgerId);
+  await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath("upgrade/choice-offenses.json"));
+  await waitForText("node-0001 (conflicting_ballots in epoch 6)");
+  await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath("upgrade/choice-evidence.json"));
+  await waitForText("only their offense entry is a proof");
 });
 
 test("lists evidence, and downloads a proof that verifies", async () => {

@@ -44,5 +44,11 @@ export function verifyEntries(genesis, { entries, proof }) {
       `entry ${entry.index} is not in the ledger of the head`,
     );
   });
-  return { ...head, entry_count: entries.length };
+  const offenses = entries.flatMap(({ entry }) => {
+    if (entry.kind !== "offense") return [];
+    const { index, node_id, offense_kind, offense_epoch, evidence_hash } = entry;
+    return [{ ledger_index: index, node_id, offense_kind, offense_epoch, evidence_hash }];
+  });
+  const offenders = [...new Set(offenses.map(({ node_id }) => node_id))];
+  return { ...head, entry_count: entries.length, offenders, offenses };
 }

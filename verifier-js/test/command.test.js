@@ -37,6 +37,13 @@ test("exits with 0 for the receipt's head, with 2 for an unlinked head and with 
   assert.deepEqual([status, result.valid], [1, false]);
 });
 
+test("names the offenders of an exported page, and none for other entries", () => {
+  const { result } = runVerify("upgrade/choice-offenses.json", "--genesis", "upgrade/genesis.json");
+  assert.deepEqual(result.offenders, ["node-0000", "node-0001"]);
+  assert.deepEqual([result.offenses[1].offense_kind, result.offenses[1].offense_epoch], ["conflicting_ballots", 6]);
+  assert.deepEqual(runVerify("commands/page.json").result.offenders, []);
+});
+
 for (const { exit_code, arguments: commandArguments, description, late_choices } of readJsonVector("commands.json")) {
   test(`exits with ${exit_code}: ${description}`, () => {
     const { status, result } = runVerify(...commandArguments);

@@ -42,12 +42,15 @@ final class EvidenceSubmitCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "Evidence, or a JSON object with the field `evidence`.")
+      description = "Evidence, an exported offense, or a JSON object with the field `evidence`.")
   private Path file;
 
   @Override
   public Integer call() throws IOException {
     JsonNode document = ProofFiles.readTree(file);
+    if (document.path("entries").size() == 1) {
+      document = document.at("/entries/0");
+    }
     Evidence evidence =
         Json.parse(
             Json.toBytes(document.has("evidence") ? document.get("evidence") : document),

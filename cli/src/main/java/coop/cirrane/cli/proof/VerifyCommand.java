@@ -5,6 +5,7 @@ import static coop.cirrane.core.api.TransitionPages.getClosedEpoch;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -15,11 +16,13 @@ import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.Times;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
+import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.ReceiptFile;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -245,6 +248,7 @@ public final class VerifyCommand implements Callable<Integer> {
           verifyChain(genesis, new EpochChain(proof.head(), proof.transitions()), result);
       list.checkEntries(proof.head().header());
       result.put("entry_count", list.entries().size());
+      addOffenses(result, list);
       return verifier;
     }
     if (!document.has("proposal") && !document.has("entry")) {
@@ -269,6 +273,23 @@ public final class VerifyCommand implements Callable<Integer> {
       result.set("votes", ReceiptFormat.listVotes(verified, allChoices));
     }
     return verifier;
+  }
+
+  private static void addOffenses(ObjectNode result, EntryList list) {
+    ArrayNode offenders = result.putArray("offenders");
+    ArrayNode offenses = result.putArray("offenses");
+    for (ProvenEntry item : list.entries()) {
+      if (item.entry().content() instanceof Entry.Offense offense) {
+        offenses
+            .addObject()
+            .put("ledger_index", item.entry().index())
+            .put("node_id", offense.nodeId())
+            .put("offense_kind", Json.toName(offense.kind()))
+            .put("offense_epoch", offense.offenseEpoch())
+            .put("evidence_hash", offense.evidenceHash().toHex());
+      }
+    }
+    offenses.findValues("node_id").stream().distinct().forEach(offenders::add);
   }
 
   /** Names the latest head whose ledger is shown to hold what the file proves. */

@@ -314,6 +314,14 @@ class FaultyNodeTest {
     }
   }
 
+  @Test
+  void submitsEvidenceThatWasExportedWithItsEntry() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("page.json"), cluster.get(1, "/v1/evidence?limit=1").body());
+    runCommand(cluster.getUrl(1), "evidence", "submit", file).assertExitCode(0);
+  }
+
   /** The lists of keys and of open proposals, and the status, are one node's report. */
   @ParameterizedTest
   @EnumSource(names = {"OMIT", "REFUSE", "UNAVAILABLE", "STALL", "DROP"})

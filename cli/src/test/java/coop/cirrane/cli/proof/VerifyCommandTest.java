@@ -51,6 +51,23 @@ class VerifyCommandTest {
   }
 
   @Test
+  void namesTheOffendersOfAPage() {
+    JsonNode result =
+        CommandResult.runCommand(
+                "verify",
+                VECTORS.resolve("upgrade/choice-offenses.json"),
+                "--genesis",
+                VECTORS.resolve("upgrade/genesis.json"))
+            .assertExitCode(0);
+    assertEquals("[\"node-0000\",\"node-0001\"]", result.path("offenders").toString());
+    assertEquals("conflicting_ballots", result.at("/offenses/1/offense_kind").asText());
+    assertEquals(6, result.at("/offenses/1/offense_epoch").asInt());
+    assertEquals(
+        "[]",
+        verifyFile(VECTORS.resolve("commands/page.json")).getJson().path("offenders").toString());
+  }
+
+  @Test
   void trustedSnapshotReplacesTheEarlierTransitionsAndNothingElse(@TempDir Path directory)
       throws IOException {
     Path originalFile = VECTORS.resolve("valid/receipt-epoch-2.json");
