@@ -529,6 +529,7 @@ final class EpochInstance {
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
+            || pacemaker.isViewOverdue()
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
                 && !heartbeats.isBusyLeader()));
     context.requestAdvance();

@@ -80,7 +80,7 @@ public final class EscalatedInput {
         && sentWindow == certificates.getCurrentWindow()
         && !context.isLeader(sentWindow)
         && Math.min(context.getNowMs() - servedMs, pacemaker.getInputIdleMs())
-            >= pacemaker.getTimeoutMs();
+            >= pacemaker.getResponseTimeoutMs();
   }
 
   /** Returns whether an honest node has started the clocks of all nodes in the current view. */

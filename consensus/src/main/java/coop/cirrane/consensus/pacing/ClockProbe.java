@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's clock with those of the heaviest nodes, and likewise its round trips and its
@@ -28,17 +30,48 @@ public final class ClockProbe {
   private record Sample(
       int weight, long peerTimeMs, long offsetMs, long roundTripMs, int busyPercent) {}
 
+  /** The answers to one query. */
+  private record Round(
+      long epochNumber, long nonce, long sentMs, Map<Integer, Sample> samplesByNode) {
+    boolean isAnswered(long totalWeight) {
+      return 3L * sumAnsweredWeight() >= totalWeight;
+    }
+
+    long sumAnsweredWeight() {
+      return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
+    }
+
+    /** Returns the highest positive value that a third of the weight reaches, or else 0. */
+    long findSupportedValue(ToLongFunction<Sample> getValue, long totalWeight) {
+      List<Sample> samples = new ArrayList<>(samplesByNode.values());
+      samples.sort(Comparator.comparingLong(getValue).reversed());
+      long weight = 0;
+      for (Sample sample : samples) {
+        weight += sample.weight();
+        if (3 * weight >= totalWeight) {
+          return Math.max(0, getValue.applyAsLong(sample));
+        }
+      }
+      return 0;
+    }
+  }
+
   /** Leading about doubles the work of the replica thread. */
   private static final int MAX_BUSY_PERCENT = 40;
+
+  /** Exceeds the longest round trip under which commits are certain. */
+  private static final long MAX_ROUND_AGE_MS =
+      2 * Tuning.MAX_TIMEOUT_MS + Tuning.CLOCK_PROBE_ROUND_MS;
 
   private final ReplicaContext replica;
   private final ViewTimeout timeout;
   private final StepDelays delays;
   private final BlockClock clock;
-  private final Map<Integer, Sample> samplesByNode = new HashMap<>();
-  private long epochNumber = -1;
-  private long nonce;
-  private long sentMs = ReplicaContext.NEVER_MS;
+
+  /** The rounds that a third of the weight did not answer in time, newest first. */
+  private final List<Round> lateRounds = new ArrayList<>();
+
+  private @Nullable Round currentRound;
   private long dueMs;
   private long offsetMs;
   private boolean hasUnacceptedStep;
@@ -81,14 +114,23 @@ public final class ClockProbe {
   /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
   public void tick(EpochContext context, boolean isUrgent) {
     checkClockStep();
-    if (context.getNowMs() - sentMs < Tuning.CLOCK_PROBE_ROUND_MS) {
-      return;
-    }
     long totalWeight = context.epoch.snapshot().totalWeight();
-    if (3L * sumAnsweredWeight() >= totalWeight) {
-      evaluateRound(totalWeight);
+    boolean isAnswered = currentRound != null && currentRound.isAnswered(totalWeight);
+    if (isAnswered) {
+      lateRounds.clear(); // Peers that resume after a pause answer all rounds at once.
     }
-    cancelRound();
+    evaluateLateRounds(context);
+    if (currentRound != null) {
+      if (context.getNowMs() - currentRound.sentMs() < Tuning.CLOCK_PROBE_ROUND_MS) {
+        return;
+      }
+      if (isAnswered) {
+        evaluateRound(currentRound, totalWeight);
+      } else {
+        lateRounds.addFirst(currentRound);
+      }
+      currentRound = null;
+    }
     if (context.selfIndex >= 0
         && (isUrgent
             || hasUnacceptedStep
@@ -96,12 +138,16 @@ public final class ClockProbe {
             || isLinkSlow()
             || context.getNowMs() >= dueMs)) {
       dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * Math.ceilDiv(context.getNodeCount(), 64));
-      epochNumber = context.getEpochNumber();
-      nonce = context.nextRandomLong();
-      sentMs = context.getNowMs();
+      Round round =
+          new Round(
+              context.getEpochNumber(),
+              context.nextRandomLong(),
+              context.getNowMs(),
+              new HashMap<>());
+      currentRound = round;
       context.send(
           context.schedule.streamHeavyNodes().filter(index -> index != context.selfIndex),
-          new Message.ClockQuery(epochNumber, nonce));
+          new Message.ClockQuery(round.epochNumber(), round.nonce()));
     }
   }
 
@@ -117,14 +163,26 @@ public final class ClockProbe {
     hasUnacceptedStep = stepMs > Tuning.MAX_CLOCK_SKEW_MS;
   }
 
-  private long sumAnsweredWeight() {
-    return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
+  /** Late answers bound a clock too loosely, so they yield only the round trip. */
+  private void evaluateLateRounds(EpochContext context) {
+    lateRounds.removeIf(
+        round ->
+            round.epochNumber() != context.getEpochNumber()
+                || context.getNowMs() - round.sentMs() > MAX_ROUND_AGE_MS);
+    long totalWeight = context.epoch.snapshot().totalWeight();
+    for (int index = 0; index < lateRounds.size(); index++) {
+      Round round = lateRounds.get(index);
+      if (round.isAnswered(totalWeight)) {
+        timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
+        lateRounds.subList(index, lateRounds.size()).clear();
+      }
+    }
   }
 
-  /** Discards the answers of the open round. */
+  /** Discards the answers of the open rounds. */
   public void cancelRound() {
-    samplesByNode.clear();
-    epochNumber = -1;
+    currentRound = null;
+    lateRounds.clear();
   }
 
   public void onQuery(String peerId, Message.ClockQuery query) {
@@ -135,36 +193,41 @@ public final class ClockProbe {
   }
 
   public void onReply(EpochContext context, int senderIndex, Message.ClockReply reply) {
-    if (reply.epoch() != epochNumber
-        || reply.nonce() != nonce
-        || samplesByNode.containsKey(senderIndex)) {
+    Round round =
+        Stream.concat(Stream.ofNullable(currentRound), lateRounds.stream())
+            .filter(open -> open.epochNumber() == reply.epoch() && open.nonce() == reply.nonce())
+            .findFirst()
+            .orElse(null);
+    if (round == null || round.samplesByNode().containsKey(senderIndex)) {
       return;
     }
-    long elapsedMs = context.getNowMs() - sentMs;
+    long elapsedMs = context.getNowMs() - round.sentMs();
     long wallTimeMs = replica.host().getWallTimeMs();
     long peerTimeMs = Math.clamp(reply.wallTimeMs(), 0, Limits.MAX_JSON_INTEGER);
     // The peer read its clock at some time during the round trip.
-    samplesByNode.put(
-        senderIndex,
-        new Sample(
-            context.getWeight(senderIndex),
-            peerTimeMs,
-            Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
-            elapsedMs,
-            Math.clamp(reply.busyPercent(), 0, 100)));
+    round
+        .samplesByNode()
+        .put(
+            senderIndex,
+            new Sample(
+                context.getWeight(senderIndex),
+                peerTimeMs,
+                Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
+                elapsedMs,
+                Math.clamp(reply.busyPercent(), 0, 100)));
   }
 
-  private void evaluateRound(long totalWeight) {
+  private void evaluateRound(Round round, long totalWeight) {
     boolean wasClockWrong = isClockWrong();
-    clock.confirmTime(findSupportedValue(Sample::peerTimeMs, totalWeight));
+    clock.confirmTime(round.findSupportedValue(Sample::peerTimeMs, totalWeight));
     offsetMs =
-        findSupportedValue(Sample::offsetMs, totalWeight)
-            - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
-    timeout.setRoundTripMs(findSupportedValue(Sample::roundTripMs, totalWeight));
-    long usualPercent = findSupportedValue(Sample::busyPercent, totalWeight);
+        round.findSupportedValue(Sample::offsetMs, totalWeight)
+            - round.findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
+    timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
+    long usualPercent = round.findSupportedValue(Sample::busyPercent, totalWeight);
     // Faulty nodes could lower that value if few honest ones have answered.
     if (delays.getBusyPercent() > Math.max(MAX_BUSY_PERCENT, usualPercent * 4 / 3)
-        && 3L * sumAnsweredWeight() > 2 * totalWeight) {
+        && 3L * round.sumAnsweredWeight() > 2 * totalWeight) {
       overloadedMs = replica.getNowMs();
     }
     if (isClockWrong() != wasClockWrong) {
@@ -186,19 +249,5 @@ public final class ClockProbe {
             + " the clocks of at least a third of the weight, and voting allows "
             + Tuning.MAX_CLOCK_SKEW_MS
             + " ms; synchronize the clock");
-  }
-
-  /** Returns the highest positive value that a third of the weight reaches, or else 0. */
-  private long findSupportedValue(ToLongFunction<Sample> getValue, long totalWeight) {
-    List<Sample> samples = new ArrayList<>(samplesByNode.values());
-    samples.sort(Comparator.comparingLong(getValue).reversed());
-    long weight = 0;
-    for (Sample sample : samples) {
-      weight += sample.weight();
-      if (3 * weight >= totalWeight) {
-        return Math.max(0, getValue.applyAsLong(sample));
-      }
-    }
-    return 0;
   }
 }

@@ -77,6 +77,16 @@ public final class Pacemaker {
     return timeout.getTimeoutMs();
   }
 
+  /** Returns the time that a leader has from this node's input to the arrival of its block. */
+  public long getResponseTimeoutMs() {
+    return timeout.getResponseTimeoutMs();
+  }
+
+  /** Returns whether this view has taken longer than a whole window should. */
+  public boolean isViewOverdue() {
+    return getWaitMs() >= Tuning.WINDOW_WORK_MS;
+  }
+
   /** Returns how long this node has been waiting for a block or a certificate in this view. */
   public long getWaitMs() {
     return context.getNowMs() - waitStartMs;

@@ -31,6 +31,11 @@ public final class ViewTimeout {
     return Math.min(scaleMs, maxTimeoutMs);
   }
 
+  /** Returns the timeout without its cap, which covers only one message delay. */
+  long getResponseTimeoutMs() {
+    return scaleMs;
+  }
+
   /**
    * Returns the time that a window may take beyond {@link Tuning#WINDOW_WORK_MS}. It follows one
    * failure behind the timeout, because consecutive faulty leaders each take all of it.
@@ -54,8 +59,19 @@ public final class ViewTimeout {
     return roundTripMs;
   }
 
+  /**
+   * While views take long, a window gets at least two round trips: one message each for the
+   * leader's late start, its block, the votes and their certificate.
+   */
   void setRoundTripMs(long roundTripMs) {
     this.roundTripMs = roundTripMs;
+    if (isClusterSlow) {
+      raiseScale(2 * (2 * roundTripMs - Tuning.WINDOW_WORK_MS));
+    }
+  }
+
+  private void raiseScale(long requiredMs) {
+    scaleMs = Math.clamp(requiredMs, scaleMs, 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs);
   }
 
   void onWait(long waitMs) {
@@ -77,7 +93,7 @@ public final class ViewTimeout {
    */
   void onWindowFailed(String leaderId, boolean isLeaderHonest) {
     if (failedLeaderId != null && (isLeaderHonest || !failedLeaderId.equals(leaderId))) {
-      scaleMs = Math.min(2 * scaleMs, 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs);
+      raiseScale(2 * scaleMs);
     }
     failedLeaderId = leaderId;
     isClusterSlow = true;
