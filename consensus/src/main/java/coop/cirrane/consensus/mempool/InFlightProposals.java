@@ -38,7 +38,7 @@ final class InFlightProposals {
     }
     candidates.sort(
         Comparator.comparingLong(Candidate::offsetBytes)
-            .thenComparingLong(candidate -> candidate.pending().acceptedMs));
+            .thenComparingLong(candidate -> candidate.pending().getWaitStartMs()));
 
     List<Pending> selected = new ArrayList<>();
     long freeBytes = MAX_BYTES;

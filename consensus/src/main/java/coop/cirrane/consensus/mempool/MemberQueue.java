@@ -44,6 +44,11 @@ final class MemberQueue {
       this.acceptedMs = acceptedMs;
       sentMs = acceptedMs;
     }
+
+    /** Returns since when the proposal has waited without a turn of its member. */
+    long getWaitStartMs() {
+      return Math.max(acceptedMs, queue.progressMs);
+    }
   }
 
   private final SequencedSet<Pending> proposals = new LinkedHashSet<>();
