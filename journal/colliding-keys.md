@@ -22,7 +22,4 @@ chooses. A map keyed by `Statement` holds a bounded number of statements per sen
 signatures of one batch in pairs, but only invalid ones, after which their sender is ignored. `SyncServer` can be made to compare 4,096
 keys in pairs, on a thread of its own that charges the time to its rate limit. The CLI hashes the keys of its user's own file.
 
-**Still open.** `InboundScheduler` charges a peer at most 20 ms for a frame, so large frames in a row take most of the replica thread.
-Delaying a peer by the measured cost was considered and not built: a pause of the process or a slow block would then silence an honest
-leader, and frames just below any threshold would still pass. The cost of one frame must be bounded first, by size limits per kind of
-message. `InboundLimitsTest.knownIssueExpensiveFramesTakeMoreThanHalfOfTheThread` shows it.
+Large frames without a collision also took most of the replica thread; see [large-frames-block-replica.md](large-frames-block-replica.md).

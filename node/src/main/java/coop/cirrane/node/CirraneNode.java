@@ -10,7 +10,6 @@ import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Release;
@@ -177,7 +176,9 @@ public final class CirraneNode implements AutoCloseable {
     Gauge.builder("cirrane.signer.connected", () -> signer.isConnected() ? 1 : 0)
         .description("0 while the separate signer is unreachable, else 1")
         .register(meterRegistry);
-    transport.registerChannel(NodeHost.CONSENSUS_CHANNEL, this::onConsensusFrame);
+    transport.registerChannel(
+        NodeHost.CONSENSUS_CHANNEL,
+        new PeerTransport.DecodingHandler<>(Message::read, this::onConsensusMessage));
     peerHealth =
         new PeerHealth(
             config.nodeId(),
@@ -187,7 +188,9 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(peerHealth);
     transport.registerChannel(PeerHealth.CHANNEL, peerHealth::onFrame);
     transport.setDisconnectListener(this::onPeerDisconnected);
-    transport.registerResponseChannel(NodeHost.CONSENSUS_CHANNEL, this::onUnverifiedFrame);
+    transport.registerResponseChannel(
+        NodeHost.CONSENSUS_CHANNEL,
+        new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
     transport.setKeyChangeListener(this::onPeerKeyChanged);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
@@ -329,14 +332,10 @@ public final class CirraneNode implements AutoCloseable {
     }
   }
 
-  private void onUnverifiedFrame(String peerId, byte[] payload) {
-    if (ByteReader.decode(payload, Message::read) instanceof Message.ChainResponse response) {
+  private void onUnverifiedFrame(String peerId, Message message) {
+    if (message instanceof Message.ChainResponse response) {
       onConsensusMessage(peerId, response);
     }
-  }
-
-  private void onConsensusFrame(String peerId, byte[] payload) {
-    onConsensusMessage(peerId, ByteReader.decode(payload, Message::read));
   }
 
   private void onConsensusMessage(String peerId, Message message) {

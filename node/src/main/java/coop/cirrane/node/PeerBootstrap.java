@@ -40,8 +40,7 @@ record PeerBootstrap(
                 LedgerSync.Settings.DEFAULT,
                 (peerId, message) -> transport.sendRequest(peerId, LedgerSync.CHANNEL, message),
                 (peerId, message) -> transport.send(List.of(peerId), LedgerSync.CHANNEL, message)));
-    transport.registerChannel(LedgerSync.CHANNEL, sync::onFrame);
-    transport.registerResponseChannel(LedgerSync.CHANNEL, sync::onUnverifiedFrame);
+    sync.registerChannel(transport);
     replicaThread.execute(this::connectPeers);
     transport.listen(Addresses.resolve(config.peerListenAddress()));
     if (sync.fetchCheckpointAtStart(!hasUsableJournal || !bootstrapPeerIds.isEmpty())) {

@@ -2,7 +2,6 @@ package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -10,6 +9,7 @@ import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.node.rpc.PendingRequests;
+import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -71,9 +71,15 @@ public final class LedgerSync implements AutoCloseable {
     peers = new PeerChooser(ledger, nodeId, bootstrapPeerIds);
   }
 
+  public void registerChannel(PeerTransport transport) {
+    transport.registerChannel(
+        CHANNEL, new PeerTransport.DecodingHandler<>(SyncMessage::read, this::onFrame));
+    transport.registerResponseChannel(
+        CHANNEL, new PeerTransport.DecodingHandler<>(SyncMessage::read, this::onUnverifiedFrame));
+  }
+
   /** Handles a frame of {@link #CHANNEL} without blocking. */
-  public void onFrame(String peerId, byte[] payload) {
-    SyncMessage message = ByteReader.decode(payload, SyncMessage::read);
+  void onFrame(String peerId, SyncMessage message) {
     switch (message.body()) {
       case SyncMessage.Request request ->
           server.submitRequest(peerId, message.requestId(), request);
@@ -83,8 +89,7 @@ public final class LedgerSync implements AutoCloseable {
   }
 
   /** Like {@link #onFrame}, for a sender without a known key, which is not served. */
-  public void onUnverifiedFrame(String peerId, byte[] payload) {
-    SyncMessage message = ByteReader.decode(payload, SyncMessage::read);
+  private void onUnverifiedFrame(String peerId, SyncMessage message) {
     if (message.body() instanceof SyncMessage.Response response) {
       client.requests().completeRequest(peerId, message.requestId(), response);
     }

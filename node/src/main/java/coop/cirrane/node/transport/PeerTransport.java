@@ -31,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,29 @@ public final class PeerTransport implements AutoCloseable {
      * May throw {@link DecodingException} before it has changed anything; the frame is then logged.
      */
     void onFrame(String peerId, byte[] payload);
+
+    /** Does the part of {@link #onFrame} that may run on any thread, and returns the rest. */
+    default Runnable decodeFrame(String peerId, byte[] payload) {
+      return () -> onFrame(peerId, payload);
+    }
+  }
+
+  /**
+   * A handler whose {@code readMessage} is thread-safe, and runs off the replica thread for large
+   * frames.
+   */
+  public record DecodingHandler<T>(
+      Function<ByteReader, T> readMessage, BiConsumer<String, T> onMessage) implements Handler {
+    @Override
+    public void onFrame(String peerId, byte[] payload) {
+      decodeFrame(peerId, payload).run();
+    }
+
+    @Override
+    public Runnable decodeFrame(String peerId, byte[] payload) {
+      T message = ByteReader.decode(payload, readMessage);
+      return () -> onMessage.accept(peerId, message);
+    }
   }
 
   private final ReplicaThread thread;
@@ -117,7 +142,7 @@ public final class PeerTransport implements AutoCloseable {
     dialer = new Dialer(thread, this::dial);
     duplicateGuard =
         new DuplicateGuard(thread, incarnation, metrics, this::acceptConnection, onFailure);
-    inboundScheduler = new InboundScheduler(thread, this::deliver);
+    inboundScheduler = new InboundScheduler(thread, this::decodeFrame);
     livenessMonitor = new LivenessMonitor(thread, peers);
     livenessMonitor.scheduleRounds();
   }
@@ -344,15 +369,16 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   void receive(Peer peer, FrameDecoder.Payload payload) {
-    if (!inboundScheduler.submit(peer, payload)) {
-      reportInvalidInput(peer.id, "inbound backlogs exceed " + MAX_BUFFERED_BYTES + " bytes");
-    }
+    inboundScheduler
+        .submit(peer, payload)
+        .ifPresent(
+            dropped ->
+                reportInvalidInput(
+                    dropped.id, "inbound backlogs exceed " + MAX_BUFFERED_BYTES + " bytes"));
   }
 
-  private void deliver(Peer peer, FrameDecoder.Payload payload) {
-    if (peer.isRemoved) {
-      return;
-    }
+  /** Returns the action that delivers the frame on the replica thread. Thread-safe. */
+  private Runnable decodeFrame(Peer peer, FrameDecoder.Payload payload) {
     metrics.receivedFrameCount.increment();
     Handler handler =
         payload.channel() == Frame.CONTROL_CHANNEL
@@ -360,15 +386,31 @@ public final class PeerTransport implements AutoCloseable {
                 duplicateGuard.onMessage(peer, ByteReader.decode(bytes, ControlMessage::read))
             : (peer.expectedNode == null ? handlers : responseHandlers).get(payload.channel());
     if (handler == null) {
-      reportInvalidInput(peer.id, "unknown channel " + payload.channel());
+      return () -> reportInvalidInput(peer.id, "unknown channel " + payload.channel());
+    }
+    try {
+      Runnable delivery =
+          handler.decodeFrame(requireNonNullElse(peer.expectedNode, peer).id, payload.bytes());
+      return () -> deliver(peer, payload.channel(), delivery);
+    } catch (DecodingException e) {
+      return () -> reportMalformedFrame(peer, payload.channel(), e);
+    }
+  }
+
+  private void deliver(Peer peer, int channel, Runnable delivery) {
+    if (peer.isRemoved) {
       return;
     }
     try {
-      handler.onFrame(requireNonNullElse(peer.expectedNode, peer).id, payload.bytes());
+      delivery.run();
     } catch (DecodingException e) {
-      reportInvalidInput(
-          peer.id, "malformed frame on channel " + payload.channel() + ": " + e.getMessage());
+      reportMalformedFrame(peer, channel, e);
     }
+  }
+
+  private void reportMalformedFrame(Peer peer, int channel, DecodingException cause) {
+    reportInvalidInput(
+        peer.id, "malformed frame on channel " + channel + ": " + cause.getMessage());
   }
 
   void reportInvalidInput(String sender, String reason) {

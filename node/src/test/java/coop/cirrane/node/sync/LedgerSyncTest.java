@@ -155,7 +155,7 @@ class LedgerSyncTest {
                   body ->
                       endpoints
                           .get(OWN_ID)
-                          .onFrame(peerId, new SyncMessage(message.requestId(), body).encode()));
+                          .onFrame(peerId, new SyncMessage(message.requestId(), body)));
         };
     StateMachine ledger =
         new StateMachine(inputs.network().genesis(), inputs.network().scheme(), store);
@@ -179,7 +179,9 @@ class LedgerSyncTest {
     BiConsumer<String, Encodable> send =
         (peerId, frame) ->
             Optional.ofNullable(endpoints.get(peerId))
-                .ifPresent(peer -> peer.onFrame(OWN_ID, frame.encode()));
+                .ifPresent(
+                    peer ->
+                        peer.onFrame(OWN_ID, ByteReader.decode(frame.encode(), SyncMessage::read)));
     sync =
         nodeResources.add(
             new LedgerSync(

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,20 +68,10 @@ class InboundLimitsTest {
   void dropsFramesOnlyWhileBacklogsExceedTheTotal(int excessByteCount) {
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     try (ReplicaThread thread = new ReplicaThread(failures::add)) {
-      InboundScheduler scheduler =
-          new InboundScheduler(
-              thread,
-              (_, _) -> {
-                Uninterruptibles.sleepUninterruptibly(deliveryTime);
-                deliveredCount.incrementAndGet();
-              });
+      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
       Peer peer = new Peer("peer", null, new OutboundQueue.Totals());
       IntPredicate submitFrame =
-          byteCount ->
-              scheduler.submit(
-                  peer,
-                  new FrameDecoder.Payload(
-                      TransportFixture.CHANNEL, new byte[byteCount - FRAME_OVERHEAD_BYTES]));
+          byteCount -> scheduler.submit(peer, createPayload(byteCount)).isEmpty();
       // The scheduler cannot serve the backlog during this task.
       boolean isAccepted =
           CompletableFuture.supplyAsync(
@@ -100,43 +91,72 @@ class InboundLimitsTest {
     assertEquals(List.of(), failures);
   }
 
-  @Test
-  void knownIssueExpensiveFramesTakeMoreThanHalfOfTheThread() {
-    Duration frameCost = Duration.ofSeconds(2);
-    List<String> events = new CopyOnWriteArrayList<>();
-    try (ReplicaThread thread = new ReplicaThread(failure -> events.add(failure.toString()))) {
-      InboundScheduler scheduler =
-          new InboundScheduler(
-              thread,
-              (_, _) -> {
-                events.add("frame");
-                if (events.size() == 1) {
-                  Uninterruptibles.sleepUninterruptibly(frameCost);
-                  thread.schedule(frameCost.toMillis() - 100, () -> events.add("half"));
+  @ParameterizedTest
+  @ValueSource(ints = {FRAME_BYTES / 4, FRAME_BYTES})
+  void aFullTotalDropsTheLargestBacklogAndNotAnotherPeersFrames(int floodFrameBytes) {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failures::add)) {
+      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
+      Peer flooder = new Peer("flooder", null, new OutboundQueue.Totals());
+      Peer leader = new Peer("leader", null, new OutboundQueue.Totals());
+      List<Peer> droppedPeers = new ArrayList<>();
+      deliveryTime = Duration.ofMillis(30);
+      CompletableFuture.runAsync(
+              () -> {
+                while (scheduler.submit(flooder, createPayload(floodFrameBytes)).isEmpty()) {
+                  deliveredCount.set(0);
                 }
-              });
-      Peer peer = new Peer("n1", null, new OutboundQueue.Totals());
-      thread.execute(
-          () -> {
-            for (int count = 0; count < 2; count++) {
-              assertTrue(scheduler.submit(peer, new FrameDecoder.Payload(0, new byte[1])));
-            }
-          });
-      TestSupport.waitUntil("both frames are delivered", () -> events.size() == 3);
+                for (int count = 0; count < 5; count++) {
+                  scheduler.submit(leader, createPayload(FRAME_BYTES)).ifPresent(droppedPeers::add);
+                }
+              },
+              thread)
+          .join();
+      assertEquals(List.of("flooder"), droppedPeers.stream().map(peer -> peer.id).toList());
+      TestSupport.waitUntil("the leader's frames are delivered", () -> deliveredCount.get() == 5);
     }
-    assertEquals(
-        List.of("frame", "frame", "half"),
-        events,
-        "a peer now pays the whole cost of a frame; expect the second frame last");
+    assertEquals(List.of(), failures);
   }
 
-  /** Exhausts the peer's time credit, then queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
+  @Test
+  void knownIssueNoLimitCoversTheSumOfThePeersTimeBudgets() {
+    int peerCount = 300;
+    deliveryTime = Duration.ofMillis(4);
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failures::add)) {
+      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
+      int undelayedCount =
+          CompletableFuture.supplyAsync(
+                  () -> {
+                    for (int index = 0; index < peerCount; index++) {
+                      Peer peer = new Peer("n" + index, null, new OutboundQueue.Totals());
+                      assertEquals(Optional.empty(), scheduler.submit(peer, createPayload(100)));
+                    }
+                    return deliveredCount.get();
+                  },
+                  thread)
+              .join();
+      assertEquals(
+          peerCount,
+          undelayedCount,
+          "light peers now share a time budget; expect most frames to wait");
+    }
+    assertEquals(List.of(), failures);
+  }
+
+  private void countDelivery() {
+    Uninterruptibles.sleepUninterruptibly(deliveryTime);
+    deliveredCount.incrementAndGet();
+  }
+
+  private static FrameDecoder.Payload createPayload(int byteCount) {
+    return new FrameDecoder.Payload(
+        TransportFixture.CHANNEL, new byte[byteCount - FRAME_OVERHEAD_BYTES]);
+  }
+
+  /** Queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
   private void fillBacklog(IntPredicate submitFrame, int excessByteCount) {
-    deliveryTime = Duration.ofMillis(30);
-    do {
-      assertTrue(submitFrame.test(FRAME_BYTES + excessByteCount));
-    } while (deliveredCount.getAndSet(0) > 0);
-    deliveryTime = Duration.ZERO;
+    assertTrue(submitFrame.test(FRAME_BYTES + excessByteCount));
     for (int count = 1; count < FRAME_COUNT; count++) {
       assertTrue(submitFrame.test(FRAME_BYTES));
     }

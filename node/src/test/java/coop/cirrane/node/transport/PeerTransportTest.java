@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerTransportTest {
   private TransportFixture fixture;
@@ -302,6 +304,50 @@ class PeerTransportTest {
         .run(() -> IntStream.range(0, 1_000).forEach(_ -> pair.get(1).send("n0", new byte[1])));
     waitUntil("the whole flood is delivered", () -> floodCount.get() == 1_000);
     assertTrue(floodCountAtDelivery.getNow(1_000) < 100, floodCountAtDelivery.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decodingALargeFrameDelaysOnlyItsOwnSender(boolean isMalformed) throws IOException {
+    List<Endpoint> pair = startPair();
+    Endpoint receiver = pair.get(0);
+    Endpoint flooder = pair.get(1);
+    Endpoint honest = fixture.start(2);
+    receiver.waitForPeers(2);
+    honest.waitForPeers(2);
+    byte[] largeFrame = new byte[InboundScheduler.MAX_INLINE_FRAME_BYTES + 1];
+    largeFrame[0] = 1;
+    List<String> events = new CopyOnWriteArrayList<>();
+    CompletableFuture<Integer> remainingByteCount = new CompletableFuture<>();
+    receiver.handler =
+        new PeerTransport.DecodingHandler<>(
+            reader -> {
+              if (reader.readByte() == 0) {
+                return "small";
+              }
+              events.add("decoding");
+              var _ = reader.readFixed(remainingByteCount.join());
+              return "large";
+            },
+            (peerId, size) -> events.add(peerId + " " + size));
+    try {
+      flooder.run(
+          () -> {
+            flooder.send("n0", largeFrame);
+            flooder.send("n0", new byte[1]);
+          });
+      waitUntil("the decoding starts", () -> events.contains("decoding"));
+      honest.run(() -> honest.send("n0", new byte[1]));
+      waitUntil("the other peer's frame is delivered", () -> events.contains("n2 small"));
+    } finally {
+      remainingByteCount.complete(largeFrame.length - (isMalformed ? 0 : 1));
+    }
+    waitUntil("the sender's next frame is delivered", () -> events.contains("n1 small"));
+    assertEquals(
+        isMalformed
+            ? List.of("decoding", "n2 small", "n1 small")
+            : List.of("decoding", "n2 small", "n1 large", "n1 small"),
+        events);
   }
 
   @Test

@@ -61,7 +61,19 @@ final class TransportFixture implements AutoCloseable {
               duplicateFailures::add,
               () -> channelFactory.newChannel());
       transport.registerMetrics(registry);
-      transport.registerChannel(CHANNEL, (peerId, payload) -> handler.onFrame(peerId, payload));
+      transport.registerChannel(
+          CHANNEL,
+          new PeerTransport.Handler() {
+            @Override
+            public void onFrame(String peerId, byte[] payload) {
+              handler.onFrame(peerId, payload);
+            }
+
+            @Override
+            public Runnable decodeFrame(String peerId, byte[] payload) {
+              return handler.decodeFrame(peerId, payload);
+            }
+          });
       run(() -> transport.setSnapshot(snapshot));
       transport.listen(Addresses.resolve(address));
     }
