@@ -107,7 +107,7 @@ public interface LedgerState {
   boolean hasQueuedWork();
 
   /** Returns whether a child block with this time may hold a node's request for a new epoch. */
-  boolean acceptsEpochRequest(long timestampMs);
+  boolean acceptsEpochRequest(int nodeIndex, long timestampMs);
 
   /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
   boolean hasDueExpiry(long timestampMs);

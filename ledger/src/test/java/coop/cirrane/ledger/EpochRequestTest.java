@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.state.EpochRequests;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class EpochRequestTest {
-  private final TestChain chain = new TestChain(TestNetwork.createModelled(1, 1, 1, 1));
+  private TestChain chain = new TestChain(TestNetwork.createModelled(1, 1, 1, 1));
   private int keyCount;
 
   private Rejoin createRequest(int nodeIndex) {
@@ -62,6 +64,7 @@ class EpochRequestTest {
 
   @Test
   void allNodesTogetherGetThreeEpochsAndThenOneADay() {
+    chain = new TestChain(chain.network().withRulesVersion(RulesVersion.SECOND));
     for (int index = 0; index < EpochRequests.BURST_COUNT; index++) {
       assertTrue(requestEpoch(index));
     }
@@ -70,6 +73,42 @@ class EpochRequestTest {
     assertFalse(requestEpoch(3));
     chain.advanceTime(60_000);
     assertTrue(requestEpoch(3));
+    assertFalse(requestEpoch(0));
+  }
+
+  @Test
+  void aNodeThatEmptiesTheSharedBucketCannotTakeAnotherNodesReserve() {
+    long intervalMs = Duration.ofMinutes(5).toMillis();
+    for (int count = 0; count <= EpochRequests.BURST_COUNT; count++) {
+      assertTrue(requestEpoch(0));
+    }
+    chain.advanceTime(intervalMs - 10_000);
+    assertFalse(requestEpoch(1));
+    chain.advanceTime(10_000);
+    assertFalse(requestEpoch(0));
+    assertTrue(requestEpoch(1));
+    chain.advanceTime(intervalMs);
+    assertFalse(requestEpoch(1));
+
+    chain.advanceTime(EpochRequests.REFILL_MS - 2 * intervalMs - 60_000);
+    assertFalse(requestEpoch(0));
+    chain.advanceTime(60_000);
+    assertTrue(requestEpoch(0));
+    assertFalse(requestEpoch(1));
+  }
+
+  @Test
+  void aReserveRefillsAfterAYear() {
+    for (int count = 0; count <= EpochRequests.BURST_COUNT; count++) {
+      assertTrue(requestEpoch(0));
+    }
+    chain.advanceTime(Duration.ofDays(365).toMillis() - 60_000);
+    for (int count = 0; count < EpochRequests.BURST_COUNT; count++) {
+      assertTrue(requestEpoch(0));
+    }
+    assertFalse(requestEpoch(0));
+    chain.advanceTime(60_000);
+    assertTrue(requestEpoch(0));
     assertFalse(requestEpoch(0));
   }
 }

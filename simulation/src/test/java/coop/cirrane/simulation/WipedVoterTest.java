@@ -9,6 +9,7 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.state.EpochRequests;
 import coop.cirrane.simulation.byzantine.Adversary;
@@ -28,9 +29,16 @@ class WipedVoterTest extends ClusterTest {
 
   @BeforeEach
   void openProposal() {
+    openProposal(RulesVersion.SECOND);
+  }
+
+  private void openProposal(int rulesVersion) {
     Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
     start(
-        createOptions(1, 7).setBehavior(6, SCRIPTED).setVotePattern((index, _) -> choices[index]));
+        createOptions(1, 7)
+            .setRulesVersion(rulesVersion)
+            .setBehavior(6, SCRIPTED)
+            .setVotePattern((index, _) -> choices[index]));
     proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofDays(14));
     advanceSeconds(3);
     // From here on, only the ballots that the nodes have cast can make it pass.
@@ -74,8 +82,7 @@ class WipedVoterTest extends ClusterTest {
     assertOutcome(Outcome.PASSED, proposal);
   }
 
-  @Test
-  void aFaultyNodeGetsFewEpochsAndVoidsNoBallot() {
+  private void exhaustEpochRequests() {
     Adversary adversary = new Adversary(cluster.getNode(6).getProcess());
     for (int count = 0; count < 60; count++) {
       byte[] message = Rejoin.toSignedBytes(adversary.getEpoch().id(), Rejoin.EPOCH_REQUEST_NONCE);
@@ -88,6 +95,21 @@ class WipedVoterTest extends ClusterTest {
               BlockBody.ofOtherInputs(List.of(), List.of(), List.of(request))));
       advanceSeconds(1);
     }
+  }
+
+  @Test
+  void aWipedNodeGetsAnEpochAfterAFaultyNodeHasUsedAllThatItCan() {
+    openProposal(RulesVersion.THIRD);
+    exhaustEpochRequests();
+    choices[0] = Choice.YES;
+    wipeNode(0);
+    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMinutes(6)));
+    assertEquals(EpochRequests.BURST_COUNT + 2, getEpoch().number());
+  }
+
+  @Test
+  void aFaultyNodeGetsFewEpochsAndVoidsNoBallot() {
+    exhaustEpochRequests();
     assertEquals(EpochRequests.BURST_COUNT, getEpoch().number());
     assertTrue(getCommittedHeight() < 30, "height " + getCommittedHeight());
 

@@ -33,7 +33,7 @@ public final class EpochRequester {
     LedgerState state = context.replica.getFinalizedState();
     if (!isWaiting
         || nowMs < dueMs
-        || !state.acceptsEpochRequest(context.replica.getBlockTimeMs(state))) {
+        || !state.acceptsEpochRequest(context.selfIndex, context.replica.getBlockTimeMs(state))) {
       return;
     }
     dueMs = nowMs + Tuning.EPOCH_REQUEST_DELAY_MS;

@@ -198,7 +198,7 @@ class RejoinTest {
         node.signRejoin(0, Rejoin.EPOCH_REQUEST_NONCE), node.submissions.getLast().rejoin());
     assertTrue(node.events.getLast().contains("requesting a new epoch"));
 
-    while (node.chain.getState().acceptsEpochRequest(node.getWallTimeMs())) {
+    while (node.chain.getState().acceptsEpochRequest(0, node.getWallTimeMs())) {
       node.closeEpoch();
     }
     assertEquals(3, countRequestsAfter.apply(delayMs, true));

@@ -25,8 +25,10 @@ import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.ChainState;
+import coop.cirrane.ledger.state.EpochRequests;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.RejoinHeights;
+import coop.cirrane.ledger.state.ReservedEpochRequests;
 import coop.cirrane.ledger.table.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -167,11 +169,18 @@ final class BlockAssembler implements BlockBuilder {
 
   private boolean addEpochRequest(Rejoin request) {
     byte[] key = StateKeys.forEpochRequests();
-    if (!parent.acceptsEpochRequest(timestampMs) || overlay.getRows().containsKey(key)) {
+    if (!parent.acceptsEpochRequest(request.nodeIndex(), timestampMs)
+        || overlay.getRows().containsKey(key)) {
       return false;
     }
-    overlay.insertRow(
-        key, parent.getEpochRequests().takeToken(parent.epoch().number(), timestampMs).encode());
+    EpochRequests requests = parent.getEpochRequests();
+    long epochNumber = parent.epoch().number();
+    if (requests.hasToken(timestampMs)) {
+      overlay.insertRow(key, requests.takeToken(epochNumber, timestampMs).encode());
+    } else {
+      overlay.insertRow(key, new EpochRequests(epochNumber, requests.fullMs()).encode());
+      ReservedEpochRequests.takeRequest(overlay, parent.epoch(), request.nodeIndex(), timestampMs);
+    }
     rejoinsByNode.put(request.nodeIndex(), request);
     return true;
   }

@@ -395,11 +395,12 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
-  public boolean acceptsEpochRequest(long timestampMs) {
+  public boolean acceptsEpochRequest(int nodeIndex, long timestampMs) {
     return !epoch.isVersion1()
         && !isBoundaryDue()
         && getOpenProposalCount() > 0
-        && getEpochRequests().hasToken(timestampMs);
+        && (getEpochRequests().hasToken(timestampMs)
+            || ReservedEpochRequests.hasRequest(overlay, epoch, nodeIndex, timestampMs));
   }
 
   public EpochRequests getEpochRequests() {

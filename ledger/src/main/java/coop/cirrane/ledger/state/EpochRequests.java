@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state row that limits the epochs that nodes request. It is one token bucket in block time for
- * all nodes: every boundary serves every node that waits for one, so no node can starve another.
- * See journal/ballots-after-a-wipe.md.
+ * all nodes: every boundary serves every node that waits for one. See
+ * journal/ballots-after-a-wipe.md.
  *
  * @param requestedEpoch the last epoch in which a block held a request
  * @param fullMs the block time from which the bucket is full
@@ -26,7 +26,7 @@ public record EpochRequests(long requestedEpoch, long fullMs) implements Encodab
         : ByteReader.decode(row, reader -> new EpochRequests(reader.readLong(), reader.readLong()));
   }
 
-  boolean hasToken(long timestampMs) {
+  public boolean hasToken(long timestampMs) {
     return fullMs - timestampMs <= (BURST_COUNT - 1) * REFILL_MS;
   }
 

@@ -109,6 +109,15 @@ public final class StateKeys {
     return new byte[] {BUDGETS, 1};
   }
 
+  /** Holds the block time at which any node last used its reserved epoch request. */
+  public static byte[] forLastReservedRequest() {
+    return new byte[] {BUDGETS, 2};
+  }
+
+  public static byte[] forReservedRequest(String nodeId) {
+    return new ByteWriter(64).writeFixed(forLastReservedRequest()).writeString(nodeId).toBytes();
+  }
+
   public static byte[] forBatch(long height) {
     return createKey(BATCH, height);
   }
