@@ -1,4 +1,4 @@
-# A client that asks only faulty nodes can get an old head
+# Faulty nodes can give a client an old head
 
 **Found by** an independent model-run review of the promises.
 
@@ -6,6 +6,8 @@
 
 **What was fixed.** A client with several URLs [confirms with a second node](one-node-believed.md) that a head, value or tally is current.
 
-**What remains.** This is not impossible to close: a quorum could sign the client's nonce together with its highest view. That is a new signed
-statement in the node, the signer and the clients, and a BLS signature from each node of a quorum for every read barrier. It was not built or tried.
-The promise is that no *honest* node shows an old ledger, and it holds without this.
+**What remains.** A client gets an old head if both nodes that it asks are faulty, or if one is and no other answers in time. A fix is possible, and was not tried:
+every honest node runs a read barrier, so the newest of authenticated answers from a third of the weight is current. A member can already get a provably
+fresh head, from the receipt of a new proposal. The promise is that no *honest* node shows an old ledger, and it holds without this.
+
+An independent model-run review checked this argument, and its corrections are included.

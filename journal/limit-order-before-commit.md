@@ -3,12 +3,13 @@
 **Found by** an independent model-run review of the promises.
 
 **`received` is no commit.** It is the answer of one node, which may be faulty or crash for good, so no storage on that node can make it binding.
-An answer that survives the fault bound needs other nodes, and the receipt is that answer.
+An honest node that restarts need not lose the proposal, though. A durable outbox would cost one sync per submission, and was not tried.
 
-**The order of two open proposals.** Nodes cannot observe which of two proposals was submitted first: delays can give every node the same
-arrivals for either order. So no protocol guarantees the order of submission. A proposer states the order with `expected_version`, or waits for the first receipt.
+**The order of two open proposals.** Nodes cannot observe which was submitted first, since delays can give every node the same arrivals for either order.
+They can observe the order of opening, and a rule could supersede a change whose key a later proposal has set. That was not tried:
+`expected_version` gives a proposer the same.
 
-**A late yes.** It arrives after the outcome and cannot change it. Escalating it like a late no is possible, and was not tried: nearly every
-decision has late yes ballots, so they would all enter the mechanism that replaces leaders.
+**A late yes.** It cannot change the outcome. A late record is escalated, whatever its choice. A rule's immediate yes is not, since nearly every
+decision has some, and a node drops a late yes while 2,048 choices wait. No fix was tried.
 
-**Result.** No change.
+**Result.** No change. A first draft called the first two impossible to fix, which an independent model-run review refuted.

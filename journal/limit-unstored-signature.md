@@ -6,5 +6,9 @@
 lose power before a write or a message with it leaves them. Take the same run without that signature. Afterwards every honest node has the same
 state in both. A ledger that shows proof in the first run shows it in the second, which takes a forged signature.
 
-**What could be fixed.** The interval between reading and storing a signature was up to 3.5 s. It is now one write and sync;
+**What could be fixed.** The interval between reading and storing a signature was up to 3.5 s. It is now the running sync and one more, or up to 2 s more under a flood;
 see [the erased double ballot](kill-erases-double-ballot.md). Waiting for that sync before using the signature would not close the interval.
+
+This argument does not cover a signature that a node has stored and then drops, after 30 s or in a flood. Those are open bugs.
+
+An independent model-run review checked this argument, and its corrections are included.

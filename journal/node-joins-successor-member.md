@@ -6,6 +6,9 @@
 
 **Fix.** It covers that member too, if the opening epoch's snapshot has it. Without that condition, a new member and its first node could not be open together.
 
+A second independent test found two more cases. A member that was admitted, removed and replaced while the node was open passed that condition, so the
+state now holds an ID's last two admissions. And a successor could withdraw its predecessor's proposals, which the ledger now refuses. Each has a test that failed without the fix.
+
 **Tests.** `Version3RulesTest.anOpenChangeDoesNotApplyToTheNextMemberWithItsId`, which failed without the fix, and `aNewMemberAndItsNodeCanBeOpenTogether`.
 
 **Cost.** Part of rules version 3.

@@ -8,4 +8,5 @@ Found by an independent model-run test of answers. Under a version 1 policy, a 5
 
 **Test.** Seen failing without the fix: `WebhookTest.yesThatSawTheCurrentValueNeedsItsVersion`.
 
-**Cost.** Such proposals go to the operator until the file declares `reads_current_value: false`.
+**Cost.** Such proposals go to the operator until the file declares `reads_current_value: false`. The earlier case of large response headers sets one key twice
+under such a file, and passes only with that line.

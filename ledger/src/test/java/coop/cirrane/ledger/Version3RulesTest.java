@@ -19,7 +19,9 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -213,6 +215,41 @@ class Version3RulesTest {
     Digest openingHash = chain.openBatch(createProposal(createFirstNode("lake")));
     passChanges(createMemberAddition("lake"));
     assertEquals(Outcome.PASSED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  @Test
+  void theNodeOfANewMemberDoesNotJoinTheNextMemberWithItsId() {
+    Digest openingHash = chain.openBatch(createProposal(createFirstNode("lake")));
+    passChanges(createMemberAddition("lake"));
+    passChanges(new KeyChange(MEMBERSHIP_CHANGE, "lake", "{\"action\":\"remove_member\"}"));
+    passChanges(createMemberAddition("lake"));
+    assertEquals(Outcome.SUPERSEDED, getOutcome(chain.approveBatch(openingHash)));
+  }
+
+  @Test
+  void theNextMemberWithAnIdCannotWithdrawEarlierProposals() {
+    String memberId = TestNetwork.getMemberId(7);
+    var formerKey = chain.network().getEd25519Signer(memberId);
+    Digest ledgerId = chain.network().genesis().ledgerId();
+    SignedProposal proposal =
+        SignedProposal.sign(
+            ledgerId,
+            new Proposal(
+                memberId,
+                formerKey.getPublicKey(),
+                List.of(new KeyChange(DISPATCH_RULE, "key", "1")),
+                "",
+                OptionalLong.empty(),
+                chain.getTimeMs() + 60_000,
+                1),
+            formerKey);
+    chain.openBatch(proposal);
+    passChanges(new KeyChange(MEMBERSHIP_CHANGE, memberId, "{\"action\":\"remove_member\"}"));
+    passChanges(createMemberAddition(memberId));
+
+    Withdrawal withdrawal =
+        Withdrawal.sign(ledgerId, proposal.id(), chain.network().getEd25519Signer("next"));
+    assertFalse(chain.startBlock(chain.getState()).addWithdrawal(withdrawal));
   }
 
   private KeyChange createMemberAddition(String memberId) {

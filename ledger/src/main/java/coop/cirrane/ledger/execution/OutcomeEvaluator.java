@@ -12,6 +12,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.state.AdmissionEpochs;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.BatchView;
 import coop.cirrane.ledger.state.ChainState;

@@ -4,6 +4,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.state.AdmissionEpochs;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;

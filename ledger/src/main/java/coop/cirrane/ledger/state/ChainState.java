@@ -25,6 +25,7 @@ import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.governance.Subject;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
@@ -225,6 +226,14 @@ public final class ChainState implements LedgerState {
           Rejection.Code.NOT_OPEN,
           "member_key %s is not the current key of member %s, which signed proposal %s",
           withdrawal.memberKey(),
+          memberId,
+          proposalId);
+    }
+    if (new AdmissionEpochs(overlay, epoch)
+        .isAddedSince(new Subject(memberId, true, false), batch.header().epoch())) {
+      return ProposalRules.reject(
+          Rejection.Code.NOT_OPEN,
+          "member %s was added after proposal %s was opened",
           memberId,
           proposalId);
     }
