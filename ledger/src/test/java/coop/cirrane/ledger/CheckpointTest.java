@@ -247,6 +247,25 @@ class CheckpointTest {
     assertTrue(message.contains("two blocks are final at height 1"), message);
   }
 
+  /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
+  @Test
+  void knownIssueABackfillStoresForgedBlocksOfAClosedEpoch() throws Exception {
+    extendChain(150);
+    assertTrue(chain.getState().epoch().number() > 0);
+    TestChain rival = new TestChain(inputs.network());
+    rival.commitEmptyBlock();
+    HistoryBackfill backfill =
+        HistoryBackfill.open(new DirectSource().importInto(store), (_, _) -> {}).orElseThrow();
+
+    assertTrue(backfill.applySegment(rival.store().readChain(1, 0).orElseThrow()));
+
+    ChainSegment genuine = chain.store().readChain(2, 0).orElseThrow();
+    String message =
+        assertThrows(IllegalStateException.class, () -> backfill.applySegment(genuine))
+            .getMessage();
+    assertTrue(message.contains("two blocks are final at height 1"), message);
+  }
+
   @Test
   void refusesACheckpointThatTheLocalHeadExcludes() {
     extendChain(2);
