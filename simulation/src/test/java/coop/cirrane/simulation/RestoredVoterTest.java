@@ -7,6 +7,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedDisk;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -62,6 +63,34 @@ class RestoredVoterTest extends ClusterTest {
       assertOutcome(Outcome.PASSED, proposal);
     }
     assertEquals(0, getEpoch().number());
+  }
+
+  @Test
+  void aResumedNodeVotesOnAnEarlierProposalAfterItsReadmission() {
+    start(
+        createOptions(1, 5)
+            .setVotePattern(
+                (index, signed) ->
+                    signed.proposal().type().equals(ProposalType.MEMBERSHIP_CHANGE)
+                        ? Choice.YES
+                        : index == 2 ? choice : index == 3 ? Choice.ABSTAIN : Choice.YES));
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(3);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+    SimulatedNode voter = cluster.getNode(4);
+    client.submit(
+        ProposalType.MEMBERSHIP_CHANGE, voter.getId(), "{\"action\":\"remove_node\"}", LIFETIME);
+    runUntilEpoch(1);
+    client.submitNode(voter, 10, LIFETIME);
+    runUntilEpoch(2);
+    cluster.runUntilCaughtUp(TIMEOUT);
+    advanceSeconds(3);
+    choice = Choice.YES;
+    cluster.getNode(2).reevaluateBallots();
+
+    assertOutcome(Outcome.PASSED, proposal);
   }
 
   @Test

@@ -59,6 +59,11 @@ public final class Recovery {
   private SigningHistory history;
   private @Nullable Attempt attempt;
 
+  /**
+   * Whether the last attempt ended without a final rejoin. It outlasts epochs without this node.
+   */
+  private boolean isAuditOpen;
+
   /** The floor that the journal had at the start. The node had committed up to it. */
   private final EpochView journalFloor;
 
@@ -216,8 +221,10 @@ public final class Recovery {
       // An earlier process may have entered this epoch too.
       state = new ForcePending(forced.toleratedPercent());
     }
-    boolean mayHaveSigned =
-        !isComplete() || (attempt != null && attempt.audit.isAudited(Views.MAX_VIEW));
+    if (attempt != null) {
+      isAuditOpen = attempt.audit.isAudited(Views.MAX_VIEW);
+    }
+    boolean mayHaveSigned = !isComplete() || isAuditOpen;
     attempt = null;
     if (mayHaveSigned && context.selfIndex >= 0) {
       EpochParts parts = new EpochParts(context, certificates, tree, submissions, disableVoting);
