@@ -49,7 +49,7 @@ public final class Dominance {
     return memberIds;
   }
 
-  static boolean mayChangeWeights(KeyChange change) {
+  public static boolean mayChangeWeights(KeyChange change) {
     return change.type().equals(ProposalType.WEIGHT_CHANGE)
         || change.type().equals(ProposalType.NODE_BAN)
         || change.type().equals(ProposalType.MEMBERSHIP_CHANGE);

@@ -24,6 +24,16 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
             .formatted(leadMs / 1_000, Instant.ofEpochSecond(ledgerTimeMs / 1_000));
   }
 
+  /** Throws an exception that a route reports as status 503, if a wrong clock would decide. */
+  public boolean isPastDeadline(long deadlineMs) {
+    if (clockFault.isPresent() && deadlineMs >= ledgerTimeMs) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot tell whether a deadline has passed, because " + clockFault.get());
+    }
+    return deadlineMs < Math.max(wallTimeMs, ledgerTimeMs);
+  }
+
   /**
    * Returns the time that selects among the versions of a key, whose highest is {@code latest}. It
    * throws an exception that a route reports as status 503, if a wrong clock would select.

@@ -40,6 +40,7 @@ final class AwaitingBatch {
   final Digest openingHash;
   final long height;
   final long openedMs;
+  final long openingEpoch;
 
   /** A decided position can still get a late ballot. */
   final BitSet decidedPositions = new BitSet();
@@ -67,14 +68,21 @@ final class AwaitingBatch {
         batch.proposals(),
         batch.openingHash(),
         batch.openingHeader().height(),
-        batch.openingHeader().timestampMs());
+        batch.openingHeader().timestampMs(),
+        batch.openingHeader().epoch());
   }
 
-  AwaitingBatch(List<SignedProposal> proposals, Digest openingHash, long height, long openedMs) {
+  AwaitingBatch(
+      List<SignedProposal> proposals,
+      Digest openingHash,
+      long height,
+      long openedMs,
+      long openingEpoch) {
     this.proposals = proposals;
     this.openingHash = openingHash;
     this.height = height;
     this.openedMs = openedMs;
+    this.openingEpoch = openingEpoch;
     states = new byte[proposals.size()];
     reasonIndexes = new char[proposals.size()];
   }

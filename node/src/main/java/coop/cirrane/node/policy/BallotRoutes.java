@@ -129,7 +129,9 @@ public record BallotRoutes(
     Map<Digest, Result> results =
         engine
             .getManualVoting()
-            .castVotes(gateway.runQuery(request, () -> findTargets(positions, choice)))
+            .castVotes(
+                gateway.runQuery(request, () -> findTargets(positions, choice)),
+                gateway.readPresentTime())
             .join();
     ObjectNode response = createResponse();
     ArrayNode rows = response.putArray("results");

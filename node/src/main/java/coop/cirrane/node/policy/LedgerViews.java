@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The ledger as rules see it on the replica thread, and on other threads. */
 final class LedgerViews {
@@ -49,8 +50,8 @@ final class LedgerViews {
     }
 
     @Override
-    public Optional<Snapshot> findSnapshot() {
-      return Optional.of(state.epoch().snapshot());
+    public List<Snapshot> listSnapshots() {
+      return List.of(state.epoch().snapshot());
     }
 
     @Override
@@ -98,8 +99,8 @@ final class LedgerViews {
     }
 
     @Override
-    public Optional<Snapshot> findSnapshot() {
-      return Optional.of(replica.finalizedState().get().epoch().snapshot());
+    public List<Snapshot> listSnapshots() {
+      return List.of(replica.finalizedState().get().epoch().snapshot());
     }
 
     @Override
@@ -116,6 +117,7 @@ final class LedgerViews {
     private final FinalView finalView;
     private final SignedProposal proposal;
     private final long openedMs;
+    private final long openingEpoch;
     private final boolean isDecided;
     private final long knownLedgerSize;
     private final Set<Long> unresolvedIndexes = new HashSet<>();
@@ -130,6 +132,7 @@ final class LedgerViews {
       this.finalView = finalView;
       this.proposal = proposal;
       openedMs = batch.openedMs;
+      openingEpoch = batch.openingEpoch;
       isDecided = batch.decidedPositions.get(position);
       this.knownLedgerSize = knownLedgerSize;
     }
@@ -171,8 +174,11 @@ final class LedgerViews {
     }
 
     @Override
-    public Optional<Snapshot> findSnapshot() {
-      return finalView.findSnapshot();
+    public List<Snapshot> listSnapshots() {
+      Snapshot opening = finalView.replica.findEpoch().apply(openingEpoch).orElseThrow().snapshot();
+      return Stream.concat(finalView.listSnapshots().stream(), Stream.of(opening))
+          .distinct()
+          .toList();
     }
 
     /** A proposal passes at or after this time, also one that has its outcome. */

@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.node.api.PresentTime;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
@@ -211,7 +212,7 @@ public final class ManualVoting {
   }
 
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
-  CompletableFuture<Map<Digest, Result>> castVotes(List<Target> targets) {
+  CompletableFuture<Map<Digest, Result>> castVotes(List<Target> targets, PresentTime present) {
     return callPolicyThread(
         () -> {
           Map<Digest, Result> results = new HashMap<>();
@@ -221,7 +222,7 @@ public final class ManualVoting {
             Choice earlierChoice = readStoredChoice(choice.proposalId());
             Result result;
             if (earlierChoice == Choice.BLANK) {
-              result = checkNewVote(target);
+              result = checkNewVote(target, present);
               if (result == Result.ACCEPTED || result == Result.LATE) {
                 choices.add(choice);
               }
@@ -235,7 +236,7 @@ public final class ManualVoting {
         });
   }
 
-  private Result checkNewVote(Target target) {
+  private Result checkNewVote(Target target, PresentTime present) {
     DeferredChoice choice = target.choice();
     if (choice.choice() == Choice.YES && !target.isImplemented()) {
       return Result.UNSUPPORTED_RULES_VERSION;
@@ -253,11 +254,11 @@ public final class ManualVoting {
     }
     DecidedProposals.Decision decision = target.decision().get();
     // On an idle ledger, the block that records a late vote has the time of the wall clocks.
-    long nowMs = Math.max(ledger.getTimeMs(), thread.getWallTimeMs());
-    if (!decision.canRecordChoice(choice.choice()) || choice.deadlineMs() < nowMs) {
-      return Result.DECIDED;
-    }
-    return isAwaiting || !hasChosen(choice) ? Result.LATE : Result.DECIDED;
+    return !decision.canRecordChoice(choice.choice())
+            || (!isAwaiting && hasChosen(choice))
+            || present.isPastDeadline(choice.deadlineMs())
+        ? Result.DECIDED
+        : Result.LATE;
   }
 
   /**

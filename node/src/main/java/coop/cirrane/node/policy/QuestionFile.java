@@ -29,12 +29,19 @@ final class QuestionFile {
   private Set<Row> rows = Set.of();
 
   /** The decided {@code positions} of one batch that await the rules or the webhook. */
-  record Row(long height, Digest openingHash, long openedMs, int batchSize, BitSet positions)
+  record Row(
+      long height,
+      Digest openingHash,
+      long openedMs,
+      long openingEpoch,
+      int batchSize,
+      BitSet positions)
       implements Encodable {
     static Row read(ByteReader reader) {
       return new Row(
           reader.readLong(),
           Digest.read(reader),
+          reader.readLong(),
           reader.readLong(),
           reader.readCount(Limits.MAX_BATCH_SIZE),
           BitSet.valueOf(reader.readBytes(Math.ceilDiv(Limits.MAX_BATCH_SIZE, Byte.SIZE))));
@@ -46,6 +53,7 @@ final class QuestionFile {
           .writeLong(height)
           .write(openingHash)
           .writeLong(openedMs)
+          .writeLong(openingEpoch)
           .writeCount(batchSize)
           .writeBytes(positions.toByteArray());
     }

@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
  * What the policy needs from the running node.
  *
  * @param finalizedState other threads than the replica's read no row through it
+ * @param findEpoch returns the current epoch or an earlier one; thread-safe
  * @param findValue reads the finalized state by type and key; thread-safe
  * @param readProposals returns the batch that the final block at a height opened; thread-safe
  * @param isBatchClosed whether the block at a height is final and its batch has left the state;
@@ -33,6 +35,7 @@ import java.util.function.Supplier;
  */
 public record ReplicaAccess(
     Supplier<LedgerState> finalizedState,
+    LongFunction<Optional<Epoch>> findEpoch,
     BiFunction<String, String, Optional<KeyValue>> findValue,
     EarlierValues earlierValues,
     LongFunction<List<SignedProposal>> readProposals,
@@ -50,6 +53,7 @@ public record ReplicaAccess(
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
+        ledger::findEpoch,
         (type, key) -> KeyValue.find(store, type, key),
         earlierValues,
         height ->

@@ -72,7 +72,14 @@ final class StoredQuestions {
       if (!positions.isEmpty()
           && (thread.getElapsedMs() - batch.closedMs >= WRITE_DELAY_MS
               || replica.isBatchClosed().test(batch.height))) {
-        rows.add(new Row(batch.height, batch.openingHash, batch.openedMs, batch.size(), positions));
+        rows.add(
+            new Row(
+                batch.height,
+                batch.openingHash,
+                batch.openedMs,
+                batch.openingEpoch,
+                batch.size(),
+                positions));
       }
     }
     file.replaceRows(rows);
@@ -97,7 +104,11 @@ final class StoredQuestions {
       } else if (replica.isBatchClosed().test(row.height())) {
         var batch =
             new AwaitingBatch(
-                createProposalView(row), row.openingHash(), row.height(), row.openedMs());
+                createProposalView(row),
+                row.openingHash(),
+                row.height(),
+                row.openedMs(),
+                row.openingEpoch());
         restorePositions(row, batch, 0, new BitSet());
         return;
       }

@@ -143,6 +143,23 @@ class PolicyEngineTest {
     assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal(createNodeAddition(4))));
   }
 
+  @Test
+  void aProposalThatWasDominantInItsOpeningEpochAwaitsTheOperatorInLaterOnes() throws IOException {
+    fixture.reload("version: 2\ndefault: yes");
+    SignedProposal proposal = fixture.commitProposal(createNodeAddition(5));
+    fixture.chain.approveProposals(
+        fixture.chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"));
+    fixture.chain.commitEmptyBlock();
+    assertEquals(101, fixture.chain.getState().epoch().snapshot().totalWeight());
+
+    fixture.reload("version: 2\nrules: []\ndefault: yes");
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    fixture.restart();
+    fixture.runTasks();
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
+  }
+
   /** Member 1 has 30 of 100. */
   private KeyChange createNodeAddition(int weight) {
     return new KeyChange(
@@ -336,6 +353,20 @@ class PolicyEngineTest {
     assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.YES));
     assertFalse(fixture.failures.isEmpty());
     fixture.failures.clear();
+  }
+
+  @Test
+  void aWrongClockDecidesNoLateVote() {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    for (long offsetMs : List.of(7_200_000L, -7_200_000L)) {
+      fixture.clockOffsetMs = offsetMs;
+      var error =
+          assertThrows(CompletionException.class, () -> fixture.castVote(proposal, Choice.NO));
+      assertTrue(String.valueOf(error.getMessage()).contains("synchronize the clock"));
+    }
+    fixture.clockOffsetMs = 0;
+    assertEquals(Result.LATE, fixture.castVote(proposal, Choice.NO));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
@@ -23,6 +24,7 @@ import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.node.api.PresentTime;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.RuleSet;
 import io.netty.channel.EventLoop;
@@ -127,6 +129,7 @@ final class PolicyFixture implements AutoCloseable {
             directory,
             new ReplicaAccess(
                 real.finalizedState(),
+                real.findEpoch(),
                 real.findValue(),
                 real.earlierValues(),
                 height -> {
@@ -256,7 +259,13 @@ final class PolicyFixture implements AutoCloseable {
         .ifPresent(
             decision ->
                 targets.add(ManualVoting.createLateTarget(proposal.id(), decision, choice)));
-    return await(voting.castVotes(targets)).getOrDefault(proposal.id(), Result.NOT_AWAITING);
+    var present =
+        new PresentTime(
+            chain.getTimeMs() + clockOffsetMs,
+            chain.getState().timestampMs(),
+            ClockProbe.describeFault(clockOffsetMs));
+    return await(voting.castVotes(targets, present))
+        .getOrDefault(proposal.id(), Result.NOT_AWAITING);
   }
 
   ManualVoting.Listing listAwaiting(BallotCursor after, int offset, int limit) {

@@ -12,9 +12,13 @@ public interface LedgerView {
   /** Returns the IDs of the nodes against which the ledger holds evidence. */
   List<String> listOffenders();
 
-  /** Returns the current snapshot. A sample of {@code policy test} has none. */
-  default Optional<Snapshot> findSnapshot() {
-    return Optional.empty();
+  /**
+   * Returns the current snapshot, and that of the proposal's opening epoch if it is another. The
+   * ledger takes a yes as consent to the proposal's effect on the latter. A sample of {@code policy
+   * test} has none.
+   */
+  default List<Snapshot> listSnapshots() {
+    return List.of();
   }
 
   /** Returns the time of the newest block. No later block has an earlier time. */

@@ -139,11 +139,12 @@ public final class RuleSet {
   /** Returns a manual verdict if the whole proposal would give a member a third of the weight. */
   private static Optional<Verdict> checkDominance(PolicyInput input) {
     Proposal proposal = input.getProposal();
-    if (proposal.changeCount() == 1
-        && !ProposalType.isGovernance(input.getType(), RulesVersion.LATEST)) {
+    if ((proposal.changeCount() == 1
+            && !ProposalType.isGovernance(input.getType(), RulesVersion.LATEST))
+        || proposal.changes().stream().noneMatch(Dominance::mayChangeWeights)) {
       return Optional.empty();
     }
-    return input.getLedger().findSnapshot().stream()
+    return input.getLedger().listSnapshots().stream()
         .flatMap(
             snapshot -> Dominance.listNewDominantMembers(snapshot, proposal.changes()).stream())
         .findFirst()
