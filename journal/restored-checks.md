@@ -28,3 +28,12 @@ Leaders hand over by design, and the present form still fails if a window is nul
 | `no_lost_ballots` | It required a ballot in the deciding epoch, however short. | A lifetime of 5 s is checked again whatever its boundaries. After a short deciding epoch, a ballot of any epoch suffices. |
 | `LOST_BALLOT` | | It excuses only a `yes`, which [showed a bug](late-dissent-not-escalated.md). |
 | A planted fault for `LOST_WINDOW` | Deleted with the early start | `extendingAnUnnotarizedBlockOfThePreviousLeaderIsCaught` |
+
+## Mutation testing of the ledger
+
+`TallyTable` and `TallyCache` are mutated again. They had 32 surviving mutants, one of which read the rows of rules version 1 in the
+later format. `BallotInputs` had 17 new ones, one of which added a row of version 3 to the hashed state of version 2. None showed a bug.
+New tests kill 44, and five have reasons.
+
+The full run took 65 minutes of CPU time, so it stays out of `.ci/run`. It was not repeated with the new tests: 43 kills were seen in a
+run of these three classes, and one with the mutant applied to the source.

@@ -60,7 +60,7 @@
       <id>mutate-ledger</id>
       <properties>
         <mutation.skip>false</mutation.skip>
-        <targetClasses>coop.cirrane.ledger.tally.Tally,coop.cirrane.ledger.tally.TallyRows,coop.cirrane.ledger.tally.TallyDelta,coop.cirrane.ledger.tally.Weights,coop.cirrane.ledger.tally.ColumnHasher,coop.cirrane.ledger.execution.OutcomeEvaluator,coop.cirrane.ledger.execution.BallotInputs</targetClasses>
+        <targetClasses>coop.cirrane.ledger.tally.Tally,coop.cirrane.ledger.tally.TallyRows,coop.cirrane.ledger.tally.TallyTable,coop.cirrane.ledger.tally.TallyCache,coop.cirrane.ledger.tally.TallyDelta,coop.cirrane.ledger.tally.Weights,coop.cirrane.ledger.tally.ColumnHasher,coop.cirrane.ledger.execution.OutcomeEvaluator,coop.cirrane.ledger.execution.BallotInputs</targetClasses>
         <targetTests>coop.cirrane.ledger.*Test</targetTests>
       </properties>
     </profile>

@@ -28,6 +28,8 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offense of two choices in different epochs or forms. A subclass runs it on another store. */
@@ -260,6 +263,48 @@ public class ChoiceConflictTest {
     runSteps("yes pass");
 
     assertEquals(List.of(), found, "invert this test once an opening looks for earlier records");
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0} steps={1}")
+  @CsvSource({
+    "2, yes pass late_no, false",
+    "3, yes pass late_no, true",
+    "3, reopen, false",
+    "3, yes, false",
+    "3, late_no reopen yes, false",
+    "3, pass close void_no, true"
+  })
+  void queuesOnlyABlockThatCanHoldASecondChoice(int rulesVersion, String steps, boolean expected) {
+    openProposal(rulesVersion);
+    runSteps(steps);
+    assertEquals(expected, isLastBlockQueued());
+  }
+
+  @Test
+  void queuesABallotOnABatchWhoseOpeningBlockHoldsALateRecord() {
+    proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
+    ExecutedBlock opening =
+        chain.commitBlock(
+            builder -> {
+              assertTrue(builder.addProposal(proposal));
+              assertTrue(builder.addLateBallots(signRecord(Choice.NO)));
+            });
+    chain.vote(opening.block().hash(), "y", getNodeIndex());
+    assertTrue(isLastBlockQueued());
+  }
+
+  private boolean isLastBlockQueued() {
+    return chain.ledger().findUncheckedHeight(chain.getState().height() - 1).isPresent();
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @CsvSource({"2, false", "3, true"})
+  void onlyVersion3StoresTheHeightOfTheLastLateRecord(int rulesVersion, boolean expected) {
+    openProposal(rulesVersion);
+    runSteps("pass late_no");
+    assertEquals(
+        expected,
+        StateTable.openActive(chain.store()).getState(StateKeys.forLateRecordHeight()) != null);
   }
 
   private static ChoiceConflict decode(Evidence evidence) {

@@ -88,6 +88,7 @@ class Version3RulesTest {
     assertFalse(builder.addBallots(last, chain.signSheet(last, "y", 3, 4)));
     assertFalse(builder.addBallots(last, chain.signSheet(last, "n", 3, 4)));
     assertFalse(builder.addBallotSet(chain.signSet(3, Map.of(last, "y"))));
+    assertTrue(builder.addBallots(hashes.get(1), chain.signSheet(hashes.get(1), "y", 4)));
     assertTrue(builder.addBallotSet(chain.signSet(4, Map.of(hashes.getFirst(), "y", last, "n"))));
     assertEquals(8, chain.commit(builder.build()).entries().size());
     assertEquals(Outcome.PASSED, getOutcome(chain.recordSets(chain.signSet(3, Map.of(last, "y")))));

@@ -59,6 +59,16 @@ class TallyTest {
   }
 
   @Test
+  void aTallyOfAVersion1SnapshotLoadsVersion1Rows() {
+    byte[] row =
+        new ByteWriter().writeList(List.of(chain.signSheet(Digest.ZERO, "yn", 3))).toBytes();
+    store.writeState(List.of(new StateChange.Put(StateKeys.forBallotRecords(HEIGHT, 0), row)));
+    Snapshot version1 = Snapshot.createVersion1(0, snapshot.members(), snapshot.nodes());
+
+    assertEquals("yn", cache.createTally(version1, HEIGHT, 2, 1).getChoices(3).toString());
+  }
+
+  @Test
   void aCompactedRowOmitsTheNodesWithoutABallot() {
     Tally tally = createChild(2);
     tally.addRecord(chain.signSheet(Digest.ZERO, "-a", 2));
