@@ -29,6 +29,10 @@ Leaders hand over by design, and the present form still fails if a window is nul
 | `LOST_BALLOT` | | It excuses only a `yes`, which [showed a bug](late-dissent-not-escalated.md). |
 | A planted fault for `LOST_WINDOW` | Deleted with the early start | `extendingAnUnnotarizedBlockOfThePreviousLeaderIsCaught` |
 
+With the stricter checks, `byzantine_leaders` and `byzantine_relays` passed on real processes at `--rate 50`, and `wipe` and `rollback`
+with `--delayed-rate 20` added, one run each. The last two had no second choice, so only unit tests show the narrower excuse of `chosen_once`.
+No run had an inactive attacker.
+
 ## Mutation testing of the ledger
 
 `TallyTable` and `TallyCache` are mutated again. They had 32 surviving mutants, one of which read the rows of rules version 1 in the
