@@ -169,9 +169,10 @@ test("waits for entries at one node while the ledger is idle", async (context) =
   assert.deepEqual(paths, Array(3).fill("/a/v1/entries"));
 });
 
-for (const [name, getReceipt] of Object.entries({
-  "hides the entries": () => undefined,
-  "shortens its pages": (/** @type {number} */ index) => receipts[index],
+for (const [name, { getReceipt, options }] of Object.entries({
+  "hides the entries": { getReceipt: () => undefined, options: [] },
+  // With --once, the heads are verified before the first page.
+  "shortens its pages": { getReceipt: (/** @type {number} */ index) => receipts[index], options: ["--once"] },
 })) {
   test(`stops following a node that ${name}`, async (context) => {
     let lastPath = "";
@@ -183,7 +184,7 @@ for (const [name, getReceipt] of Object.entries({
       },
       (path) => (path.startsWith("/faulty") ? undefined : receipts.at(-1)),
     );
-    await fixture.runDispatcher(["/faulty", "/honest"], { options: [] });
+    await fixture.runDispatcher(["/faulty", "/honest"], { options });
     assert.equal(lastPath, "/honest/v1/entries");
   });
 }
