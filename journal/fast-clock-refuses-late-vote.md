@@ -5,7 +5,8 @@ late no an hour before the deadline, so the operator had no reason to repeat the
 
 **Cause.** The deadline was compared with the wall clock even while that was known to be wrong. A slow clock could acknowledge an expired vote.
 
-**Fix.** The request gets 503 if a wrong clock would decide the result. Block time alone still ends a vote.
+**Fix.** The request gets 503 if a wrong clock would decide the result. Block time alone still ends a vote. The same run now gets 503,
+and `late` after the correction.
 
 **Test.** Seen failing without the fix: `PolicyEngineTest.aWrongClockDecidesNoLateVote`.
 
