@@ -62,7 +62,10 @@ public record ReplicaAccess(
                 .map(PackedBatch::proposals)
                 .or(
                     () ->
-                        store.findBlock(height).flatMap(block -> BatchProposals.read(store, block)))
+                        store
+                            .openHistory()
+                            .flatMap(history -> history.findBlock(height))
+                            .flatMap(stored -> BatchProposals.read(store, stored.block())))
                 .orElseThrow(
                     () ->
                         new HistoryUnavailableException(
