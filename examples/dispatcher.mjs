@@ -11,7 +11,14 @@
 import { spawnSync } from "node:child_process";
 import { appendFileSync, createReadStream, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { addScheduledVersion, listChanges, parseGenesis, verifyProof } from "../verifier-js/src/index.js";
+import {
+  addScheduledVersion,
+  checkValueCount,
+  listChanges,
+  MAX_DOCUMENT_BYTES,
+  parseGenesis,
+  verifyProof,
+} from "../verifier-js/src/index.js";
 
 /** @typedef {{ledger_index: number, type: string, key: string, passed_ms?: number, effective_ms: number}} Change */
 
@@ -105,17 +112,21 @@ async function fetchBody(nodeIndex, target, waitMs = 0) {
       signal: controller.signal,
     });
     const chunks = [];
+    let byteCount = 0;
     for await (const chunk of response.body ?? []) {
       if (totalTimeout.aborted) {
         timeoutsMs[nodeIndex] = Math.min(2 * timeoutsMs[nodeIndex], MAX_TIMEOUT_MS);
         throw totalTimeout.reason;
       }
+      byteCount += chunk.length;
+      if (byteCount > MAX_DOCUMENT_BYTES) throw new Error(`the response exceeds ${MAX_DOCUMENT_BYTES} bytes`);
       chunks.push(chunk);
       clearTimeout(readTimer);
       readTimer = setTimeout(abortRequest, READ_TIMEOUT_MS);
     }
     const bytes = Buffer.concat(chunks);
-    if (!response.ok) throw new Error(`status ${response.status}: ${bytes}`);
+    if (!response.ok) throw new Error(`status ${response.status}: ${bytes.subarray(0, 1024)}`);
+    checkValueCount(bytes.toString());
     return bytes;
   } finally {
     clearTimeout(readTimer);

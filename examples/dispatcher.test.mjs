@@ -202,3 +202,16 @@ for (const [name, page] of Object.entries({
     assert.deepEqual(fixture.readChanges(), []);
   });
 }
+
+for (const [name, body] of Object.entries({
+  "more elements than an array can hold": `"[" + "0,".repeat(15e7) + "0]"`,
+  "more objects than the heap can hold": `"[" + "{},".repeat(85e6) + "0]"`,
+})) {
+  test(`survives a response with ${name}`, async (context) => {
+    const fixture = await createFixture(context, (index) => createPage(receipts[index]));
+    const preloadCode = `const realFetch = fetch;
+      globalThis.fetch = (url, options) => url.includes("/faulty") ? new Response(${body}) : realFetch(url, options);`;
+    assert.equal(await fixture.runDispatcher(["/faulty", "/a", "/b"], { preloadCode }), 0);
+    assert.equal(fixture.readChanges().at(-1)?.ledger_index, 3);
+  });
+}

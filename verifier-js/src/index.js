@@ -9,7 +9,7 @@ import { verifyReceipt } from "./receipt.js";
 
 export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
-export { MAX_DOCUMENT_BYTES } from "./json.js";
+export { checkValueCount, MAX_DOCUMENT_BYTES } from "./json.js";
 export { listChanges } from "./proposal.js";
 export { addScheduledVersion } from "./schedule.js";
 

@@ -1,6 +1,7 @@
 import { checkFormat, FormatError } from "./errors.js";
 
 export const MAX_DOCUMENT_BYTES = 256 << 20;
+const MAX_VALUE_COUNT = 8_000_000;
 const MAX_DEPTH = 64;
 const MAX_NUMBER_DIGIT_COUNT = 1000;
 const ENCODING_BY_MARK = new Map([
@@ -24,8 +25,10 @@ export function parseStrictJson(bytes) {
   try {
     const encoding = ENCODING_BY_MARK.get(256 * bytes[0] + bytes[1]) ?? "utf-8";
     text = new TextDecoder(encoding, { fatal: true }).decode(bytes);
+    checkValueCount(text);
     value = JSON.parse(text);
   } catch (cause) {
+    if (cause instanceof FormatError) throw cause;
     throw new FormatError(
       `not JSON in UTF-8, or in UTF-16 with a byte order mark: ${/** @type {Error} */ (cause).message}`,
       { cause },
@@ -33,6 +36,21 @@ export function parseStrictJson(bytes) {
   }
   const integerText = checkTokens(text);
   return integerText === text ? value : JSON.parse(integerText);
+}
+
+/**
+ * Bounds untrusted text before JSON.parse, which aborts the process if its result is too large.
+ *
+ * @param {string} text
+ */
+export function checkValueCount(text) {
+  let count = 0;
+  for (let offset = 0; offset < text.length && count <= MAX_VALUE_COUNT; offset++) {
+    const character = text[offset];
+    if (character === '"') offset = findStringEnd(text, offset) - 1;
+    else if (character === "," || character === "[" || character === "{") count++;
+  }
+  checkFormat(count <= MAX_VALUE_COUNT, `the document exceeds ${MAX_VALUE_COUNT} values`);
 }
 
 /**
@@ -77,6 +95,6 @@ function checkTokens(text) {
  */
 function findStringEnd(text, quoteOffset) {
   let offset = quoteOffset + 1;
-  while (text[offset] !== '"') offset += text[offset] === "\\" ? 2 : 1;
+  while (offset < text.length && text[offset] !== '"') offset += text[offset] === "\\" ? 2 : 1;
   return offset + 1;
 }
