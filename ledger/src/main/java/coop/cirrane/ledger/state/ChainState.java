@@ -229,8 +229,10 @@ public final class ChainState implements LedgerState {
           memberId,
           proposalId);
     }
-    if (new AdmissionEpochs(overlay, epoch)
-        .isAddedSince(new Subject(memberId, true, false), batch.header().epoch())) {
+    // A successor enters the snapshot only at a boundary.
+    if (batch.header().epoch() < epoch.number()
+        && new AdmissionEpochs(overlay, epoch)
+            .isAddedSince(new Subject(memberId, true, false), batch.header().epoch())) {
       return ProposalRules.reject(
           Rejection.Code.NOT_OPEN,
           "member %s was added after proposal %s was opened",
