@@ -14,7 +14,7 @@ The auditor executes a long run before its head, and fails if none follows.
 
 **Tests.** These failed before the fix: `CatchUpFaultTest.aNodeFetchesMoreBlocksWithoutAHeadThanOneReplyLinks`,
 `LedgerSyncTest.backfillsALongRunWithoutHeadsFromADiskStore`, `AuditFollowTest.auditsALongRunWithoutHeads` and
-`AuditorTest.auditsALongRunWithoutHeadsOnlyIfAHeadFollows`. `SegmentVerifierTest` tries forged links.
+`AuditorTest.auditsALongRunWithoutHeadsIfAHeadFollows`. `SegmentVerifierTest` tries forged links.
 
 **Real processes**, one run. The heads of blocks 50 to 9,500 were removed from the files of three nodes, and the fourth lost its ledger. With `2ccc73b2` its
 backfill stayed at block 49 and both audits failed. With the fix all three succeeded.

@@ -39,7 +39,8 @@ final class PageFetcher {
     long startNs = System.nanoTime();
     Supplier<Duration> remainingTime = () -> timeout.minusNanos(System.nanoTime() - startNs);
     if (query.isBackward()) {
-      return clampToLedgerSize(query.fromIndex(), timeout)
+      return proveLedgerSize(query.fromIndex(), timeout)
+          .thenCompose(_ -> clampToLedgerSize(query.fromIndex(), remainingTime.get()))
           .thenCompose(
               index ->
                   requestPage(query.withRange(index, query.pageSize()), wait, remainingTime.get()));
@@ -49,6 +50,13 @@ final class PageFetcher {
     }
     return requestPage(query, wait, timeout)
         .thenCompose(page -> removeIndexBeyondLedger(page, remainingTime.get()));
+  }
+
+  /** An entry proves that the ledger has {@code size}, and unlike a head it needs no quorum. */
+  private CompletableFuture<?> proveLedgerSize(long size, Duration timeout) {
+    return size <= context.getVerifiedLedgerSize() || size == EntryQuery.END_INDEX
+        ? CompletableFuture.completedFuture(null)
+        : requestPage(EntryQuery.forRange(size - 1, 1), Duration.ZERO, timeout);
   }
 
   private CompletableFuture<Long> clampToLedgerSize(long index, Duration timeout) {

@@ -59,6 +59,7 @@ final class FaultyNode implements AutoCloseable {
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private volatile Runnable beforeRequest = () -> {};
   private volatile int slowByteCount;
+  private volatile boolean isHeadUnavailable;
   private volatile Fault fault = Fault.NONE;
   private volatile @Nullable Function<Map<String, String>, String> createPage;
 
@@ -82,7 +83,13 @@ final class FaultyNode implements AutoCloseable {
   void setFault(Fault newFault) {
     fault = newFault;
     createPage = null;
+    isHeadUnavailable = false;
     beforeRequest = () -> {};
+  }
+
+  /** Refuses the head, as a node without a quorum does. */
+  void refuseHeads() {
+    isHeadUnavailable = true;
   }
 
   /** Sends the first {@code count} bytes of each body at one byte per second. */
@@ -125,6 +132,9 @@ final class FaultyNode implements AutoCloseable {
       receiptRequestCount.incrementAndGet();
     }
     beforeRequest.run();
+    if (isHeadUnavailable && target.startsWith("/v1/head")) {
+      return createRefusal(ErrorCode.UNAVAILABLE);
+    }
     var pageSource = createPage;
     if (pageSource != null && target.startsWith("/v1/entries")) {
       Map<String, String> parameters =

@@ -222,6 +222,13 @@ class FaultyNodeTest {
   }
 
   @Test
+  void listsBackwardFromAnIndexWithoutAQuorum() {
+    faultyNode.refuseHeads();
+    String query = "list --newest-first --from=1";
+    assertEquals(runQuery(cluster.getUrl(1), query), runQuery(faultyNode.getUrl(), query));
+  }
+
+  @Test
   void demotesANodeThatShortensAFilteredPage() {
     AtomicInteger requestCount = new AtomicInteger();
     faultyNode.replacePages(

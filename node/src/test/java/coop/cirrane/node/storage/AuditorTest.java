@@ -157,11 +157,19 @@ class AuditorTest {
   }
 
   @Test
-  void auditsALongRunWithoutHeadsOnlyIfAHeadFollows() throws IOException {
+  void auditsALongRunWithoutHeadsIfAHeadFollows() throws IOException {
     List<ArchivedBlock> records = new ArrayList<>();
     chain.setCommitListener(executed -> records.add(createRecord(executed)));
     chain.commitLongRunWithoutHeads();
     assertEquals(records.size(), auditRecords(records.toArray(ArchivedBlock[]::new)).blockCount());
+  }
+
+  /** Invert this test once a backup that ends inside such a run is valid up to its last head. */
+  @Test
+  void knownIssueALongTailWithoutHeadsInvalidatesABackup() {
+    List<ArchivedBlock> records = new ArrayList<>();
+    chain.setCommitListener(executed -> records.add(createRecord(executed)));
+    chain.commitLongRunWithoutHeads();
     records.removeLast();
     assertRefused("consecutive blocks have no head", records.toArray(ArchivedBlock[]::new));
   }

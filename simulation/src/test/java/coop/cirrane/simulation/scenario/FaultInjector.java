@@ -82,15 +82,18 @@ final class FaultInjector {
    * Before the first block, the correction of clocks that started slow pauses commits for a
    * sixtieth of the error. The bound of 2^21 ms keeps that pause within 35 s.
    */
-  private long drawClockErrorMs() {
-    int maxExponent = cluster.getInvariants().getBlocks().isEmpty() ? 21 : 32;
+  private long drawClockStepMs() {
+    return drawClockErrorMs(cluster.getInvariants().getBlocks().isEmpty() ? 21 : 32);
+  }
+
+  private long drawClockErrorMs(int maxExponent) {
     return random.nextLong(1L << random.nextInt(12, maxExponent + 1));
   }
 
   /** The clock is corrected within 8 s. Only a backward step can reach most of the nodes. */
   private void stepClocks() {
     boolean isForward = random.nextBoolean();
-    long offsetMs = isForward ? drawClockErrorMs() : -drawClockErrorMs();
+    long offsetMs = isForward ? drawClockStepMs() : -drawClockStepMs();
     for (SimulatedNode node : drawSide()) {
       if (!isForward || node.getIndex() == 0) {
         setClockTemporarily(node, offsetMs);
@@ -177,7 +180,7 @@ final class FaultInjector {
     } else if (random.nextBoolean()) {
       interrupt(node, _ -> node.rollBackDisk(image));
       if (stepsClocks) {
-        setClockTemporarily(node, -drawClockErrorMs());
+        setClockTemporarily(node, -drawClockErrorMs(32));
       }
     } else {
       interrupt(node, random.nextBoolean() ? SimulatedNode::wipeDisk : SimulatedNode::loseJournal);
