@@ -43,6 +43,20 @@ class SlowNetworkTest extends ClusterTest {
   }
 
   @Test
+  void aNodeBehindASlowLinkNoticesAWrongClockAndItsCorrection() {
+    start(createOptions(1, 4));
+    SimulatedNode node = getFollowers().getFirst();
+    cluster.getNetwork().setSendDelayMs(node, 1_200);
+    node.setClockOffsetMs(-7_200_000);
+    advanceSeconds(60);
+    assertEquals(-7_200_000, (double) node.getStatus().clockOffsetMs(), 1_500);
+
+    node.setClockOffsetMs(0);
+    advanceSeconds(10);
+    assertEquals(0, node.getStatus().clockOffsetMs());
+  }
+
+  @Test
   void lateAnswersOfUnderAThirdOfTheWeightDoNotRaiseTheTimeout() {
     start(createOptions(1, 7));
     List<SimulatedNode> followers = getFollowers();

@@ -85,13 +85,17 @@ public final class WithdrawCommand implements Callable<Integer> {
 
   private static VerifiedReceipt findOutcome(
       ClientSession session, Digest proposalId, ApiException refusal) {
-    if (refusal.getError().code() != ErrorCode.NOT_OPEN) {
+    ErrorCode code = refusal.getError().code();
+    // The client reports NOT_OPEN as UNAVAILABLE if another node may have accepted a copy.
+    if (code != ErrorCode.NOT_OPEN && code != ErrorCode.UNAVAILABLE) {
       throw refusal;
     }
     try {
       return session.call((client, timeout) -> client.getReceipt(proposalId, timeout));
     } catch (ApiException e) {
-      throw e.getError().code() == ErrorCode.NOT_FOUND ? refusal : e;
+      throw code == ErrorCode.UNAVAILABLE || e.getError().code() == ErrorCode.NOT_FOUND
+          ? refusal
+          : e;
     }
   }
 }

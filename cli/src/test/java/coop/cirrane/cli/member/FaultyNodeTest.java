@@ -228,6 +228,14 @@ class FaultyNodeTest {
     assertEquals(runQuery(cluster.getUrl(1), query), runQuery(faultyNode.getUrl(), query));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSE", "UNAVAILABLE", "STALL", "DROP"})
+  void reportsTheOutcomeThatPrecededTheSecondCopyOfAWithdrawal(Fault fault) {
+    faultyNode.setFault(fault);
+    assertEquals(
+        "passed", runAsMember("withdraw", decided.id()).assertExitCode(1).path("outcome").asText());
+  }
+
   @Test
   void demotesANodeThatShortensAFilteredPage() {
     AtomicInteger requestCount = new AtomicInteger();

@@ -41,6 +41,11 @@ public final class ClockProbe {
       return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
     }
 
+    long findOffsetMs(long totalWeight) {
+      return findSupportedValue(Sample::offsetMs, totalWeight)
+          - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
+    }
+
     /** Returns the highest positive value that a third of the weight reaches, or else 0. */
     long findSupportedValue(ToLongFunction<Sample> getValue, long totalWeight) {
       List<Sample> samples = new ArrayList<>(samplesByNode.values());
@@ -163,7 +168,7 @@ public final class ClockProbe {
     hasUnacceptedStep = stepMs > Tuning.MAX_CLOCK_SKEW_MS;
   }
 
-  /** Late answers bound a clock too loosely, so they yield only the round trip. */
+  /** Late answers bound a clock loosely, so they replace only an offset that they refute. */
   private void evaluateLateRounds(EpochContext context) {
     lateRounds.removeIf(
         round ->
@@ -174,6 +179,10 @@ public final class ClockProbe {
       Round round = lateRounds.get(index);
       if (round.isAnswered(totalWeight)) {
         timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
+        long ageMs = context.getNowMs() - round.sentMs();
+        if (Math.abs(round.findOffsetMs(totalWeight) - offsetMs) > ageMs) {
+          evaluateClock(round, totalWeight);
+        }
         lateRounds.subList(index, lateRounds.size()).clear();
       }
     }
@@ -218,11 +227,7 @@ public final class ClockProbe {
   }
 
   private void evaluateRound(Round round, long totalWeight) {
-    boolean wasClockWrong = isClockWrong();
-    clock.confirmTime(round.findSupportedValue(Sample::peerTimeMs, totalWeight));
-    offsetMs =
-        round.findSupportedValue(Sample::offsetMs, totalWeight)
-            - round.findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
+    evaluateClock(round, totalWeight);
     timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
     long usualPercent = round.findSupportedValue(Sample::busyPercent, totalWeight);
     // Faulty nodes could lower that value if few honest ones have answered.
@@ -230,6 +235,12 @@ public final class ClockProbe {
         && 3L * round.sumAnsweredWeight() > 2 * totalWeight) {
       overloadedMs = replica.getNowMs();
     }
+  }
+
+  private void evaluateClock(Round round, long totalWeight) {
+    boolean wasClockWrong = isClockWrong();
+    clock.confirmTime(round.findSupportedValue(Sample::peerTimeMs, totalWeight));
+    offsetMs = round.findOffsetMs(totalWeight);
     if (isClockWrong() != wasClockWrong) {
       replica
           .listener()

@@ -275,7 +275,10 @@ class ClientTest {
         "/v1/entries");
     assertRefused(
         (_, _) -> cluster.get(0, "/v1/entries?limit=1&before=" + (second.index() + 1)).body(),
-        each -> each.listEntries(query.reverse().withRange(second.index(), 1), TIMEOUT),
+        each ->
+            each.getHead(TIMEOUT)
+                .thenCompose(
+                    _ -> each.listEntries(query.reverse().withRange(second.index(), 1), TIMEOUT)),
         "/v1/entries");
     for (String counted : List.of("nnnnn", "yyyy")) {
       assertRefused(
