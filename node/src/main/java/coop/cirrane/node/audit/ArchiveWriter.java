@@ -142,14 +142,16 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /**
-   * Copies the blocks that the archive lacks from a data directory, whose node may be running. Then
-   * checks that the archive's older blocks are intact and of the same chain.
+   * Copies the blocks that the archive lacks from a data directory, up to its last head. Its node
+   * may be running. Then checks that the archive's older blocks are intact and of the same chain.
    */
   public void copyFrom(Path dataDirectory) throws IOException {
     long previousHeight = getNextHeight() - 1;
     Digest previousHash = lastHash;
     try (SegmentReader reader = new SegmentReader(dataDirectory, getNextHeight())) {
-      for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
+      for (byte[] payload = reader.readNextFinal();
+          payload != null;
+          payload = reader.readNextFinal()) {
         append(ByteReader.decode(payload, ArchivedBlock::read));
       }
     }

@@ -31,8 +31,6 @@ import coop.cirrane.ledger.execution.StateMachine;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -149,30 +147,21 @@ public final class Auditor implements Closeable {
     decoded.drain();
   }
 
-  /** Adds all blocks of a directory, and also checks what is stored with them. */
+  /**
+   * Adds the blocks of a directory up to its last head, and also checks what is stored with them.
+   */
   public void addDirectory(Path directory) throws IOException {
     TaskWindow<ArchivedBlock> decoded =
         new TaskWindow<>(
             decodingPool, archived -> addBlock(archived.block(), archived.head(), archived));
-    // Blocks after the last head are not proved final, and are left out. A run that is too long
-    // to hold back is executed before its head, which must then follow.
-    int maxPendingCount = ChainSegment.MAX_HEADER_COUNT + ChainSegment.MAX_BLOCK_COUNT;
-    List<byte[]> pending = new ArrayList<>();
-    long countWithoutHead = 0;
     try (SegmentReader reader = new SegmentReader(directory, 1)) {
-      for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
-        pending.add(payload);
-        countWithoutHead = ArchivedBlock.hasHead(payload) ? 0 : countWithoutHead + 1;
-        if (countWithoutHead == 0 || countWithoutHead > maxPendingCount) {
-          pending.forEach(record -> decoded.submit(4 * record.length, () -> decodeRecord(record)));
-          pending.clear();
-        }
+      for (byte[] payload = reader.readNextFinal();
+          payload != null;
+          payload = reader.readNextFinal()) {
+        byte[] record = payload;
+        decoded.submit(4 * record.length, () -> decodeRecord(record));
       }
     }
-    check(
-        countWithoutHead <= maxPendingCount,
-        "%s consecutive blocks have no head",
-        countWithoutHead);
     decoded.drain();
   }
 

@@ -34,6 +34,11 @@ final class SegmentReader implements Closeable {
   private long nextHeight;
   private final long fromHeight;
 
+  /** Negative until the first {@link #readNextFinal}. */
+  private long lastHeadHeight = -1;
+
+  private long readHeadHeight;
+
   /** Only a node leaves its last file unsealed. */
   private final boolean isDataDirectory;
 
@@ -98,6 +103,41 @@ final class SegmentReader implements Closeable {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Like {@link #readNext}, but it ends at the last head, since nothing proves later blocks final.
+   * Those are still checked for damage.
+   */
+  byte @Nullable [] readNextFinal() throws IOException {
+    if (lastHeadHeight < 0) {
+      lastHeadHeight = findLastHeadHeight();
+    }
+    if (readHeadHeight >= lastHeadHeight || fromHeight > lastHeadHeight) {
+      while (readNext() != null) {}
+      return null;
+    }
+    // A running node's compaction can remove that head, but only in favor of a later one.
+    byte[] payload = readNext();
+    check(payload != null, "%s lost the head of block %s during the read", path, lastHeadHeight);
+    if (ArchivedBlock.hasHead(requireNonNull(payload))) {
+      readHeadHeight = nextHeight - 1;
+    }
+    return payload;
+  }
+
+  private long findLastHeadHeight() throws IOException {
+    for (var entry : files.descendingMap().entrySet()) {
+      try (SegmentContents contents = new SegmentContents(entry.getValue(), entry.getKey())) {
+        for (int index = contents.getCount() - 1; index >= 0; index--) {
+          byte[] payload = contents.readRecord(entry.getKey() + index);
+          if (payload != null && ArchivedBlock.hasHead(payload)) {
+            return entry.getKey() + index;
+          }
+        }
+      }
+    }
+    return 0;
   }
 
   /** Returns the encoding of the next {@link ArchivedBlock}, or null at the end. */

@@ -17,6 +17,7 @@ import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.Auditor;
+import coop.cirrane.node.audit.LedgerRestorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,13 +46,17 @@ class AuditorTest {
   }
 
   private Auditor.Report auditRecords(ArchivedBlock... records) throws IOException {
+    return auditDirectory(writeArchive(List.of(records)));
+  }
+
+  private Path writeArchive(List<ArchivedBlock> records) throws IOException {
     Path archive = Files.createTempDirectory(directory, "archive");
     try (ArchiveWriter writer = new ArchiveWriter(archive, network.genesis().ledgerId())) {
       for (ArchivedBlock record : records) {
         writer.append(record);
       }
     }
-    return auditDirectory(archive);
+    return archive;
   }
 
   private Auditor.Report auditDirectory(Path archive) throws IOException {
@@ -164,13 +169,30 @@ class AuditorTest {
     assertEquals(records.size(), auditRecords(records.toArray(ArchivedBlock[]::new)).blockCount());
   }
 
-  /** Invert this test once a backup that ends inside such a run is valid up to its last head. */
   @Test
-  void knownIssueALongTailWithoutHeadsInvalidatesABackup() {
-    List<ArchivedBlock> records = new ArrayList<>();
-    chain.setCommitListener(executed -> records.add(createRecord(executed)));
+  void anAuditAndABackupInsideALongRunWithoutHeadsEndAtTheLastHead() throws IOException {
+    List<ArchivedBlock> records = new ArrayList<>(List.of(openProposal(createProposal())));
+    chain.setCommitListener(
+        executed -> records.add(ArchivedBlock.create(executed, Optional.empty())));
     chain.commitLongRunWithoutHeads();
-    records.removeLast();
-    assertRefused("consecutive blocks have no head", records.toArray(ArchivedBlock[]::new));
+    Path source = writeArchive(records);
+    assertEquals(1, auditDirectory(source).blockCount());
+
+    Path backup = directory.resolve("backup");
+    for (int runCount = 0; runCount < 2; runCount++) {
+      try (ArchiveWriter writer = new ArchiveWriter(backup, network.genesis().ledgerId())) {
+        writer.copyFrom(source);
+        assertEquals(2, writer.getNextHeight());
+      }
+    }
+    assertEquals(
+        1,
+        LedgerRestorer.restore(
+                backup,
+                directory.resolve("data"),
+                network.genesis(),
+                network.scheme(),
+                (_, _) -> {})
+            .blockCount());
   }
 }
