@@ -29,6 +29,11 @@ public interface LedgerStore extends StateReader {
    */
   Optional<Block> findBlock(long height);
 
+  /** Like {@link #findBlock}, for a caller that can do without a damaged block. */
+  default Optional<Block> findIntactBlock(long height) {
+    return findBlock(height);
+  }
+
   /**
    * Passes on the held blocks from {@code fromHeight} on whose {@link ExecutedBlock#addedBallots}
    * intersect {@code filter}, and possibly others, in order, until {@code visitor} returns false.

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -14,6 +15,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
+import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
@@ -239,31 +241,115 @@ class CheckpointTest {
     new TestChain(inputs.network(), store).commitEmptyBlock();
     HistoryBackfill backfill =
         HistoryBackfill.open(new DirectSource().importInto(store), (_, _) -> {}).orElseThrow();
-    ChainSegment segment = chain.store().readChain(2, 0).orElseThrow();
 
     String message =
-        assertThrows(IllegalStateException.class, () -> backfill.applySegment(segment))
-            .getMessage();
+        assertThrows(IllegalStateException.class, () -> chain.supplyHeaders(backfill)).getMessage();
     assertTrue(message.contains("two blocks are final at height 1"), message);
   }
 
   /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
   @Test
-  void knownIssueABackfillStoresForgedBlocksOfAClosedEpoch() throws Exception {
+  void backfillRefusesForgedBlocksOfAClosedEpoch() throws Exception {
+    HistoryBackfill backfill = openBackfillAfterEpoch0();
+    TestChain rival = new TestChain(inputs.network());
+    for (int count = 0; count < 150; count++) {
+      rival.commitEmptyBlock();
+    }
+    ChainSegment forged = rival.store().readChain(1, 0).orElseThrow();
+
+    assertFalse(backfill.applySegment(forged));
+    assertFalse(
+        backfill.applyHeaders(List.of(rival.store().findBlock(150).orElseThrow().header())));
+    chain.supplyHeaders(backfill);
+    assertFalse(backfill.applySegment(forged));
+    assertEquals(Optional.empty(), store.findBlock(1));
+
+    backfillTo(backfill, 150);
+    assertEquals(((InMemoryLedgerStore) chain.store()).listEntries(), store.listEntries());
+  }
+
+  @Test
+  void backfillRefusesAGenuineBoundaryBlockWithAForgedHead() throws Exception {
+    HistoryBackfill backfill = openBackfillAfterEpoch0();
+    long boundaryHeight = chain.store().getFirstHeight(1) - 1;
+    backfillTo(backfill, boundaryHeight - 1);
+    Block boundary = chain.store().findBlock(boundaryHeight).orElseThrow();
+
+    for (Head forged :
+        List.of(
+            signTailHead(boundary.header(), boundaryHeight, Digest.ZERO),
+            signTailHead(boundary.header(), boundaryHeight + 1, boundary.header().ledgerRoot()))) {
+      ChainSegment segment = new ChainSegment(List.of(boundary), List.of(), forged);
+      assertTrue(
+          segment.verify(inputs.network().scheme(), chain.ledger().findEpoch(0).orElseThrow()));
+      assertFalse(backfill.applySegment(segment));
+    }
+    Head matching = signTailHead(boundary.header(), boundaryHeight, boundary.header().ledgerRoot());
+    assertTrue(backfill.applySegment(new ChainSegment(List.of(boundary), List.of(), matching)));
+  }
+
+  @Test
+  void continuesABackfillOfAnEarlierReleaseWithoutAnAnchor() throws Exception {
+    backfillTo(openBackfillAfterEpoch0(), 5);
+    extendChain(3);
+    followChain(openLedger(store));
+    StateTable table = new StateTable(store, Namespaces.read(store).backfill());
+    store.writeState(List.of(table.createDelete(StateKeys.forBackfillAnchor(150))));
+
+    HistoryBackfill backfill = HistoryBackfill.open(openLedger(store), store::append).orElseThrow();
+    assertEquals(153, backfill.getNextHeaderHeight());
+    backfillTo(backfill, 150);
+    assertEquals(((InMemoryLedgerStore) chain.store()).listEntries(), store.listEntries());
+  }
+
+  @Test
+  void backfillResumesItsHeadersAtTheLowestAnchor() throws Exception {
+    chain.commitLongRunWithoutHeads();
+    chain.supplyHeaders(
+        HistoryBackfill.open(new DirectSource().importInto(store), store::append).orElseThrow());
+
+    assertEquals(
+        16_384,
+        HistoryBackfill.open(openLedger(store), store::append).orElseThrow().getNextHeaderHeight());
+  }
+
+  private Head signTailHead(BlockHeader boundary, long height, Digest ledgerRoot) {
+    return inputs
+        .network()
+        .signHead(
+            chain.ledger().findEpoch(boundary.epoch()).orElseThrow(),
+            new BlockHeader(
+                boundary.epoch(),
+                boundary.snapshotHash(),
+                boundary.view() + 1,
+                height,
+                boundary.view(),
+                boundary.computeHash(),
+                0,
+                boundary.timestampMs(),
+                Block.EMPTY_BODY_HASH,
+                0,
+                MerkleHashes.EMPTY_ROOT,
+                boundary.ledgerSize(),
+                ledgerRoot,
+                boundary.stateHash(),
+                boundary.nextSnapshotHash(),
+                boundary.computeHash()));
+  }
+
+  private HistoryBackfill openBackfillAfterEpoch0() throws CheckpointException {
     extendChain(150);
     assertTrue(chain.getState().epoch().number() > 0);
-    TestChain rival = new TestChain(inputs.network());
-    rival.commitEmptyBlock();
-    HistoryBackfill backfill =
-        HistoryBackfill.open(new DirectSource().importInto(store), (_, _) -> {}).orElseThrow();
+    return HistoryBackfill.open(new DirectSource().importInto(store), store::append).orElseThrow();
+  }
 
-    assertTrue(backfill.applySegment(rival.store().readChain(1, 0).orElseThrow()));
-
-    ChainSegment genuine = chain.store().readChain(2, 0).orElseThrow();
-    String message =
-        assertThrows(IllegalStateException.class, () -> backfill.applySegment(genuine))
-            .getMessage();
-    assertTrue(message.contains("two blocks are final at height 1"), message);
+  private void backfillTo(HistoryBackfill backfill, long lastHeight) {
+    while (backfill.getHeight() < lastHeight) {
+      chain.supplyHeaders(backfill);
+      assertTrue(
+          backfill.applySegment(
+              chain.store().readChain(backfill.getHeight() + 1, 0).orElseThrow()));
+    }
   }
 
   @Test
@@ -346,6 +432,7 @@ class CheckpointTest {
     HistoryBackfill first = HistoryBackfill.open(openLedger(store), store::append).orElseThrow();
     ChainSegment next = chain.store().readChain(11, 0).orElseThrow();
     Head otherHead = chain.store().findLatestHead().orElseThrow();
+    chain.supplyHeaders(first);
     assertFalse(first.applySegment(chain.store().readChain(12, 0).orElseThrow()));
     assertFalse(
         first.applySegment(
@@ -362,6 +449,7 @@ class CheckpointTest {
     for (Optional<HistoryBackfill> backfill = HistoryBackfill.open(ledger, store::append);
         backfill.isPresent();
         backfill = HistoryBackfill.open(openLedger(store), store::append)) {
+      chain.supplyHeaders(backfill.get());
       assertTrue(
           backfill
               .get()

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.execution.StateMachine;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -121,6 +124,14 @@ public final class TestChain {
       onCommitted.accept(block);
     }
     commitEmptyBlock();
+  }
+
+  /** Gives {@code backfill} the headers that it needs before its next segment. */
+  public void supplyHeaders(HistoryBackfill backfill) {
+    while (backfill.countMissingHeaders() > 0) {
+      Block block = ledger.findBlock(backfill.getNextHeaderHeight()).orElseThrow();
+      checkState(backfill.applyHeaders(List.of(block.header())));
+    }
   }
 
   /** Returns a proposal of member 0 with a deadline in 60 s. */

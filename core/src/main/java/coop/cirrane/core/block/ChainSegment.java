@@ -47,6 +47,16 @@ public record ChainSegment(List<Block> blocks, List<BlockHeader> laterHeaders, H
   }
 
   /**
+   * Like {@link #verify}, but a truncated segment need not reach its head. The caller must prove
+   * that such a segment is final.
+   */
+  public boolean verifyIgnoringTruncation(SignatureScheme scheme, Epoch epoch) {
+    return isTruncated()
+        ? head.computeLastHash(listHeaders()).isPresent() && head.verify(scheme, epoch)
+        : verify(scheme, epoch);
+  }
+
+  /**
    * Returns whether the headers end at their limit, below the head. Only a {@link SegmentVerifier}
    * can prove such a segment.
    */

@@ -69,6 +69,24 @@ public record Head(BlockHeader header, NodeSet signers, BlsSignature signature)
     return Optional.of(parentHash);
   }
 
+  /**
+   * Returns whether this head's header is {@code block}, or that of a tail block which repeats its
+   * results. Only retired keys or a faulty quorum can sign a tail block that does not.
+   */
+  public boolean matchesBlock(BlockHeader block) {
+    return header.equals(block)
+        || (block.closesEpoch()
+            && header.boundaryHash().equals(block.computeHash())
+            && header.epoch() == block.epoch()
+            && header.view() > block.view()
+            && header.height() == block.height()
+            && header.timestampMs() == block.timestampMs()
+            && header.ledgerSize() == block.ledgerSize()
+            && header.ledgerRoot().equals(block.ledgerRoot())
+            && header.stateHash().equals(block.stateHash())
+            && header.nextSnapshotHash().equals(block.nextSnapshotHash()));
+  }
+
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
     return header.epoch() == epoch.number()
         && header.snapshotHash().equals(epoch.snapshot().hash())

@@ -36,12 +36,7 @@ public final class SegmentVerifier {
     if (!pendingLinks.isEmpty() && !pendingLinks.getLast().equals(headers.getFirst())) {
       pendingLinks.clear();
     }
-    boolean isValid =
-        segment.isTruncated()
-            ? segment.head().computeLastHash(headers).isPresent()
-                && segment.head().verify(scheme, epoch)
-            : segment.verify(scheme, epoch);
-    if (!isValid) {
+    if (!segment.verifyIgnoringTruncation(scheme, epoch)) {
       pendingLinks.clear();
       return false;
     }

@@ -136,6 +136,8 @@ public final class CheckpointImport {
             StateKeys.forExpectedHash(StateKeys.forCommittedStart()),
             StateKeys.forExpectedHash(StateKeys.forCommittedEnd())));
     changes.add(staging.createPut(StateKeys.forTip(), offer.tipRow()));
+    changes.addAll(
+        AncestorHashes.resetAnchors(new StateTable(store, namespaces.getOldest()), header));
     store.installCheckpoint(
         new CheckpointBase(offer.head(), transitions, tip.root().entries().getFrontier()), changes);
   }

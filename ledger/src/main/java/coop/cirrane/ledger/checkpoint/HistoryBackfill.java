@@ -6,7 +6,6 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerState;
@@ -15,24 +14,26 @@ import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.Namespaces;
 import coop.cirrane.ledger.table.StateTable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
  * Restores the blocks that a checkpoint skipped, by executing them on the state that the checkpoint
- * replaced. One thread uses it, which need not be the replica thread.
+ * replaced. Retired keys can sign any block of a past epoch, so a block is accepted only after
+ * headers have linked its hash to the checkpoint. One thread uses it, which need not be the replica
+ * thread.
  */
 public final class HistoryBackfill {
   private final StateMachine replay;
   private final long endHeight;
-  private final SegmentVerifier verifier;
+  private final AncestorHashes ancestors;
 
-  private HistoryBackfill(StateMachine replay, long endHeight) {
+  private HistoryBackfill(StateMachine replay, long endHeight, LedgerState finalizedState) {
     this.replay = replay;
     this.endHeight = endHeight;
-    verifier = new SegmentVerifier(replay.getContext().scheme);
+    StateContext context = replay.getContext();
+    ancestors = new AncestorHashes(context.store, context.table, getHeight(), finalizedState);
   }
 
   /**
@@ -58,7 +59,8 @@ public final class HistoryBackfill {
                     active.latestRulesVersion,
                     table,
                     storeBlock)),
-            namespaces.backfillEndHeight());
+            namespaces.backfillEndHeight(),
+            ledger.getFinalizedState());
     backfill.deleteStateIfComplete();
     return Optional.of(backfill).filter(_ -> !backfill.isComplete());
   }
@@ -76,40 +78,80 @@ public final class HistoryBackfill {
     return getHeight() >= endHeight;
   }
 
-  /**
-   * Returns false, and stores nothing, unless {@code segment} is final and continues the history.
-   * Throws if it proves that the stored history is a branch of a fork.
-   */
-  public boolean applySegment(ChainSegment segment) {
-    return applySegment(segment, new ArrayList<>());
+  /** Returns the height of the first header that {@link #applyHeaders} needs. */
+  public long getNextHeaderHeight() {
+    return ancestors.getLowestHeight();
   }
 
-  /** Also updates {@code pendingLinks}, like {@link SegmentVerifier#verifySegment}. */
-  public boolean applySegment(ChainSegment segment, List<BlockHeader> pendingLinks) {
-    LedgerState state = replay.getFinalizedState();
-    BlockHeader first = segment.blocks().getFirst().header();
-    if (isComplete()
-        || !verifier.verifySegment(segment, state.epoch(), pendingLinks)
-        || first.height() != state.height() + 1) {
+  /** Returns how many headers must be applied before the next segment. */
+  public long countMissingHeaders() {
+    return Math.max(0, getNextHeaderHeight() - getHeight());
+  }
+
+  /**
+   * Returns whether {@code headers} are missing ones, from {@link #getNextHeaderHeight} down.
+   * Throws if they prove that the checkpoint does not descend from the stored history.
+   */
+  public boolean applyHeaders(List<BlockHeader> headers) {
+    if (headers.isEmpty() || headers.size() > countMissingHeaders()) {
       return false;
     }
-    checkState(
-        first.parentHash().equals(state.blockHash()),
-        "two blocks are final at height %s: the stored %s, and %s",
-        state.height(),
-        state.blockHash(),
-        first.parentHash());
-    for (Block block : segment.blocks()) {
-      if (!isComplete()) {
-        try {
-          replay.commit(replay.execute(replay.getFinalizedState(), block), segment.findHead(block));
-        } catch (InvalidBlockException e) {
-          throw new IllegalStateException("the finalized " + block + " is invalid", e);
-        }
+    for (BlockHeader header : headers) {
+      if (!ancestors.addHeader(header)) {
+        return false;
       }
+    }
+    LedgerState state = replay.getFinalizedState();
+    ancestors
+        .findHash(state.height())
+        .ifPresent(
+            hash ->
+                checkState(
+                    hash.equals(state.blockHash()),
+                    "two blocks are final at height %s: the stored %s, and %s",
+                    state.height(),
+                    state.blockHash(),
+                    hash));
+    return true;
+  }
+
+  /**
+   * Stores the first blocks of {@code segment}, as far as applied headers cover them. Returns
+   * false, and stores nothing, unless they continue the history and are ancestors of the
+   * checkpoint.
+   */
+  public boolean applySegment(ChainSegment segment) {
+    List<Block> blocks =
+        segment.blocks().stream()
+            .limit(endHeight - getHeight())
+            .takeWhile(block -> ancestors.findHash(block.header().height()).isPresent())
+            .toList();
+    if (blocks.isEmpty()
+        || countMissingHeaders() > 0
+        || blocks.getFirst().header().height() != getHeight() + 1
+        || !blocks.stream().allMatch(block -> isAuthentic(block, segment.findHead(block)))
+        || !segment.verifyIgnoringTruncation(
+            replay.getContext().scheme, replay.getFinalizedState().epoch())) {
+      return false;
+    }
+    for (Block block : blocks) {
+      try {
+        replay.commit(replay.execute(replay.getFinalizedState(), block), segment.findHead(block));
+      } catch (InvalidBlockException e) {
+        throw new IllegalStateException("the finalized " + block + " is invalid", e);
+      }
+    }
+    if (ancestors.findHash(getHeight() + 1).isEmpty()) {
+      ancestors.loadAnchorAbove(getHeight());
     }
     deleteStateIfComplete();
     return true;
+  }
+
+  private boolean isAuthentic(Block block, Optional<Head> head) {
+    return ancestors.findHash(block.header().height()).equals(Optional.of(block.hash()))
+        && head.map(present -> present.matchesBlock(block.header()))
+            .orElse(!block.header().closesEpoch());
   }
 
   private void deleteStateIfComplete() {

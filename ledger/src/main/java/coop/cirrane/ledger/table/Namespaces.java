@@ -33,6 +33,11 @@ public record Namespaces(byte active, byte backfill, long backfillEndHeight) {
     return namespace;
   }
 
+  /** Returns the namespace of the state with the lowest height. */
+  public byte getOldest() {
+    return backfill == 0 ? active : backfill;
+  }
+
   /** Activates the staged checkpoint. The oldest state is kept, to backfill from. */
   public List<StateChange> activateStaging(long height) {
     return backfill == 0

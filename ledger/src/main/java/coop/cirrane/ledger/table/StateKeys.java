@@ -22,6 +22,7 @@ public final class StateKeys {
   private static final byte LEGACY_TERMS = 0x07;
   private static final byte TERMS = 0x08;
   private static final byte UNCHECKED_BLOCK = 0x0a;
+  private static final byte BACKFILL_ANCHOR = 0x0f;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
   private static final byte BALLOT_RECORDS = 0x12;
@@ -73,6 +74,11 @@ public final class StateKeys {
   /** Holds the hash that a row must have, while a checkpoint is staged. */
   public static byte[] forExpectedHash(byte[] key) {
     return ByteBuffer.allocate(1 + key.length).put(EXPECTED_HASH).put(key).array();
+  }
+
+  /** Holds the hash of a checkpoint's block or ancestor, in the state that is being backfilled. */
+  public static byte[] forBackfillAnchor(long height) {
+    return createKey(BACKFILL_ANCHOR, height);
   }
 
   public static byte[] forOpenProposal(Digest proposalId) {

@@ -297,6 +297,11 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
+  public Optional<Block> findIntactBlock(long height) {
+    return findArchivedBlock(height).map(ArchivedBlock::block);
+  }
+
+  @Override
   public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
     BallotIndex.scanHeights(
         index,

@@ -97,16 +97,27 @@ record RepairFetcher(
     boolean isLinked =
         child
             .map(block -> block.header().parentHash().equals(hash))
-            .orElse(archived.head().isPresent());
+            .orElseGet(() -> isProvableWithoutChild(archived));
     return isLinked
-        && archived.head().map(head -> isFinalization(head, hash)).orElse(true)
+        && archived.head().map(head -> isFinalization(head, archived.header())).orElse(true)
         && hasAuthenticEntries(proved)
         && hasAuthenticBatch(archived)
         && hasAuthenticChanges(archived);
   }
 
-  private boolean isFinalization(Head head, Digest blockHash) {
-    return head.header().computeChainHash().equals(blockHash)
+  /** Retired keys can sign a head of a closed epoch, so such a head does not prove its block. */
+  private boolean isProvableWithoutChild(ArchivedBlock archived) {
+    return archived.head().isPresent()
+        && (archived.header().epoch() == storage.getLatestEpoch().number()
+            || storage
+                .getStore()
+                .findLatestHead()
+                .filter(head -> head.matchesBlock(archived.header()))
+                .isPresent());
+  }
+
+  private boolean isFinalization(Head head, BlockHeader block) {
+    return head.matchesBlock(block)
         && storage
             .getLedger()
             .findEpoch(head.header().epoch())

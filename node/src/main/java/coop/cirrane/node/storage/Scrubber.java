@@ -7,6 +7,7 @@ import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -99,13 +100,32 @@ final class Scrubber {
       // After the sync, the file of each block of this manifest exists and bounds the repair.
       Manifest synced = store.getManifest();
       log.sync();
-      try {
-        repairSegment(firstHeight, getEndHeight(firstHeight, synced));
-      } catch (IOException e) {
-        LOG.error("Cannot repair {}; continuing with the other files", log.getPath(firstHeight), e);
+      for (long fileHeight : listFilesToRepair(firstHeight, synced).reversed()) {
+        try {
+          repairSegment(fileHeight, getEndHeight(fileHeight, synced));
+        } catch (IOException e) {
+          LOG.error(
+              "Cannot repair {}; continuing with the other files", log.getPath(fileHeight), e);
+        }
       }
     }
     return endHeight;
+  }
+
+  /**
+   * Returns {@code firstHeight}, and the first heights of the next files while a run of damaged
+   * blocks continues into them. Only the block after such a run authenticates it.
+   */
+  private List<Long> listFilesToRepair(long firstHeight, Manifest manifest) {
+    List<Long> firstHeights = new ArrayList<>();
+    long height = firstHeight;
+    do {
+      firstHeights.add(height);
+      height = getEndHeight(height, manifest);
+    } while (manifest.holdsBlock(height)
+        && store.getBlocks().readRecord(height - 1) == null
+        && store.getBlocks().readRecord(height) == null);
+    return firstHeights;
   }
 
   private long findLastDamagedHeight(long firstHeight, long endHeight) {

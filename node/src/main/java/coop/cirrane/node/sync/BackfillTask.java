@@ -2,18 +2,15 @@ package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +37,6 @@ record BackfillTask(
   @Override
   public void run() {
     RateLimiter logLimiter = RateLimiter.create(0.1);
-    Map<String, List<BlockHeader>> pendingLinksByPeer = new HashMap<>();
     int failureCount = 0;
     int requestCount = 0;
     String peerId = drawPeerId();
@@ -51,13 +47,14 @@ record BackfillTask(
       }
       if (logLimiter.tryAcquire()) {
         LOG.info(
-            "backfilling history: {} of {} blocks; {} failed requests since the last block",
+            "backfilling history: {} of {} blocks; {} headers to verify first; {} consecutive failed requests",
             backfill.getHeight(),
             backfill.getEndHeight(),
+            backfill.countMissingHeaders(),
             failureCount);
       }
       Optional<Duration> workTime =
-          fetchSegment(peerId, pendingLinksByPeer.computeIfAbsent(peerId, _ -> new ArrayList<>()));
+          backfill.countMissingHeaders() > 0 ? fetchHeaders(peerId) : fetchSegment(peerId);
       if (workTime.isEmpty() || ++requestCount % REQUESTS_PER_DRAW == 0) {
         peerId = drawPeerId();
       }
@@ -76,27 +73,43 @@ record BackfillTask(
     return peerIds.get(ThreadLocalRandom.current().nextInt(peerIds.size()));
   }
 
-  /** Returns the time that executing the segment took, or empty if the peer delivered none. */
-  private Optional<Duration> fetchSegment(String peerId, List<BlockHeader> pendingLinks) {
-    boolean isLinkRequest = !pendingLinks.isEmpty();
-    Optional<ChainSegment> segment =
-        client
-            .sendRequest(
-                peerId,
-                new SyncMessage.ChainRequest(
-                    isLinkRequest ? pendingLinks.getLast().height() : backfill.getHeight() + 1),
-                SyncMessage.Chain.class)
-            .join()
-            .flatMap(SyncMessage.Chain::segment);
-    if (segment.isEmpty()) {
-      pendingLinks.clear();
+  private Optional<Duration> fetchHeaders(String peerId) {
+    return fetchAndApply(
+        peerId,
+        new SyncMessage.HeadersRequest(
+            backfill.getNextHeaderHeight(),
+            (int) Math.min(backfill.countMissingHeaders(), SyncMessage.MAX_HEADER_COUNT)),
+        SyncMessage.Headers.class,
+        response -> Optional.of(response.headers()).filter(headers -> !headers.isEmpty()),
+        backfill::applyHeaders);
+  }
+
+  private Optional<Duration> fetchSegment(String peerId) {
+    return fetchAndApply(
+        peerId,
+        new SyncMessage.ChainRequest(backfill.getHeight() + 1),
+        SyncMessage.Chain.class,
+        SyncMessage.Chain::segment,
+        backfill::applySegment);
+  }
+
+  /**
+   * Returns the time that {@code applyContent} took, or empty if the peer delivered nothing valid.
+   */
+  private <R extends SyncMessage.Response, C> Optional<Duration> fetchAndApply(
+      String peerId,
+      SyncMessage.Request request,
+      Class<R> responseType,
+      Function<R, Optional<C>> findContent,
+      Predicate<C> applyContent) {
+    Optional<C> content =
+        client.sendRequest(peerId, request, responseType).join().flatMap(findContent);
+    if (content.isEmpty()) {
       return Optional.empty();
     }
     long startTimeNs = System.nanoTime();
-    if (!backfill.applySegment(segment.get(), pendingLinks)
-        && !isLinkRequest
-        && pendingLinks.isEmpty()) {
-      LOG.warn("peer {} served a false segment at height {}", peerId, backfill.getHeight() + 1);
+    if (!applyContent.test(content.get())) {
+      LOG.warn("peer {} sent a false response to {}", peerId, request);
       return Optional.empty();
     }
     return Optional.of(Duration.ofNanos(System.nanoTime() - startTimeNs));

@@ -1,6 +1,7 @@
 package coop.cirrane.node.sync;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.ByteReader;
@@ -16,6 +17,7 @@ import java.util.Optional;
 record SyncMessage(long requestId, Body body) implements Encodable {
   static final int MAX_ROW_COUNT = 4_096;
   static final int MAX_TRANSITION_COUNT = 256;
+  static final int MAX_HEADER_COUNT = 2_048;
   private static final int MAX_PATH_LENGTH = 2 * Long.SIZE;
 
   /** A response ends with the first item that reaches this size. */
@@ -24,7 +26,7 @@ record SyncMessage(long requestId, Body body) implements Encodable {
   static SyncMessage read(ByteReader reader) {
     long requestId = reader.readLong();
     Body body =
-        switch (reader.readTag(12)) {
+        switch (reader.readTag(14)) {
           case 0 -> new StatusRequest(reader.readLong());
           case 1 -> new Status(reader.readLong(), reader.readLong(), reader.readBoolean());
           case 2 -> new OfferRequest();
@@ -39,9 +41,11 @@ record SyncMessage(long requestId, Body body) implements Encodable {
           case 8 -> new ChainRequest(reader.readLong());
           case 9 -> new Chain(reader.readOptional(ChainSegment::read));
           case 10 -> new ConsistencyRequest(reader.readLong(), reader.readLong());
-          default ->
+          case 11 ->
               new Consistency(
                   reader.readOptional(input -> input.readList(MAX_PATH_LENGTH, Digest::read)));
+          case 12 -> new HeadersRequest(reader.readLong(), reader.readCount(MAX_HEADER_COUNT));
+          default -> new Headers(reader.readList(MAX_HEADER_COUNT, BlockHeader::read));
         };
     return new SyncMessage(requestId, body);
   }
@@ -72,6 +76,9 @@ record SyncMessage(long requestId, Body body) implements Encodable {
           writer
               .writeByte(11)
               .writeOptional(path.<Encodable>map(hashes -> output -> output.writeList(hashes)));
+      case HeadersRequest(long lastHeight, int count) ->
+          writer.writeByte(12).writeLong(lastHeight).writeCount(count);
+      case Headers(List<BlockHeader> headers) -> writer.writeByte(13).writeList(headers);
     }
   }
 
@@ -111,4 +118,9 @@ record SyncMessage(long requestId, Body body) implements Encodable {
   record ChainRequest(long fromHeight) implements Request {}
 
   record Chain(Optional<ChainSegment> segment) implements Response {}
+
+  /** Asks for up to {@code count} headers, from {@code lastHeight} down. */
+  record HeadersRequest(long lastHeight, int count) implements Request {}
+
+  record Headers(List<BlockHeader> headers) implements Response {}
 }

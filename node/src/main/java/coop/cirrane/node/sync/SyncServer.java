@@ -1,6 +1,8 @@
 package coop.cirrane.node.sync;
 
 import com.google.common.util.concurrent.RateLimiter;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
@@ -35,6 +37,9 @@ final class SyncServer implements AutoCloseable {
    * Charges the time that a response takes, so that the thread works a quarter of the time at most.
    */
   private static final long WORK_NS_PER_BYTE = Math.ceilDiv(250_000_000, BYTES_PER_SECOND);
+
+  /** A stored header lacks its body hash, so reading it costs as much as reading the body. */
+  private static final int MAX_HEADER_SCAN_BYTES = 8 << 20;
 
   private static final int MAX_EXPORT_COUNT = 4;
   private static final Duration EXPORT_REUSE_TIME = Duration.ofSeconds(5);
@@ -96,7 +101,22 @@ final class SyncServer implements AutoCloseable {
           new SyncMessage.Consistency(findConsistencyPath(oldSize, newSize));
       case SyncMessage.ChainRequest(long fromHeight) ->
           new SyncMessage.Chain(store.readChain(fromHeight, SyncMessage.RESPONSE_BYTES));
+      case SyncMessage.HeadersRequest(long lastHeight, int count) -> readHeaders(lastHeight, count);
     };
+  }
+
+  private SyncMessage.Headers readHeaders(long lastHeight, int count) {
+    List<BlockHeader> headers = new ArrayList<>();
+    long byteCount = 0;
+    while (headers.size() < count && byteCount < MAX_HEADER_SCAN_BYTES) {
+      Optional<Block> block = store.findIntactBlock(lastHeight - headers.size());
+      if (block.isEmpty()) {
+        break;
+      }
+      headers.add(block.get().header());
+      byteCount += block.get().getBodyByteCount();
+    }
+    return new SyncMessage.Headers(headers);
   }
 
   private Optional<List<Digest>> findConsistencyPath(long oldSize, long newSize) {

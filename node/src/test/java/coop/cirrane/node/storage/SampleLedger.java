@@ -366,6 +366,7 @@ public final class SampleLedger {
 
   void backfillTo(HistoryBackfill backfill, long lastHeight) {
     while (backfill.getHeight() < lastHeight) {
+      chain.supplyHeaders(backfill);
       checkState(
           backfill.applySegment(
               chain.ledger().readChain(backfill.getHeight() + 1, 0).orElseThrow()));

@@ -432,6 +432,25 @@ class StorageMaintenanceTest {
     return HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow();
   }
 
+  /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
+  @Test
+  void repairRefusesABlockThatOnlyRetiredKeysProve() throws Exception {
+    sample.backfillTo(startBackfillingNode(), 1);
+    TestFiles.flipBit(TestFiles.listSegments(data).getFirst(), 40);
+    TestChain rival = new TestChain(sample.chain().network());
+    ArchivedBlock forged =
+        ArchivedBlock.create(rival.commitEmptyBlock(), rival.store().findLatestHead());
+    editResponse =
+        _ ->
+            new StorageMessage.BlocksResponse(
+                List.of(new StorageMessage.ProvedBlock(forged, List.of())));
+
+    maintenance.getScrubber().scrubSegment(1);
+
+    assertEquals(
+        Optional.empty(), storage.getStore().getBlocks().readFromDisk(1).map(ArchivedBlock::block));
+  }
+
   @Test
   void aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds() throws Exception {
     var _ = startBackfillingNode();

@@ -45,6 +45,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -220,6 +221,34 @@ class LedgerSyncTest {
 
     sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
     TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
+  }
+
+  /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
+  @Test
+  void backfillsPastASegmentThatRetiredKeysSigned() throws Exception {
+    extendChain(100);
+    TestChain rival = new TestChain(inputs.network());
+    rival.commitEmptyBlock();
+    AtomicBoolean isForgeryServed = new AtomicBoolean();
+    for (NodeInfo node : Iterables.skip(chain.getState().epoch().snapshot().nodes(), 1)) {
+      startPeer(
+          node.nodeId(),
+          chainStore,
+          body ->
+              Optional.of(
+                  body instanceof SyncMessage.Chain && !isForgeryServed.getAndSet(true)
+                      ? new SyncMessage.Chain(rival.store().readChain(1, 0))
+                      : body));
+    }
+    restartNode();
+    assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
+
+    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    TestSupport.waitUntil(
+        "the backfill",
+        () -> storage.getStore().getContiguousHeight() == 100 || !failures.isEmpty());
+
+    assertEquals(chainStore.findBlock(1), storage.getStore().findBlock(1));
   }
 
   @Test
@@ -430,6 +459,8 @@ class LedgerSyncTest {
             new SyncMessage.Rows(List.of(new byte[0], new byte[5])),
             new SyncMessage.ConsistencyRequest(1, 2),
             new SyncMessage.Consistency(Optional.of(List.of(Digest.ZERO))),
+            new SyncMessage.HeadersRequest(6, 2),
+            new SyncMessage.Headers(List.of(offer.head().header())),
             new SyncMessage.ChainRequest(5),
             new SyncMessage.Chain(chainStore.readChain(1, 0)))) {
       byte[] frame = new SyncMessage(7, body).encode();
