@@ -19,15 +19,18 @@ An independent model-run review read the changed assertions and workloads, and a
 
 ## Rules version 3
 
-Most scripted simulations and all planted faults in random runs stayed on version 2, since the version changes the schedule of leaders.
-One run of all 809 tests with version 3 as the default had five failures:
+The version changes the schedule of leaders. With version 3 as the default of the scripted simulations and the planted faults, six tests failed.
 
-| Test | Cause |
-| --- | --- |
-| `EvidenceTest.conflictingBallotsAreInTheLedgerWithinTenSeconds`, seed 3 | The offender leads, and sends its ballots to no other node. |
-| `PlantedFaultTest.aMissingJournalSyncIsCaught` | The fault is caught as `CHANGED_CHOICE`. |
-| `SlowNodeTest.aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout` | The crashed leader has three windows in a row, and only the first ends without a timeout: 976 ms against 400. |
-| `SlowNodeTest.theWindowsOfASlowNodeAreSkippedWithoutATimeout`, CPU | The node has no reason to decline at the last instant. Not traced. |
-| `SustainedFaultTest.decisionsStayFastWhileMostNodesAreFaulty`, silent | One decision took over 3 s. Not traced. |
+| Test | Cause | Action |
+| --- | --- | --- |
+| `SlowNodeTest.aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout` | [A bug](disconnected-leader-keeps-windows.md) | Fixed |
+| `SlowNodeTest.theWindowsOfASlowNodeAreSkippedWithoutATimeout`, CPU | [A bug](starved-tick-hides-cpu-shortage.md) | Fixed |
+| `SustainedFaultTest.decisionsStayFastWhileMostNodesAreFaulty`, silent | [A bug](heavy-node-without-honest-source.md) | Fixed |
+| `EvidenceTest.conflictingBallotsAreInTheLedgerWithinTenSeconds`, seed 3 | The attacker led, sent no ballots, and so signed no conflict. | The test starts under an honest leader. A new one has a leader contradict its ballot. |
+| `StreamingTest.variantsOfPartsForManyViewsAreForwardedOnceAndOnlyInTheLeadersWindow` | The attacker also led the next window. | The test chooses both kinds of schedule, and requires the exact views for each. |
+| `PlantedFaultTest.aMissingJournalSyncIsCaught` | The first violation, at seed 357, was `CHANGED_CHOICE`. | A scripted power loss must give `CONFLICTING_SIGNATURES`, and passes without the planted fault. It no longer shows that random seeds find this fault. |
 
-The last three bounds therefore hold for the schedules of their tests, not for every schedule.
+Running ledgers keep version 2, so `RandomScenarioTest` also runs 40 seeds under it.
+
+One run ended with `OutOfMemoryError`: 16 simulations share the tests' heap on 32 cores, and those with hundreds of nodes overlapped on a loaded machine.
+That heap is now 4 GB in place of 2.

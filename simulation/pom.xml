@@ -13,6 +13,11 @@
   <artifactId>cirrane-simulation</artifactId>
   <description>Seeded cluster simulator with Byzantine behaviors; not distributed</description>
 
+  <properties>
+    <!-- The tests run in parallel, and several of them simulate hundreds of nodes. -->
+    <test.maxHeap>4g</test.maxHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>coop.cirrane</groupId>

@@ -144,8 +144,8 @@ public final class Replica {
   }
 
   /**
-   * Reports a closed connection. The peer then counts as having declined the current window, so
-   * that a leader whose process has ended costs no timeout.
+   * Reports a closed connection. The peer then counts as having declined the current window, and
+   * later ones until it connects again, so that a leader whose process has ended costs no timeout.
    */
   public void onPeerDisconnected(String peerId) {
     ReplicaStatus status = getStatus();

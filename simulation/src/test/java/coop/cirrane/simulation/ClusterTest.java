@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -13,6 +14,7 @@ import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -95,6 +97,12 @@ abstract class ClusterTest {
   List<SimulatedNode> getFollowers() {
     SimulatedNode leader = cluster.getLeader();
     return cluster.getHonestNodes().stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  /** Returns whether {@code node} leads the window after its current one. */
+  boolean isNextLeader(SimulatedNode node) {
+    long window = Views.getWindow(node.getStatus().view());
+    return new Schedule(getEpoch()).getLeader(window + 1) == node.getIndex();
   }
 
   /** Ends windows until {@code condition} holds for the leader. */

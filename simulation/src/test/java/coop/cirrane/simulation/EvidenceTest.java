@@ -123,7 +123,25 @@ class EvidenceTest extends ClusterTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void conflictingBallotsAreInTheLedgerWithinTenSeconds(long seed) {
     start(createOptions(seed, 7).setBehavior(0, new BallotEquivocator()));
+    // BallotEquivocator contradicts the ballots that it sends, and a leader sends none.
+    rotateLeaderUntil(SimulatedNode::isHonest);
     submitProposal();
+    runUntilOffense(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aLeadersConflictingBallotsAreInTheLedgerWithinTenSeconds(long seed) {
+    start(createOptions(seed, 7).setBehavior(0, SCRIPTED));
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    Sheet sheet =
+        new Sheet(getDecision(proposal).openingHash(), ChoiceVector.create(1, _ -> Choice.NO));
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    adversary
+        .process()
+        .transmit(List.of(cluster.getNode(1).getId()), adversary.signSheet(getEpoch().id(), sheet));
     runUntilOffense(OffenseKind.CONFLICTING_BALLOTS);
   }
 

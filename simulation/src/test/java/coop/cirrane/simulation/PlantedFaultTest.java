@@ -14,7 +14,6 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
@@ -94,7 +93,7 @@ public class PlantedFaultTest {
   @Test
   void aMissingJournalSyncIsCaught() {
     patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
-    assertCaught("CONFLICTING_SIGNATURES|FORK|STALE_READ");
+    assertScenarioViolates("CONFLICTING_SIGNATURES", RecoveryTest.class, "losePowerAfterProposing");
   }
 
   @Test
@@ -369,8 +368,6 @@ public class PlantedFaultTest {
           behaviorName.isPresent()
               ? new RandomScenario(seed, nodeCount, BehaviorKind.valueOf(behaviorName.get()))
               : new RandomScenario(seed);
-      // The version is part of the ledger ID, and so of the seeds that catch each fault.
-      scenario.setRulesVersion(RulesVersion.SECOND);
       if (needsTimelyRun && !scenario.isTimely()) {
         continue;
       }

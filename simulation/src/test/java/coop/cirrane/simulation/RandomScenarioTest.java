@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -34,6 +35,19 @@ class RandomScenarioTest {
   void mixedFaultsBreakNoInvariant(long seed) {
     assertDoesNotThrow(
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
+  }
+
+  static LongStream listVersion2Seeds() {
+    return LongStream.range(0, 40);
+  }
+
+  /** A running ledger keeps version 2 until it votes for a later one. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listVersion2Seeds")
+  void mixedFaultsBreakNoInvariantOfRulesVersion2(long seed) {
+    RandomScenario scenario = new RandomScenario(seed);
+    scenario.setRulesVersion(RulesVersion.SECOND);
+    assertDoesNotThrow(scenario::run, scenario.describeFaults());
   }
 
   static LongStream listClockSeeds() {

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +15,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
@@ -141,6 +143,40 @@ class RecoveryTest extends ClusterTest {
     cluster.getNodes().forEach(SimulatedNode::crash);
     cluster.getNodes(0, 1, 2).forEach(SimulatedNode::start);
     assertProposalPasses();
+  }
+
+  /** Throws {@code CONFLICTING_SIGNATURES} if the leader forgets its block. */
+  private void proposeAroundPowerLoss() {
+    start(createOptions(1, 4));
+    SimulatedNode leader = cluster.getLeader();
+    // The power fails before the leader's vote, which its claim log would expose.
+    leader.setSignerDelayMs(80);
+    boolean[] hasProposed = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              hasProposed[0] |= message instanceof Message.BlockProposal;
+              return false;
+            });
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    leader.execute(replica -> replica.submitProposal(proposal));
+    cluster.runUntil("the leader has sent a block", TIMEOUT, () -> hasProposed[0]);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNetwork().heal();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+    assertProposalPasses();
+  }
+
+  static void losePowerAfterProposing() {
+    new RecoveryTest().proposeAroundPowerLoss();
+  }
+
+  @Test
+  void aLeaderSignsNoSecondBlockForAViewAfterAPowerLoss() {
+    assertDoesNotThrow(this::proposeAroundPowerLoss);
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An honest node that is slow leaves its windows to others, unless every node is slow. */
 class SlowNodeTest extends ClusterTest {
@@ -137,12 +138,15 @@ class SlowNodeTest extends ClusterTest {
     assertTrue(maxLatencyMs < 700, "a decision took " + maxLatencyMs + " ms");
   }
 
-  @Test
-  void aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout() {
+  @ParameterizedTest(name = "leadsNextWindow={0}")
+  @ValueSource(booleans = {false, true})
+  void aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout(boolean leadsNextWindow) {
     start(createOptions(1, 7));
+    rotateLeaderUntil(leader -> isNextLeader(leader) == leadsNextWindow);
     SimulatedNode leader = cluster.getLeader();
     SimulatedNode node = getFollowers().getFirst();
     leader.crash();
+    cluster.getNetwork().closeConnections(leader);
     cluster
         .getNodes()
         .forEach(peer -> peer.execute(replica -> replica.onPeerDisconnected(leader.getId())));

@@ -393,10 +393,14 @@ class StreamingTest extends ClusterTest {
     assertTrue(forwardedIds.entrySet().stream().allMatch(entry -> entry.getCount() <= 3));
   }
 
-  @Test
-  void variantsOfPartsForManyViewsAreForwardedOnceAndOnlyInTheLeadersWindow() {
+  @ParameterizedTest(name = "leadsNextWindow={0}")
+  @ValueSource(booleans = {false, true})
+  void variantsOfPartsForManyViewsAreForwardedOnceAndOnlyInTheLeadersWindow(
+      boolean leadsNextWindow) {
     Adversary adversary = startWithFaultyLeader();
+    rotateLeaderUntil(leader -> !leader.isHonest() && isNextLeader(leader) == leadsNextWindow);
     long firstView = adversary.getStatus().view();
+    long lastWindow = Views.getWindow(firstView) + (leadsNextWindow ? 1 : 0);
     SimulatedNode gateway = getFollowers().getFirst();
     Multiset<Long> forwardedViews = TreeMultiset.create();
     countMessages(
@@ -417,9 +421,7 @@ class StreamingTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(300));
 
     assertEquals(
-        LongStream.rangeClosed(firstView, Views.getLastView(Views.getWindow(firstView)))
-            .boxed()
-            .toList(),
+        LongStream.rangeClosed(firstView, Views.getLastView(lastWindow)).boxed().toList(),
         List.copyOf(forwardedViews.elementSet()));
     assertTrue(
         forwardedViews.entrySet().stream().allMatch(entry -> entry.getCount() <= 2),

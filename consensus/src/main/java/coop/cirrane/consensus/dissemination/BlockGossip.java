@@ -33,7 +33,9 @@ final class BlockGossip {
   BlockGossip(EpochContext context, CertificateStore certificates) {
     this.context = context;
     this.certificates = certificates;
-    graph = Suppliers.memoize(() -> new GossipGraph(context.schedule, context.selfIndex));
+    graph =
+        Suppliers.memoize(
+            () -> new GossipGraph(context.schedule, context.epoch.snapshot(), context.selfIndex));
   }
 
   boolean isSource(int nodeIndex) {

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.epoch.Snapshot;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -21,19 +22,24 @@ final class GossipGraph {
 
   private static final int HEAVY_GLOBAL_SOURCE_COUNT = 8;
 
-  /** Keeps the heaviest node from having most nodes as listeners. */
+  /**
+   * Keeps the heaviest node from having most nodes as listeners. Faulty nodes can have most of the
+   * capped weight, so the few nodes above the cap draw their global sources by full weight.
+   */
   private static final int MAX_SOURCE_WEIGHT_PERCENT = 1;
 
   private final BitSet sources = new BitSet();
   private final BitSet listeners = new BitSet();
 
-  GossipGraph(Schedule schedule, int selfIndex) {
+  GossipGraph(Schedule schedule, Snapshot snapshot, int selfIndex) {
     WeightedSampler globalSampler = schedule.createCappedSampler(MAX_SOURCE_WEIGHT_PERCENT);
     int[] nodes = schedule.streamNodesByWeight().toArray();
     for (int rank = 0; rank < nodes.length; rank++) {
       int nodeIndex = nodes[rank];
       Schedule.Zone zone = schedule.getZone(nodeIndex);
       RandomGenerator random = schedule.createGenerator(Schedule.Purpose.GOSSIP_SOURCES, nodeIndex);
+      boolean exceedsCap =
+          100L * snapshot.getWeight(nodeIndex) > MAX_SOURCE_WEIGHT_PERCENT * snapshot.totalWeight();
       BitSet drawn = new BitSet();
       random
           .longs(WEIGHTED_ZONE_SOURCE_COUNT)
@@ -48,7 +54,7 @@ final class GossipGraph {
       random
           .longs(
               rank < schedule.getHeavyNodeCount() ? HEAVY_GLOBAL_SOURCE_COUNT : GLOBAL_SOURCE_COUNT)
-          .mapToInt(globalSampler::sample)
+          .mapToInt(exceedsCap ? schedule::sampleByWeight : globalSampler::sample)
           .forEach(drawn::set);
       drawn.clear(nodeIndex);
       listeners.set(nodeIndex, drawn.get(selfIndex));

@@ -39,6 +39,9 @@ public final class StepDelays {
   /** Likewise the time in steps, while this node did not lead. */
   private double recentBusyMs;
 
+  /** The time in steps since the last sample of a tick's delay. */
+  private long unsampledBusyMs;
+
   private final Map<Resource, Meter> meters = new EnumMap<>(Resource.class);
 
   public StepDelays(Host host, long viewTimeoutMs) {
@@ -72,6 +75,7 @@ public final class StepDelays {
       tickTimeMs += Tuning.TICK_INTERVAL_MS;
     }
     this.isLeader = isLeader;
+    unsampledBusyMs = 0;
     addThreadDelay(elapsedMs - Tuning.TICK_INTERVAL_MS);
     // One long stall is no reason to expect another.
     long newStalledTimeMs = host.getStalledTimeMs();
@@ -83,8 +87,15 @@ public final class StepDelays {
     stalledTimeMs = newStalledTimeMs;
   }
 
+  /** A tick that waits behind many steps counts as late once per timeout of their work. */
   public void onStepEnded(long durationMs) {
-    recentBusyMs += isLeader ? 0 : Math.min(durationMs, Tuning.MAX_TICK_DELAY_MS);
+    long busyMs = isLeader ? 0 : Math.min(durationMs, Tuning.MAX_TICK_DELAY_MS);
+    recentBusyMs += busyMs;
+    unsampledBusyMs += busyMs;
+    if (unsampledBusyMs > viewTimeoutMs) {
+      addThreadDelay(unsampledBusyMs);
+      unsampledBusyMs = 0;
+    }
   }
 
   /** Returns the part of its recent time as a follower that the replica spent in steps. */

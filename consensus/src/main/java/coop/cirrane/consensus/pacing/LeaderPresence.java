@@ -55,8 +55,13 @@ final class LeaderPresence {
     silenceStartMs = context.getNowMs();
   }
 
+  /**
+   * A closed connection counts as a decline, which lasts until the node connects again. A node that
+   * has not connected yet keeps its timeout.
+   */
   boolean isDeclined(long window) {
-    return lastDeclinedWindows[context.schedule.getLeader(window)] >= window;
+    int leaderIndex = context.schedule.getLeader(window);
+    return lastDeclinedWindows[leaderIndex] >= (context.isConnected(leaderIndex) ? window : 0);
   }
 
   /** Returns whether the leader of an upcoming window has missed a heartbeat by a timeout. */

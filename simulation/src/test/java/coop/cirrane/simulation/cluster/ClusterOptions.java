@@ -27,7 +27,7 @@ public final class ClusterOptions {
   /**
    * It enters the ledger ID, so it is part of the seed from which a scripted test has its leaders.
    */
-  int rulesVersion = RulesVersion.SECOND;
+  int rulesVersion = RulesVersion.LATEST;
 
   boolean hasCancellingKeys;
   Optional<Consumer<String>> traceSink = Optional.empty();

@@ -5,7 +5,6 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
@@ -116,7 +115,6 @@ public final class RandomScenario {
     }
     config = drawConfig(seed, kinds);
     options = new ClusterOptions(seed, weights).setConfig(config).setVotePattern(drawVotePattern());
-    options.setRulesVersion(RulesVersion.LATEST);
     description.append("weights ").append(weights);
     description.append(isTimely ? ", timely" : "");
     // Some faults take several nodes with one plan.
