@@ -1,8 +1,16 @@
-# The ballots of slow nodes miss each leader
+# The inputs of a node behind a slow link missed each leader
 
-**Found by** an independent model-run test of the fixes for slow links. Five of 24 equal nodes had a one-way delay of 2 s, under up to 20 proposals a second.
-Of eight unanimous proposals that needed 80% within 20 s, five expired in one run and none in the next. Without the load they passed within 7 s.
+**Found by** an independent model-run test of slow links. With a one-way delay of 2 s for 5 of 24 nodes, under load, 6 of 8 proposals that needed one of them expired.
 
-**Cause.** By reading: the ballots reach a leader whose window has ended, nobody forwards them, and nothing is escalated while other inputs are notarized.
+**Cause.** A node sent its inputs to the leaders of the window that it saw. If its round trip exceeded a window, they had left that window when the inputs
+arrived, and each resend was as stale. The simulator shows it when both directions have the delay.
 
-**Open.** No fix has been tried, and no deterministic test shows it yet. In a simulation that delayed only the sending of five of 24 nodes, by 4 s, nothing expired.
+**Fix.** `LeaderTargets` includes the leaders of the windows in which an input will arrive: the node counts the latest windows that fit in its measured round trip.
+That serves sets, late records and all submissions. Such a node bypasses its relays, and does not merge its unrecorded sets, since most of them are already in blocks that it has yet to see.
+Ballots that miss two consecutive windows start a measurement. Forwarding by past leaders was not tried: they would answer for the signatures and bytes of others.
+
+**Test.** `SlowLinkTest`; each case was seen failing without its part of the fix. With 49 nodes, 2 of 12 proposals passed before it.
+
+**Cost.** Such a node sends each input to up to four leaders. Nodes with a round trip under 0.8 s send as before. No protocol changed.
+
+**Limit.** A new delay takes a few windows and one round trip to be measured.

@@ -1,15 +1,25 @@
-# `not_awaiting` without a ballot, and unrecorded webhook answers (partly open)
+# Restarts left webhook answers unrecorded
 
-**Found by** an independent model-run test of histories: 4 of 150 and 1 of 226 cases. Its load was run three more times after the fixes
-to late ballots, each for 60 s on nine real nodes under faults.
+**Found by** an independent model-run test of histories: 34 of about 1,300 answers near a fault had no ballot, all of one node that restarted
+five times in a minute. Another such test showed the first cause with one restart.
 
-**`not_awaiting` was not reproduced.** Of 349 such results, 322 were for proposals that never got an entry. For the other 27, no client
-had seen the proposal open before the request.
+**Symptom.** In a run with one webhook node of four, seven restarts and a boundary every 3 s, 94 of the 930 proposals that the webhook was asked about
+got no ballot. The 24 that were examined were never sent again, so the mock webhook was not at fault.
 
-**Away from faults, no answer was lost**, of 1,308.
+| Cause | Fix |
+| --- | --- |
+| A batch whose first sheet was of a later epoch than its opening looked, to the next process, like one from before a lost journal. Its decided proposals were withheld from the policy. | The node reserves such a batch in its opening epoch, before any other sheet and before the floor rises. The signer does so only if its journal covers that opening. |
+| A batch without a choice entered the journal only in the maintenance, up to 500 ms after the question. If it then closed while the node was down, the next process did not ask. | It is reserved when the policy defers it. |
+| A signed yes became a late record only if it was of the epoch in which the stored ledger ended. | That of a later epoch does too. |
+| `policy-questions` lacked a batch for up to 500 ms after it closed in a replay, and dropped a stored one for up to 5 s once the replica asked about it again. | The first is written at once, and the second stays. |
 
-**Open: answers around restarts.** Two runs had only kills, stops and pauses. In each, 34 answers of the mock webhook had no ballot at the
-end, of 1,280 and 1,363 near a fault. All were of the one node that sends every proposal to the webhook, which was restarted five
-times in a minute. The mock answers `later`, and hands each answer to one poll, also to that of a dead process. A node does not repeat a decided proposal whose
-promised answer never comes, so that may be the cause. This is not shown. Answering repeated questions at once did not change the count.
-No test reproduces it.
+**Tests.** Seen failing without the fixes: all of `DeferredChoiceRestartTest`, and in `WebhookTest`, `aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState`
+and the second case of `aBatchThatClosesDuringTheReplayGoesToTheWebhook`.
+
+**Cost.** A node that defers sends its signer one request per batch, where it sent two a second. No format or protocol changed.
+
+**Limits**, by reading. A crash between the replay of a batch's closing and the write of `policy-questions` loses its questions. A signed, unrecorded yes
+is not sent again if a process stores a later epoch and ends before it signs, and the batch closes before the next process is ready.
+
+**`not_awaiting` without a ballot**, from the same test, was not reproduced in three runs. Of 349 such results, 322 were for proposals that never got an entry.
+For the other 27, no client had seen the proposal open before the request.

@@ -104,7 +104,7 @@ final class EpochInstance {
   private final EscalatedInput escalatedInput;
   private final Escalator escalator;
 
-  private LeaderTargets targets = new LeaderTargets(-1, -1);
+  private LeaderTargets targets = new LeaderTargets(-1, -1, 0);
   private long followedWindow = -1;
   private boolean isAdvanceScheduled;
   private long nullifiedWindowCount;
@@ -122,7 +122,8 @@ final class EpochInstance {
     LedgerState finalized = context.replica.getFinalizedState();
     certificates = new CertificateStore(finalized.view());
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
-    pacemaker = new Pacemaker(context, certificates, tree, shared.viewTimeout);
+    pacemaker =
+        new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
     availability = new Availability(context, certificates, shared.clockProbe);
     claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
     detector = claimExchange.detector;
@@ -530,6 +531,7 @@ final class EpochInstance {
         context,
         voter.hasRefusedBlockTime()
             || pacemaker.isViewOverdue()
+            || ballotCaster.areBallotsMissingWindows()
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
                 && !heartbeats.isBusyLeader()));
     context.requestAdvance();
@@ -601,6 +603,10 @@ final class EpochInstance {
   /** A forced node votes before this holds. */
   boolean isSigningEnabled() {
     return voter.isEnabled() && recovery.isComplete();
+  }
+
+  void reserveCarriedBatches() {
+    ballotCaster.reserveCarriedBatches();
   }
 
   long getLowestUnreservedView() {

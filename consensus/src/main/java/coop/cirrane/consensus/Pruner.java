@@ -47,6 +47,9 @@ final class Pruner {
     if (!blockFloor.isBefore(floor)) {
       return;
     }
+    if (instance.isSigningEnabled()) {
+      instance.reserveCarriedBatches();
+    }
     Optional<SigningRequest> request =
         instance.isSigningEnabled()
             ? createRequestIfDue(

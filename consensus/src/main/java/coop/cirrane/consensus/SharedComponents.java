@@ -10,6 +10,7 @@ import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.consensus.pacing.ViewTimeout;
+import coop.cirrane.consensus.pacing.WindowHistory;
 import coop.cirrane.consensus.read.ReadBarriers;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -34,6 +35,7 @@ final class SharedComponents {
   final BlockClock blockClock;
   final ClockProbe clockProbe;
   final ViewTimeout viewTimeout;
+  final WindowHistory windowHistory = new WindowHistory();
   final ForkDetector forkDetector;
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();

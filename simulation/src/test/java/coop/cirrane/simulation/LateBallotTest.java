@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.entry.Entry;
@@ -47,19 +49,19 @@ class LateBallotTest extends ClusterTest {
   }
 
   private void castChoice(SignedProposal proposal, Choice choice) {
-    Entry.Decision decision = getDecision(proposal);
     SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
     cluster.getInvariants().onPolicyChoice(node, proposal, choice);
-    node.execute(
-        replica ->
-            replica.castBallots(
-                List.of(
-                    new DeferredChoice(
-                        proposal.id(),
-                        decision.openingHash(),
-                        decision.position(),
-                        proposal.proposal().deadlineMs(),
-                        choice))));
+    node.execute(replica -> replica.castBallots(List.of(createChoice(proposal, choice))));
+  }
+
+  private DeferredChoice createChoice(SignedProposal proposal, Choice choice) {
+    Entry.Decision decision = getDecision(proposal);
+    return new DeferredChoice(
+        proposal.id(),
+        decision.openingHash(),
+        decision.position(),
+        proposal.proposal().deadlineMs(),
+        choice);
   }
 
   private List<LateBallots.Item> listLateItems() {
@@ -413,5 +415,29 @@ class LateBallotTest extends ClusterTest {
     advanceSeconds(3);
 
     assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+  }
+
+  @Test
+  void aRefusedLateChoiceDropsNoOtherOne() {
+    SignedProposal first = passWithoutDissenter(LIFETIME);
+    List<SignedProposal> proposals = List.of(first, submitProposal(), submitProposal());
+    closeBatches();
+    SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
+    // Only the signer knows this choice.
+    var record =
+        new JournalRecord.LateChoice(createChoice(proposals.get(1), Choice.ABSTAIN), false);
+    node.execute(
+        _ -> node.getProcess().sign(new SigningRequest.StoreChoices(List.of(record)), _ -> {}));
+    List<SignedProposal> signable = List.of(first, proposals.getLast());
+    signable.forEach(proposal -> cluster.getInvariants().onPolicyChoice(node, proposal, Choice.NO));
+    node.execute(
+        replica ->
+            replica.castBallots(
+                proposals.stream().map(proposal -> createChoice(proposal, Choice.NO)).toList()));
+    advanceSeconds(3);
+
+    assertEquals(
+        signable.stream().map(proposal -> new LateBallots.Item(proposal.id(), Choice.NO)).toList(),
+        listLateItems());
   }
 }

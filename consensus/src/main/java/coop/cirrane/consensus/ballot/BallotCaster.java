@@ -176,7 +176,9 @@ public final class BallotCaster {
     if (!isCasting()) {
       return;
     }
+    reserveCarriedBatches();
     visitBacklog();
+    List<OwnBatch> deferredBatches = new ArrayList<>();
     int askedLoad = 0;
     Iterator<OwnBatch> due =
         context.isReplaying() ? dueBatches.descendingIterator() : dueBatches.iterator();
@@ -197,6 +199,9 @@ public final class BallotCaster {
         boolean isFinal = own.header.height() <= getFinalizedState().height();
         askedLoad += own.isPolicyAsked ? 0 : isFinal ? batch.size() : batch.getLoad();
         fixChoices(own, batch, state);
+        if (own.chosen.countBallots() < batch.size()) {
+          deferredBatches.add(own);
+        }
       }
     }
     if (dueBatches.isEmpty() && !backlog.hasNext()) {
@@ -206,9 +211,17 @@ public final class BallotCaster {
       ballots.onAllBatchesAsked();
     }
     signer.signIfDue();
+    // If a batch closes during a restart, the policy is asked again only if the journal holds it.
+    deferredBatches.removeIf(ballots::isJournaled);
+    signer.reserveBatches(deferredBatches);
     if (!ballots.getLateChoices().isEmpty() && !recovery.requestRejoinIfMissing()) {
       lateSender.signIfDue();
     }
+  }
+
+  /** Must precede a new floor of the journal. */
+  public void reserveCarriedBatches() {
+    signer.reserveCarriedBatches();
   }
 
   /** Fills at most a quarter of a step, so that new batches do not wait. */
@@ -485,6 +498,10 @@ public final class BallotCaster {
     }
     signer.reserveBatches();
     resendBallots(context.getTargets());
+  }
+
+  public boolean areBallotsMissingWindows() {
+    return sender.isMissingWindows();
   }
 
   public boolean areBallotsLate() {

@@ -60,6 +60,7 @@ public final class BallotRelay {
   void sendSets(List<SharedSet> sets, LeaderTargets targets, boolean usesRelays) {
     RelayGroups.Relays relays = groups.findRelays(context.selfIndex, targets.currentWindow());
     if (usesRelays
+        && !targets.hasLag() // The sets would reach the relays after their window.
         && relays != null
         && !context.isLeader(targets.currentWindow())
         && !context.isIgnored(relays.firstIndex())
@@ -181,7 +182,8 @@ public final class BallotRelay {
     sets.clear();
     LeaderTargets targets = context.getTargets();
     sendMessages(
-        new LeaderTargets(targets.currentWindow(), Math.max(targets.lastWindow(), highestWindow))
+        targets
+            .withLastWindow(Math.max(targets.lastWindow(), highestWindow))
             .streamLeadersAfter(-1, context.schedule),
         false,
         validSets);

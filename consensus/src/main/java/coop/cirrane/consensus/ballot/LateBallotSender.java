@@ -28,6 +28,9 @@ final class LateBallotSender {
   private long sentWindow;
   private long resendMs;
 
+  /** A refusal halves it, so that only the choice that causes the refusal is lost. */
+  private int maxItemCount = LateBallots.MAX_ITEM_COUNT;
+
   LateBallotSender(EpochContext context, OwnBallots ballots) {
     this.context = context;
     this.ballots = ballots;
@@ -41,7 +44,7 @@ final class LateBallotSender {
     }
     List<DeferredChoice> items = new ArrayList<>();
     for (Iterator<DeferredChoice> due = choices.values().iterator();
-        due.hasNext() && items.size() < LateBallots.MAX_ITEM_COUNT; ) {
+        due.hasNext() && items.size() < maxItemCount; ) {
       DeferredChoice choice = due.next();
       if (isExpired(choice)) {
         due.remove();
@@ -54,6 +57,7 @@ final class LateBallotSender {
     }
     int sequence = context.replica.getFinalizedState().getLateBallotSequence(context.selfIndex);
     isSigning = true;
+    maxItemCount = LateBallots.MAX_ITEM_COUNT;
     var request = new SigningRequest.SignLateBallots(context.epoch.id(), sequence, items);
     context.sign(
         request,
@@ -67,8 +71,13 @@ final class LateBallotSender {
           resendIfDue(context.getTargets());
         },
         () -> {
-          isSigning = false; // The signer would refuse the same request again.
-          items.forEach(item -> choices.remove(item.proposalId()));
+          isSigning = false;
+          if (items.size() > 1) {
+            maxItemCount = items.size() / 2;
+          } else {
+            choices.remove(items.getFirst().proposalId());
+          }
+          context.requestAdvance();
         });
   }
 

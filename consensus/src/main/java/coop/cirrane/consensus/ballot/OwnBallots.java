@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ballot;
 import static coop.cirrane.consensus.signing.JournalRecord.RetainedSheet.UNKNOWN_EXPIRY_MS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -49,7 +50,11 @@ public final class OwnBallots {
   /** The journal's batches that may have left the state, with where each counts as opened. */
   private final Map<Digest, EpochView> releaseCandidates = new LinkedHashMap<>();
 
-  private final Set<Digest> journalBatches = new HashSet<>();
+  /** The journal's batches, each with the latest epoch in which it was signed or reserved. */
+  private final Map<Digest, Long> journalBatches = new HashMap<>();
+
+  /** Those of {@link #batches} that the journal lacks. */
+  private final NavigableSet<OwnBatch> unjournaledBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
 
   /** The journal's batches that were abandoned, or whose unrecorded choices have other records. */
   private final Set<Digest> settledBatches = new HashSet<>();
@@ -89,11 +94,14 @@ public final class OwnBallots {
     }
   }
 
-  /** Takes over the journal's batches that the stored state holds. Only the first call acts. */
+  /**
+   * Takes over the stored state's batches that the journal holds or covers. Only the first call
+   * acts.
+   */
   void restoreBatches(LedgerState stored, int nodeIndex) {
     if (!isRestored) {
       isRestored = true;
-      for (Digest openingHash : journalBatches) {
+      for (Digest openingHash : journalBatches.keySet()) {
         stored
             .findBatch(openingHash)
             .ifPresent(
@@ -103,6 +111,11 @@ public final class OwnBallots {
                     own.everRecorded = batch.getRecordedChoices(nodeIndex);
                   }
                 });
+      }
+      if (nodeIndex >= 0 && !stored.needsUpgrade()) {
+        Streams.stream(stored.iterateBatchesNewestFirst())
+            .takeWhile(batch -> history.covers(batch.openingHeader().epochView()))
+            .forEach(batch -> getOrCreateBatch(batch, stored.epoch().number()));
       }
     }
   }
@@ -154,10 +167,17 @@ public final class OwnBallots {
     return own;
   }
 
-  /** The tally shows only {@code epoch}, and a yes of an earlier one is nearly always recorded. */
+  /**
+   * This process sees the tallies from {@code epoch} on. A yes of an earlier one is nearly always
+   * recorded.
+   */
   private OwnBatch createBatch(Batch batch, long epoch) {
     var own = new OwnBatch(batch, epoch);
     unaskedBatches.add(own);
+    if (!journalBatches.containsKey(own.openingHash)) {
+      unjournaledBatches.add(own);
+    }
+    long latestEpoch = Math.max(epoch, journalBatches.getOrDefault(own.openingHash, epoch));
     history
         .findAllChoices(own.openingHash)
         .map(signed -> signed.resize(batch.size()))
@@ -169,7 +189,10 @@ public final class OwnBallots {
                       position ->
                           signed.get(position) == Choice.YES ? Choice.BLANK : signed.get(position));
               own.inherited =
-                  dissent.fillBlanks(history.findChoices(epoch, own.openingHash).orElse(dissent));
+                  own.header.epoch() == epoch
+                      ? signed
+                      : dissent.fillBlanks(
+                          history.findChoices(latestEpoch, own.openingHash).orElse(dissent));
             });
     return own;
   }
@@ -208,6 +231,7 @@ public final class OwnBallots {
     OwnBatch own = batches.remove(openingHash);
     if (own != null) {
       unaskedBatches.remove(own);
+      unjournaledBatches.remove(own);
       unrecordedChoiceCount -= own.unrecordedChoices.size();
     }
     markSettled(openingHash);
@@ -223,6 +247,7 @@ public final class OwnBallots {
       return;
     }
     unaskedBatches.remove(own);
+    unjournaledBatches.remove(own);
     unrecordedChoiceCount -= own.unrecordedChoices.size();
     own.unrecordedChoices.values().forEach(this::addLateChoice);
     ChoiceVector unrecorded = getKnownChoices(own).subtract(own.everRecorded);
@@ -268,7 +293,7 @@ public final class OwnBallots {
   }
 
   private void markSettled(Digest openingHash) {
-    if (journalBatches.contains(openingHash)) {
+    if (journalBatches.containsKey(openingHash)) {
       settledBatches.add(openingHash);
       releaseCandidates.putIfAbsent(openingHash, EpochView.FIRST);
     }
@@ -319,8 +344,20 @@ public final class OwnBallots {
   }
 
   void onJournaled(Digest openingHash, EpochView opening) {
-    journalBatches.add(openingHash);
+    journalBatches.put(openingHash, opening.epoch());
     releaseCandidates.put(openingHash, opening);
+    Optional.ofNullable(batches.get(openingHash)).ifPresent(unjournaledBatches::remove);
+  }
+
+  boolean isJournaled(OwnBatch own) {
+    return journalBatches.containsKey(own.openingHash);
+  }
+
+  /** Returns the batches that were opened before {@code epoch} and that the journal lacks. */
+  List<OwnBatch> listUnjournaledBatches(long epoch) {
+    return unjournaledBatches.descendingSet().stream()
+        .takeWhile(own -> own.header.epoch() < epoch)
+        .toList();
   }
 
   public int getJournalBatchCount() {

@@ -83,6 +83,11 @@ final class SetSender {
 
   private long resendDelayMs;
 
+  /** The last window that began with unrecorded sets, and whether the one before it did too. */
+  private long missedWindow = Long.MIN_VALUE;
+
+  private boolean hasMissedTwice;
+
   /** Whether a commit has added own ballots. A set may repeat them, if theirs was withdrawn. */
   private boolean hasNewRecords;
 
@@ -139,6 +144,13 @@ final class SetSender {
             < Tuning.MAX_RESEND_DELAY_MS;
   }
 
+  /** Returns whether sets keep missing their windows, as they do behind an unmeasured delay. */
+  boolean isMissingWindows() {
+    return hasMissedTwice
+        && !sets.isEmpty()
+        && missedWindow == context.getTargets().currentWindow();
+  }
+
   void addSet(SharedSet shared) {
     SentSet sent = new SentSet(shared, context.getNowMs());
     sets.add(sent);
@@ -159,8 +171,15 @@ final class SetSender {
     LedgerState tip = getTipState();
     List<SentSet> unrecordedSets = filterSets(sets, sent -> isUnrecorded(sent, tip));
     List<SentSet> missedSets =
-        filterSets(unrecordedSets, sent -> sent.sentWindow < targets.currentWindow());
-    if (missedSets.size() > MAX_RESENT_SET_COUNT) {
+        filterSets(
+            unrecordedSets,
+            sent -> targets.getArrivalWindow(sent.sentWindow) < targets.currentWindow());
+    if (!missedSets.isEmpty() && missedWindow != targets.currentWindow()) {
+      hasMissedTwice = missedWindow == targets.currentWindow() - 1;
+      missedWindow = targets.currentWindow();
+    }
+    // With a lag most are already recorded, and a leader would drop a merged set as padded.
+    if (missedSets.size() > MAX_RESENT_SET_COUNT && !targets.hasLag()) {
       return withdrawSets(unrecordedSets);
     }
     sendSets(missedSets, targets, true);
@@ -182,7 +201,7 @@ final class SetSender {
     if (!dueSets.isEmpty()) {
       dueSets.forEach(sent -> sent.wasOverdue = true);
       // The next leader gets them when its window begins, merged if they are many.
-      sendSets(dueSets, new LeaderTargets(targets.currentWindow(), targets.currentWindow()), false);
+      sendSets(dueSets, targets.withLastWindow(targets.currentWindow()), false);
       lastResendMs = nowMs;
       lastResendWindow = targets.currentWindow();
       resendDelayMs =

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -11,6 +12,7 @@ import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
@@ -127,17 +129,47 @@ final class SetSigner {
 
   /** Tells the journal of the batches without a ballot, so that it covers later choices on them. */
   void reserveBatches() {
-    List<SigningRequest.BatchChoices> items = new ArrayList<>();
-    while (!unreservedBatches.isEmpty()
-        && items.size() < SigningRequest.SignBallots.MAX_BATCH_COUNT) {
-      OwnBatch own = unreservedBatches.last();
-      markReserved(own);
-      items.add(
-          new SigningRequest.BatchChoices(
-              own.header, ChoiceVector.createBlank(own.header.batchSize())));
+    reserveBatches(
+        unreservedBatches.descendingSet().stream()
+            .limit(SigningRequest.SignBallots.MAX_BATCH_COUNT)
+            .toList());
+  }
+
+  void reserveBatches(List<OwnBatch> batches) {
+    batches.forEach(this::markReserved);
+    sendReservations(context.epoch, batches);
+  }
+
+  /**
+   * Reserves the unjournaled batches of earlier epochs in their opening epochs. Once the floor has
+   * passed an opening, only that record shows that the journal lacks no choice on the batch.
+   */
+  void reserveCarriedBatches() {
+    Map<Long, List<OwnBatch>> batchesByEpoch = new TreeMap<>();
+    for (OwnBatch own : ballots.listUnjournaledBatches(context.getEpochNumber())) {
+      ballots.onJournaled(own.openingHash, own.header.epochView());
+      batchesByEpoch.computeIfAbsent(own.header.epoch(), _ -> new ArrayList<>()).add(own);
     }
-    if (!items.isEmpty()) {
-      context.sign(new SigningRequest.SignBallots(context.epoch.id(), items, false), _ -> {});
+    batchesByEpoch.forEach(
+        (epochNumber, batches) ->
+            context
+                .replica
+                .ledger()
+                .findEpoch(epochNumber)
+                .ifPresent(epoch -> sendReservations(epoch, batches)));
+  }
+
+  /** The signer skips the batches that its journal does not cover in {@code epoch}. */
+  private void sendReservations(Epoch epoch, List<OwnBatch> batches) {
+    for (var part : Lists.partition(batches, SigningRequest.SignBallots.MAX_BATCH_COUNT)) {
+      List<SigningRequest.BatchChoices> items =
+          part.stream()
+              .map(
+                  own ->
+                      new SigningRequest.BatchChoices(
+                          own.header, ChoiceVector.createBlank(own.header.batchSize())))
+              .toList();
+      context.sign(new SigningRequest.SignBallots(epoch.id(), items, false), _ -> {});
     }
   }
 

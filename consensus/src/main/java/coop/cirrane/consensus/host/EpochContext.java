@@ -31,7 +31,7 @@ public final class EpochContext {
 
   private final Consumer<Message> deliverToSelf;
   private final BitSet ignoredNodes = new BitSet();
-  private LeaderTargets targets = new LeaderTargets(0, 0);
+  private LeaderTargets targets = new LeaderTargets(0, 0, 0);
   private boolean isOpen = true;
   private boolean isAdvanceRequested;
   private boolean isReplaying;

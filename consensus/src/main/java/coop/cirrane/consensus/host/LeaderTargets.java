@@ -8,11 +8,34 @@ import java.util.stream.LongStream;
  * The leaders that should get this node's inputs: those of the windows from {@code currentWindow}
  * to {@code lastWindow}. Near the end of a window they include the next leader, so that a leader
  * change delays nothing.
+ *
+ * @param lagWindowCount the whole windows that fit in this node's round trip. If positive, an input
+ *     arrives that many windows later, or up to two more, so those leaders get it too
  */
-public record LeaderTargets(long currentWindow, long lastWindow) {
-  /** Returns the leaders of the target windows after {@code sentWindow}. */
+public record LeaderTargets(long currentWindow, long lastWindow, int lagWindowCount) {
+  /**
+   * Returns the leaders that lack an input which was sent with a last window of {@code sentWindow}.
+   */
   public IntStream streamLeadersAfter(long sentWindow, Schedule schedule) {
     return LongStream.rangeClosed(Math.max(currentWindow, sentWindow + 1), lastWindow)
+        .flatMap(
+            window ->
+                LongStream.concat(
+                    LongStream.of(window),
+                    LongStream.rangeClosed(window + lagWindowCount, getArrivalWindow(window))))
         .mapToInt(schedule::getLeader);
+  }
+
+  /** Returns the highest window whose leader gets an input for {@code window}. */
+  public long getArrivalWindow(long window) {
+    return hasLag() ? window + lagWindowCount + Tuning.UPCOMING_WINDOW_COUNT : window;
+  }
+
+  public boolean hasLag() {
+    return lagWindowCount > 0;
+  }
+
+  public LeaderTargets withLastWindow(long window) {
+    return new LeaderTargets(currentWindow, window, lagWindowCount);
   }
 }

@@ -47,6 +47,7 @@ public final class Pacemaker {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final ViewTimeout timeout;
+  private final WindowHistory history;
   private final LeaderPresence presence;
   private final WindowClock clock;
   private final ProgressPace pace;
@@ -61,7 +62,12 @@ public final class Pacemaker {
   private long lastCountedWindow = -1;
 
   public Pacemaker(
-      EpochContext context, CertificateStore certificates, BlockTree tree, ViewTimeout timeout) {
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      ViewTimeout timeout,
+      WindowHistory history) {
+    this.history = history;
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -151,7 +157,17 @@ public final class Pacemaker {
         && (presence.isDeclined(lastWindow) || presence.isAbsent(lastWindow))) {
       lastWindow++;
     }
-    return new LeaderTargets(window.number + (isComplete ? 1 : 0), lastWindow);
+    return new LeaderTargets(window.number + (isComplete ? 1 : 0), lastWindow, countLagWindows());
+  }
+
+  /**
+   * Skipped windows fit in any round trip, so one that is shorter than a full window has no lag.
+   */
+  private int countLagWindows() {
+    long roundTripMs = timeout.getRoundTripMs();
+    return roundTripMs >= Views.WINDOW_LENGTH * Tuning.MIN_BLOCK_INTERVAL_MS
+        ? history.countEndedWindows(window.startMs - roundTripMs)
+        : 0;
   }
 
   private boolean isExecuted(long blockView) {
@@ -268,6 +284,7 @@ public final class Pacemaker {
   }
 
   private void startWindow(long number) {
+    history.addWindows(window.number < 0 ? 1 : number - window.number, context.getNowMs());
     window =
         new Window(
             number,

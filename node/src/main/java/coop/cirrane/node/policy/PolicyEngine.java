@@ -121,6 +121,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   @Override
   public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
     addFinalBatch(new BlankPositions(batch, castChoices), replica.finalizedState().get());
+    thread.execute(storedQuestions::scheduleStore); // The next process would not see this batch.
   }
 
   private void addFinalBatch(BlankPositions blanks, LedgerState finalized) {

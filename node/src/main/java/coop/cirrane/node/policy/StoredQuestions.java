@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,8 @@ final class StoredQuestions {
   /** The restored batches share one decoded block. Any thread reads it. */
   private volatile CachedBlock cachedBlock = new CachedBlock(-1, List.of());
 
+  private boolean isStoreScheduled;
+
   private record CachedBlock(long height, List<SignedProposal> proposals) {}
 
   StoredQuestions(
@@ -64,13 +67,24 @@ final class StoredQuestions {
     inheritedRows = new HashSet<>(file.getRows());
   }
 
+  /** Runs {@link #storeQuestions} once, after the queued tasks. */
+  void scheduleStore() {
+    if (!isStoreScheduled) {
+      isStoreScheduled = true;
+      thread.execute(this::storeQuestions);
+    }
+  }
+
   /** Makes the file match the index. */
   void storeQuestions() {
+    isStoreScheduled = false;
     Set<Row> rows = new HashSet<>(inheritedRows);
+    Set<Long> storedHeights = file.getRows().stream().map(Row::height).collect(Collectors.toSet());
     for (AwaitingBatch batch : deferred.index.listClosedBatches()) {
       BitSet positions = deferred.findAutomaticPositions(batch);
       if (!positions.isEmpty()
           && (thread.getElapsedMs() - batch.closedMs >= WRITE_DELAY_MS
+              || storedHeights.contains(batch.height)
               || replica.isBatchClosed().test(batch.height))) {
         rows.add(
             new Row(

@@ -95,12 +95,17 @@ final class PolicyFixture implements AutoCloseable {
 
   /** Replaces the engine and forgets the ballots, as a restart before they were signed does. */
   void restart() throws IOException {
+    restartEngine();
+    askAgain();
+  }
+
+  /** Like {@link #restart}, with a replica that is still recovering. */
+  void restartEngine() throws IOException {
     engine.close();
     tasks.clear();
     timers.clear();
     ballots.clear();
     startEngine();
-    askAgain();
   }
 
   /** Asks about all batches as if the replica had no choice on them. */

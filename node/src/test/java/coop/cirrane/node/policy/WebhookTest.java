@@ -742,7 +742,21 @@ class WebhookTest {
   }
 
   @Test
-  void aBatchThatClosesDuringTheReplayGoesToTheWebhook() throws Exception {
+  void aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState() throws Exception {
+    SignedProposal proposal = passUnansweredProposals(1).getFirst();
+    fixture.restartEngine();
+    fixture.advanceTime(3_000);
+    fixture.askAgain();
+    failRequests(3_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.restart();
+    serveRequests(5_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchThatClosesDuringTheReplayGoesToTheWebhook(boolean restartsAgain) throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
@@ -754,6 +768,11 @@ class WebhookTest {
     fixture.chain.commitEmptyBlock();
     fixture.restart();
     fixture.engine.onBatchMissed(batch, ChoiceVector.createBlank(1));
+    if (restartsAgain) {
+      fixture.runTasks();
+      respond(takeRequest(), 502, Map.of());
+      fixture.restart();
+    }
     serveRequests(5_000);
     assertEquals(Choice.YES, fixture.getBallot(proposal));
   }

@@ -51,6 +51,7 @@ public final class Network {
   private final Map<String, List<SimulatedNode>> nodesById = new HashMap<>();
   private final List<long[]> lastArrivalsUs = new ArrayList<>();
   private final Map<SimulatedNode, Integer> sendDelaysMs = new HashMap<>();
+  private final Map<SimulatedNode, Integer> receiveDelaysMs = new HashMap<>();
   private final Set<SimulatedNode> closedNodes = new HashSet<>();
   private Conditions conditions = Conditions.RELIABLE;
   private Filter filter = (_, _, _) -> true;
@@ -75,6 +76,11 @@ public final class Network {
   /** Delays everything that {@code node} sends. */
   public void setSendDelayMs(SimulatedNode node, int delayMs) {
     sendDelaysMs.put(node, delayMs);
+  }
+
+  /** Delays everything that {@code node} receives. */
+  public void setReceiveDelayMs(SimulatedNode node, int delayMs) {
+    receiveDelaysMs.put(node, delayMs);
   }
 
   /** Replaces the current filter or partition. */
@@ -165,6 +171,7 @@ public final class Network {
         departureUs
             + DELAYS_US[sender.getRegionIndex()][receiver.getRegionIndex()]
             + sendDelaysMs.getOrDefault(sender, 0) * 1_000L
+            + receiveDelaysMs.getOrDefault(receiver, 0) * 1_000L
             + random.nextInt(JITTER_US);
     if (drawEvent(conditions.delayProbability())) {
       return arrivalUs + random.nextLong(conditions.maxDelayMs() * 1_000L);

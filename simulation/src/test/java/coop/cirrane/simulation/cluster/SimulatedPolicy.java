@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.PackedBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,7 @@ final class SimulatedPolicy implements BallotPolicy {
   private final SimulatedNode node;
   private final VotePattern pattern;
   private final List<Ballot> deferredBallots = new ArrayList<>();
+  private int missedProposalCount;
 
   SimulatedPolicy(SimulatedCluster cluster, SimulatedNode node, VotePattern pattern) {
     this.cluster = cluster;
@@ -52,6 +54,19 @@ final class SimulatedPolicy implements BallotPolicy {
       }
     }
     return choices.build();
+  }
+
+  @Override
+  public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
+    for (int position = 0; position < castChoices.size(); position++) {
+      if (castChoices.get(position) == Choice.BLANK) {
+        missedProposalCount++;
+      }
+    }
+  }
+
+  int getMissedProposalCount() {
+    return missedProposalCount;
   }
 
   /**

@@ -451,4 +451,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   public void onRetiredFork(EpochCertificate own, EpochCertificate other) {
     cluster.getInvariants().onFork(node, own, other);
   }
+
+  /** Returns the number of blank positions that {@code onBatchMissed} has reported. */
+  public int getMissedProposalCount() {
+    return policy.getMissedProposalCount();
+  }
 }
