@@ -9,7 +9,7 @@ An honest node that restarts need not lose the proposal, though. A durable outbo
 They can observe the order of opening, and a rule could supersede a change whose key a later proposal has set. That was not tried:
 `expected_version` gives a proposer the same.
 
-**A late yes.** It cannot change the outcome. A late record is escalated, whatever its choice. A rule's immediate yes is not, since nearly every
-decision has some, and a node drops a late yes while 2,048 choices wait. No fix was tried.
+**A late yes.** It cannot change the outcome. A late record is escalated, whatever its choice. [So is a set](late-yes-omitted.md).
+A rule's yes that misses its batch gets no late record, and a node drops a late yes while 2,048 choices wait: a slow node would otherwise add 33 bytes to every decision.
 
-**Result.** No change. A first draft called the first two impossible to fix, which an independent model-run review refuted.
+**Result.** One faulty leader no longer omits a yes. A first draft called the first two impossible to fix, which an independent model-run review refuted.

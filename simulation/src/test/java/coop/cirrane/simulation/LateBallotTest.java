@@ -103,10 +103,38 @@ class LateBallotTest extends ClusterTest {
     "NO, true, true",
     "NO, true, false",
     "ABSTAIN, false, true",
-    "ABSTAIN, true, true"
+    "ABSTAIN, true, true",
+    "YES, false, true",
+    "YES, false, false",
+    "YES, true, true",
+    "YES, true, false"
   })
-  void aFaultyLeaderCannotOmitLateDissent(Choice choice, boolean closesBatch, boolean isIdle) {
+  void aFaultyLeaderCannotOmitALateChoice(Choice choice, boolean closesBatch, boolean isIdle) {
     assertDoesNotThrow(() -> dissentUnderCensoringLeader(choice, closesBatch, isIdle));
+  }
+
+  @Test
+  void aRulesYesThatTheLeaderOfAnIdleLedgerNeverGetsIsRecorded() {
+    start(createOptions(1, 7));
+    rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
+    SimulatedNode leader = cluster.getLeader();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, recipient, message) ->
+                !(recipient.equals(leader)
+                    && (message instanceof Message.Escalation
+                        || (sender.getIndex() == DISSENTER_INDEX && carriesSets(message)))));
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    advanceSeconds(20);
+
+    assertRecorded(proposal);
+  }
+
+  private void assertRecorded(SignedProposal proposal) {
+    String nodeId = cluster.getNode(DISSENTER_INDEX).getId();
+    assertTrue(cluster.getInvariants().isBallotRecorded(nodeId, proposal.id()));
   }
 
   static void censorLateRecord() {
@@ -372,6 +400,16 @@ class LateBallotTest extends ClusterTest {
   void aChoiceOnABatchThatAnIdleLedgerNeverClosesIsRecordedDespiteABrokenLink() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     breakLinkToLeader();
+    castChoice(proposal, Choice.YES);
+    advanceSeconds(5);
+
+    assertRecorded(proposal);
+  }
+
+  @Test
+  void aChoiceWhoseSetReachesNoNodeOfAnIdleLedgerBecomesALateRecord() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    cluster.getNetwork().setFilter((_, _, message) -> !carriesSets(message));
     castChoice(proposal, Choice.YES);
     advanceSeconds(20);
 

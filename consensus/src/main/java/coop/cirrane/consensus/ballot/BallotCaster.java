@@ -518,10 +518,7 @@ public final class BallotCaster {
         signer.getLowestUnreservedView());
   }
 
-  /**
-   * Returns own sets for open proposals or with dissent, and a late record, that an honest leader
-   * would have recorded by now.
-   */
+  /** Returns the own sets and the late record that an honest leader would have recorded by now. */
   public List<BlockBody> listOverdueInputs(long signedBeforeMs, int maxCount) {
     return Stream.concat(
             sender.listOverdueSets(signedBeforeMs, maxCount).stream()

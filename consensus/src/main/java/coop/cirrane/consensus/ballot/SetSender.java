@@ -9,7 +9,6 @@ import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
@@ -18,7 +17,6 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Sends this node's signed sets to the leaders until final blocks hold all their ballots: once per
@@ -329,18 +327,18 @@ final class SetSender {
     return isOverdue(sent, overdueMs, false);
   }
 
-  /** With {@code includesLateDissent}, a no or an abstention on a decided proposal counts too. */
-  private boolean isOverdue(SentSet sent, long overdueMs, boolean includesLateDissent) {
+  /** With {@code includesDecided}, a ballot on a decided proposal counts too. */
+  private boolean isOverdue(SentSet sent, long overdueMs, boolean includesDecided) {
     if (overdueMs < 0 || context.isReplaying()) {
       return false;
     }
     LedgerState tip = getTipState();
     return sent.shared.set().leaves().stream()
-        .anyMatch(leaf -> isOverdue(leaf, overdueMs, includesLateDissent, tip));
+        .anyMatch(leaf -> isOverdue(leaf, overdueMs, includesDecided, tip));
   }
 
   private boolean isOverdue(
-      BallotLeaf leaf, long overdueMs, boolean includesLateDissent, LedgerState tip) {
+      BallotLeaf leaf, long overdueMs, boolean includesDecided, LedgerState tip) {
     Batch batch = tip.findBatch(leaf.openingHash()).orElse(null);
     if (batch == null || !hasHoldEnded(batch, true, overdueMs)) {
       return false;
@@ -348,19 +346,15 @@ final class SetSender {
     ChoiceVector unrecorded =
         leaf.choices().toVector(batch.size()).subtract(batch.getRecordedChoices(context.selfIndex));
     return batch.hasOpenBallot(unrecorded)
-        || (includesLateDissent && hasHoldEnded(batch, false, overdueMs) && hasDissent(unrecorded));
+        || (includesDecided
+            && hasHoldEnded(batch, false, overdueMs)
+            && unrecorded.countBallots() > 0);
   }
 
   private boolean hasHoldEnded(Batch batch, boolean hasOpenBallot, long overdueMs) {
     return overdueMs
         >= BallotTuning.getHoldMs(context.getNodeCount(), batch.size(), hasOpenBallot)
             - BallotTuning.HOLD_MS;
-  }
-
-  private static boolean hasDissent(ChoiceVector choices) {
-    return IntStream.range(0, choices.size())
-        .mapToObj(choices::get)
-        .anyMatch(choice -> choice == Choice.NO || choice == Choice.ABSTAIN);
   }
 
   /** The state after a boundary block has the tallies and node indexes of the next epoch. */

@@ -93,18 +93,13 @@ public final class DelayInvariant {
 
   /** Expects that the chain records a choice, before or after the outcome. */
   void expectBallot(SimulatedNode node, SignedProposal proposal, Choice choice) {
-    // A faulty leader can omit a yes that decides nothing until its batch has closed.
     if (!isStopped) {
       expect(
           Kind.LOST_BALLOT,
           () -> "the chain lacks the " + choice + " of " + node + " on " + proposal,
           BALLOT_DELAY_MS,
           () ->
-              invariants.isBallotRecorded(node.getId(), proposal.id())
-                  || isNearDeadline(proposal)
-                  || (choice == Choice.YES
-                      && isLeaderFaulty
-                      && invariants.findDecision(proposal.id()).isPresent()));
+              invariants.isBallotRecorded(node.getId(), proposal.id()) || isNearDeadline(proposal));
     }
   }
 
