@@ -578,7 +578,10 @@ final class EpochInstance {
     return isVoting()
         ? Optional.of(
             new Message.BarrierReply(
-                context.getEpochNumber(), query.nonce(), certificates.findHighestNotarization()))
+                context.getEpochNumber(),
+                query.nonce(),
+                certificates.findHighestNotarization(),
+                shared.blockClock.getSteadyTimeMs()))
         : Optional.empty();
   }
 

@@ -10,6 +10,7 @@ import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
@@ -159,6 +160,12 @@ public final class Replica {
 
   public long getWallTimeMs() {
     return replica.host().getWallTimeMs();
+  }
+
+  /** Describes a clock that differs from those in the last barrier, or in the last clock probe. */
+  public Optional<String> findClockFault() {
+    return ClockProbe.describeFault(getLoop().getShared().barriers.computeClockOffsetMs())
+        .or(() -> getStatus().findClockFault());
   }
 
   public ReplicaStatus getStatus() {

@@ -4,62 +4,20 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.PeerClocks.Sample;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.core.Limits;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's clock with those of the heaviest nodes, and likewise its round trips and its
- * load. Each result is one that a third of the total weight supports, so faulty nodes alone cannot
- * cause it.
+ * load.
  */
 public final class ClockProbe {
-  /**
-   * One answer.
-   *
-   * @param offsetMs how far this node's clock is at least ahead of the peer's; negative if behind
-   */
-  private record Sample(
-      int weight, long peerTimeMs, long offsetMs, long roundTripMs, int busyPercent) {}
-
-  /** The answers to one query. */
-  private record Round(
-      long epochNumber, long nonce, long sentMs, Map<Integer, Sample> samplesByNode) {
-    boolean isAnswered(long totalWeight) {
-      return 3L * sumAnsweredWeight() >= totalWeight;
-    }
-
-    long sumAnsweredWeight() {
-      return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
-    }
-
-    long findOffsetMs(long totalWeight) {
-      return findSupportedValue(Sample::offsetMs, totalWeight)
-          - findSupportedValue(sample -> -sample.offsetMs(), totalWeight);
-    }
-
-    /** Returns the highest positive value that a third of the weight reaches, or else 0. */
-    long findSupportedValue(ToLongFunction<Sample> getValue, long totalWeight) {
-      List<Sample> samples = new ArrayList<>(samplesByNode.values());
-      samples.sort(Comparator.comparingLong(getValue).reversed());
-      long weight = 0;
-      for (Sample sample : samples) {
-        weight += sample.weight();
-        if (3 * weight >= totalWeight) {
-          return Math.max(0, getValue.applyAsLong(sample));
-        }
-      }
-      return 0;
-    }
-  }
+  private record Round(long epochNumber, long nonce, PeerClocks answers) {}
 
   /** Leading about doubles the work of the replica thread. */
   private static final int MAX_BUSY_PERCENT = 40;
@@ -119,18 +77,17 @@ public final class ClockProbe {
   /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
   public void tick(EpochContext context, boolean isUrgent) {
     checkClockStep();
-    long totalWeight = context.epoch.snapshot().totalWeight();
-    boolean isAnswered = currentRound != null && currentRound.isAnswered(totalWeight);
+    boolean isAnswered = currentRound != null && currentRound.answers().hasThirdAnswered();
     if (isAnswered) {
       lateRounds.clear(); // Peers that resume after a pause answer all rounds at once.
     }
     evaluateLateRounds(context);
     if (currentRound != null) {
-      if (context.getNowMs() - currentRound.sentMs() < Tuning.CLOCK_PROBE_ROUND_MS) {
+      if (currentRound.answers().getAgeMs() < Tuning.CLOCK_PROBE_ROUND_MS) {
         return;
       }
       if (isAnswered) {
-        evaluateRound(currentRound, totalWeight);
+        evaluateRound(currentRound.answers());
       } else {
         lateRounds.addFirst(currentRound);
       }
@@ -144,11 +101,7 @@ public final class ClockProbe {
             || context.getNowMs() >= dueMs)) {
       dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * Math.ceilDiv(context.getNodeCount(), 64));
       Round round =
-          new Round(
-              context.getEpochNumber(),
-              context.nextRandomLong(),
-              context.getNowMs(),
-              new HashMap<>());
+          new Round(context.getEpochNumber(), context.nextRandomLong(), new PeerClocks(context));
       currentRound = round;
       context.send(
           context.schedule.streamHeavyNodes().filter(index -> index != context.selfIndex),
@@ -173,15 +126,13 @@ public final class ClockProbe {
     lateRounds.removeIf(
         round ->
             round.epochNumber() != context.getEpochNumber()
-                || context.getNowMs() - round.sentMs() > MAX_ROUND_AGE_MS);
-    long totalWeight = context.epoch.snapshot().totalWeight();
+                || round.answers().getAgeMs() > MAX_ROUND_AGE_MS);
     for (int index = 0; index < lateRounds.size(); index++) {
-      Round round = lateRounds.get(index);
-      if (round.isAnswered(totalWeight)) {
-        timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
-        long ageMs = context.getNowMs() - round.sentMs();
-        if (Math.abs(round.findOffsetMs(totalWeight) - offsetMs) > ageMs) {
-          evaluateClock(round, totalWeight);
+      PeerClocks answers = lateRounds.get(index).answers();
+      if (answers.hasThirdAnswered()) {
+        timeout.setRoundTripMs(answers.findSupportedValue(Sample::roundTripMs));
+        if (Math.abs(answers.computeOffsetMs() - offsetMs) > answers.getAgeMs()) {
+          evaluateClock(answers);
         }
         lateRounds.subList(index, lateRounds.size()).clear();
       }
@@ -207,40 +158,29 @@ public final class ClockProbe {
             .filter(open -> open.epochNumber() == reply.epoch() && open.nonce() == reply.nonce())
             .findFirst()
             .orElse(null);
-    if (round == null || round.samplesByNode().containsKey(senderIndex)) {
-      return;
+    if (round != null) {
+      round
+          .answers()
+          .addSample(
+              senderIndex, context.getWeight(senderIndex), reply.wallTimeMs(), reply.busyPercent());
     }
-    long elapsedMs = context.getNowMs() - round.sentMs();
-    long wallTimeMs = replica.host().getWallTimeMs();
-    long peerTimeMs = Math.clamp(reply.wallTimeMs(), 0, Limits.MAX_JSON_INTEGER);
-    // The peer read its clock at some time during the round trip.
-    round
-        .samplesByNode()
-        .put(
-            senderIndex,
-            new Sample(
-                context.getWeight(senderIndex),
-                peerTimeMs,
-                Math.clamp(peerTimeMs, wallTimeMs - elapsedMs, wallTimeMs) - peerTimeMs,
-                elapsedMs,
-                Math.clamp(reply.busyPercent(), 0, 100)));
   }
 
-  private void evaluateRound(Round round, long totalWeight) {
-    evaluateClock(round, totalWeight);
-    timeout.setRoundTripMs(round.findSupportedValue(Sample::roundTripMs, totalWeight));
-    long usualPercent = round.findSupportedValue(Sample::busyPercent, totalWeight);
+  private void evaluateRound(PeerClocks answers) {
+    evaluateClock(answers);
+    timeout.setRoundTripMs(answers.findSupportedValue(Sample::roundTripMs));
+    long usualPercent = answers.findSupportedValue(Sample::busyPercent);
     // Faulty nodes could lower that value if few honest ones have answered.
     if (delays.getBusyPercent() > Math.max(MAX_BUSY_PERCENT, usualPercent * 4 / 3)
-        && 3L * round.sumAnsweredWeight() > 2 * totalWeight) {
+        && answers.haveTwoThirdsAnswered()) {
       overloadedMs = replica.getNowMs();
     }
   }
 
-  private void evaluateClock(Round round, long totalWeight) {
+  private void evaluateClock(PeerClocks answers) {
     boolean wasClockWrong = isClockWrong();
-    clock.confirmTime(round.findSupportedValue(Sample::peerTimeMs, totalWeight));
-    offsetMs = round.findOffsetMs(totalWeight);
+    clock.confirmTime(answers.findSupportedValue(Sample::peerTimeMs));
+    offsetMs = answers.computeOffsetMs();
     if (isClockWrong() != wasClockWrong) {
       replica
           .listener()

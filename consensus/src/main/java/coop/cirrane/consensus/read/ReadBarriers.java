@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.PeerClocks;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Head;
@@ -41,6 +42,7 @@ public final class ReadBarriers {
     /** A probe waits for all nodes and for no block. */
     final boolean isProbe;
 
+    final PeerClocks clocks;
     final BitSet answeredNodes = new BitSet();
     long answeredWeight;
     long requiredView = Views.BASE_VIEW;
@@ -51,6 +53,7 @@ public final class ReadBarriers {
       this.nonce = context.nextRandomLong();
       this.reads = new ArrayList<>(reads);
       this.isProbe = isProbe;
+      clocks = new PeerClocks(context);
     }
 
     boolean hasEnoughAnswers() {
@@ -71,6 +74,9 @@ public final class ReadBarriers {
   private final List<Read> waitingReads = new ArrayList<>();
   private long lastRoundMs = ReplicaContext.NEVER_MS;
   private @Nullable EpochContext currentContext;
+
+  /** Those of the last round that a commit quorum has answered. */
+  private @Nullable PeerClocks quorumClocks;
 
   public ReadBarriers(ReplicaContext replica) {
     this.replica = replica;
@@ -146,7 +152,20 @@ public final class ReadBarriers {
       round.answeredNodes.set(senderIndex);
       round.answeredWeight += round.context.getWeight(senderIndex);
       round.requiredView = Math.max(round.requiredView, view);
+      round.clocks.addSample(
+          senderIndex,
+          round.context.getWeight(senderIndex),
+          reply.wallTimeMs(),
+          /* busyPercent= */ 0);
+      if (round.answeredWeight >= round.context.epoch.getCommitQuorum()) {
+        quorumClocks = round.clocks;
+      }
     }
+  }
+
+  /** Returns how far this node's clock is ahead of the last quorum's; negative if behind. */
+  public long computeClockOffsetMs() {
+    return quorumClocks == null ? 0 : quorumClocks.computeOffsetMs();
   }
 
   /** Repeats the rounds of the closed epoch under the new snapshot. */

@@ -187,7 +187,7 @@ class MessageCodecTest {
             epoch, values.nextSegment().listHeaders(), values.nextSegment().head()),
         new ChainResponse(epoch, Optional.of(values.nextSegment()).filter(_ -> isPresent)),
         new BarrierQuery(epoch, number),
-        new BarrierReply(epoch, number, certificates.stream().findFirst()),
+        new BarrierReply(epoch, number, certificates.stream().findFirst(), number),
         new RecoveryQuery(epoch, number, isPresent),
         new RecoveryReply(epoch, number, isPresent, number, certificates, claims, sets),
         new Claims(epoch, claims, sets));

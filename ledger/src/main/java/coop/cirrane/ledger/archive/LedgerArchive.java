@@ -96,10 +96,13 @@ public interface LedgerArchive {
   void scanLatestValues(
       String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor);
 
+  /** Returns the highest version that the first {@code ledgerSize} entries give a key. */
+  Optional<KeyValue> findValueAtSize(String type, String key, KeyValue latest, long ledgerSize);
+
   /**
-   * Returns the highest version up to the latest head whose time has come: one with an effective
-   * time of at most {@code maxEffectiveMs}, or without one and with an entry time of at most {@code
-   * maxEntryTimeMs}.
+   * Returns the highest version up to {@code latest} and the latest head whose time has come: one
+   * with an effective time of at most {@code maxEffectiveMs}, or without one and with an entry time
+   * of at most {@code maxEntryTimeMs}.
    *
    * @param latest the result of {@link #findLatestValue}
    */

@@ -50,13 +50,18 @@ final class KeySearch {
     List<String> start =
         Splitter.on(CURSOR_SEPARATOR).limit(2).splitToList(cursor.orElse(CURSOR_SEPARATOR));
     checkArgument(start.size() == 2, "from must be a next_cursor of this route");
+    long ledgerSize = archive.getLedgerSize();
     for (String type : Lists.transform(types, ProposalType::name)) {
       if (nextCursor == null && type.compareTo(start.getFirst()) >= 0) {
         archive.scanLatestValues(
             type,
             prefix,
             type.equals(start.getFirst()) ? start.getLast() : "",
-            (key, latest) -> visitKey(type, key, latest, present));
+            (key, stored) ->
+                archive
+                    .findValueAtSize(type, key, stored, ledgerSize)
+                    .map(latest -> visitKey(type, key, latest, present))
+                    .orElse(true));
       }
     }
     return new KeyList(items, nextCursor);

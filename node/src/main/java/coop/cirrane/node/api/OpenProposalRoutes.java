@@ -60,15 +60,17 @@ final class OpenProposalRoutes {
   private ApiResponse previewProposal(ApiRequest request) throws InterruptedException {
     SignedProposal unsigned = new SignedProposal(request.parseBody(Proposal.class), NO_SIGNATURE);
     gateway.awaitBarrier();
-    PreviewState preview = gateway.readState(state -> checkProposal(state, unsigned));
+    long nowMs = gateway.readPresentTime().requireTimeMs("the deadline is valid");
+    PreviewState preview = gateway.readState(state -> checkProposal(state, unsigned, nowMs));
     // Reading the keys and checking new nodes' keys is too slow for the replica thread.
     return gateway.runQuery(
         request, () -> ApiResponse.createJson(forecastEffect(preview, unsigned.proposal())));
   }
 
-  private static PreviewState checkProposal(LedgerState state, SignedProposal unsigned) {
+  private static PreviewState checkProposal(
+      LedgerState state, SignedProposal unsigned, long nowMs) {
     state
-        .checkProposal(unsigned, System.currentTimeMillis())
+        .checkProposal(unsigned, nowMs)
         .ifPresent(
             rejection -> {
               throw new ApiException(ApiErrors.fromRejection(rejection));

@@ -26,12 +26,7 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
 
   /** Throws an exception that a route reports as status 503, if a wrong clock would decide. */
   public boolean isPastDeadline(long deadlineMs) {
-    if (clockFault.isPresent() && deadlineMs >= ledgerTimeMs) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE,
-          "this node cannot tell whether a deadline has passed, because " + clockFault.get());
-    }
-    return deadlineMs < Math.max(wallTimeMs, ledgerTimeMs);
+    return deadlineMs < ledgerTimeMs || deadlineMs < requireTimeMs("a deadline has passed");
   }
 
   /**
@@ -39,11 +34,17 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
    * throws an exception that a route reports as status 503, if a wrong clock would select.
    */
   long getTimeMs(KeyValue latest) {
-    if (clockFault.isPresent() && latest.effectiveMs().orElse(0) > ledgerTimeMs) {
+    return latest.effectiveMs().orElse(0) > ledgerTimeMs
+        ? requireTimeMs("a scheduled value is in force")
+        : Math.max(wallTimeMs, ledgerTimeMs);
+  }
+
+  /** Throws an exception that names {@code condition}, if the clock is known to be wrong. */
+  long requireTimeMs(String condition) {
+    if (clockFault.isPresent()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
-          "this node cannot tell whether a scheduled value is in force, because "
-              + clockFault.get());
+          "this node cannot tell whether %s, because %s".formatted(condition, clockFault.get()));
     }
     return Math.max(wallTimeMs, ledgerTimeMs);
   }

@@ -76,14 +76,14 @@ public final class ReplicaGateway {
     }
   }
 
-  /** The ledger's time is current only after a barrier. */
+  /** The ledger's time and the clock fault are current only after a barrier. */
   public PresentTime readPresentTime() {
     return readReplica(
         replica ->
             new PresentTime(
                 replica.getWallTimeMs(),
                 node.ledger().getFinalizedState().timestampMs(),
-                replica.getStatus().findClockFault()));
+                replica.findClockFault()));
   }
 
   /**

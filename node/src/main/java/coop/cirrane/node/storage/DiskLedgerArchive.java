@@ -186,6 +186,13 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
+  public Optional<KeyValue> findValueAtSize(
+      String type, String key, KeyValue latest, long ledgerSize) {
+    return new ValueHistory(store, type, key, ledgerSize)
+        .findInForce(latest, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  @Override
   public Optional<KeyValue> findValueInForce(
       String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
     return new ValueHistory(store, type, key, getLedgerSize())

@@ -50,12 +50,14 @@ final class ValueHistory {
     if (isInForce && latest.ledgerIndex() < ledgerSize) {
       return Optional.of(latest);
     }
-    // A key whose only version is scheduled needs no history, which this node may lack.
-    if (ledgerSize == 0 || (latest.version() == 1 && latest.effectiveMs().isPresent())) {
+    // A key whose only version is scheduled or too new needs no history, which this node may lack.
+    if (ledgerSize == 0
+        || (latest.version() == 1
+            && (latest.effectiveMs().isPresent() || latest.ledgerIndex() >= ledgerSize))) {
       return Optional.empty();
     }
-    long datedIndex = findDatedIndex(maxEffectiveMs);
     long endIndex = Math.min(ledgerSize, latest.ledgerIndex() + 1);
+    long datedIndex = findDatedIndex(maxEffectiveMs, endIndex);
     if (maxEntryTimeMs < Long.MAX_VALUE) {
       endIndex = Math.min(endIndex, reader.findFirstIndexAt(maxEntryTimeMs + 1, ledgerSize));
     }
@@ -189,11 +191,11 @@ final class ValueHistory {
   }
 
   /** Returns the last entry whose effective time is at most {@code maxEffectiveMs}, or -1. */
-  private long findDatedIndex(long maxEffectiveMs) {
+  private long findDatedIndex(long maxEffectiveMs, long endIndex) {
     long[] foundIndex = {-1};
     scanDatedVersions(
         0,
-        ledgerSize,
+        endIndex,
         (ledgerIndex, effectiveMs) -> {
           if (effectiveMs <= maxEffectiveMs) {
             foundIndex[0] = ledgerIndex;

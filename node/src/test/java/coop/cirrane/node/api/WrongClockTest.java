@@ -91,6 +91,22 @@ class WrongClockTest {
   }
 
   @Test
+  void theFirstReadAfterAClockStepIsRefused(@TempDir Path directory) throws IOException {
+    try (ApiCluster started = new ApiCluster(directory)) {
+      cluster = started;
+      commitValue("future", "3", Instant.now().plus(Duration.ofHours(1)));
+      cluster.setClockOffset(WRONG_INDEX, Duration.ofHours(2));
+
+      assertEquals(503, query(WRONG_INDEX, "values", "future").statusCode());
+      Object proposal = cluster.createProposal("key", "1").proposal();
+      assertEquals(
+          503,
+          repeatUntilCurrent(() -> cluster.post(WRONG_INDEX, "/v1/proposals/dry-run", proposal))
+              .statusCode());
+    }
+  }
+
+  @Test
   void statusNamesALedgerTimeThatIsAhead(@TempDir Path directory) throws IOException {
     try (ApiCluster started = new ApiCluster(directory)) {
       cluster = started;

@@ -19,7 +19,11 @@ public final class LyingResponder implements Behavior {
     Adversary adversary = new Adversary(process);
     if (message instanceof BarrierQuery query) {
       Message reply =
-          new BarrierReply(drawEpoch(adversary, query), query.nonce(), drawCertificate(adversary));
+          new BarrierReply(
+              drawEpoch(adversary, query),
+              query.nonce(),
+              drawCertificate(adversary),
+              Long.MAX_VALUE);
       process.transmit(List.of(peerId), reply);
       process.transmit(List.of(peerId), reply);
     } else if (message instanceof RecoveryQuery query) {

@@ -1,0 +1,80 @@
+package coop.cirrane.consensus.pacing;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.Limits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * The times in the answers to one query. Each result is one that a third of the total weight
+ * supports, so faulty nodes alone cannot cause it.
+ */
+public final class PeerClocks {
+  record Sample(int weight, long peerTimeMs, long roundTripMs, int busyPercent) {}
+
+  private final ReplicaContext replica;
+  private final long totalWeight;
+  private final long sentMs;
+  private final Map<Integer, Sample> samplesByNode = new HashMap<>();
+
+  /** Must be created when the query is sent. */
+  public PeerClocks(EpochContext context) {
+    replica = context.replica;
+    totalWeight = context.epoch.snapshot().totalWeight();
+    sentMs = context.getNowMs();
+  }
+
+  /** A node's first answer stands. */
+  public void addSample(int nodeIndex, int weight, long peerTimeMs, int busyPercent) {
+    samplesByNode.putIfAbsent(
+        nodeIndex,
+        new Sample(
+            weight,
+            Math.clamp(peerTimeMs, 0, Limits.MAX_JSON_INTEGER),
+            getAgeMs(),
+            Math.clamp(busyPercent, 0, 100)));
+  }
+
+  long getAgeMs() {
+    return replica.getNowMs() - sentMs;
+  }
+
+  boolean hasThirdAnswered() {
+    return 3 * sumAnsweredWeight() >= totalWeight;
+  }
+
+  boolean haveTwoThirdsAnswered() {
+    return 3 * sumAnsweredWeight() > 2 * totalWeight;
+  }
+
+  private long sumAnsweredWeight() {
+    return samplesByNode.values().stream().mapToLong(Sample::weight).sum();
+  }
+
+  /** Returns how far this node's clock is now at least ahead of the peers'; negative if behind. */
+  public long computeOffsetMs() {
+    long sentTimeMs = replica.host().getWallTimeMs() - getAgeMs();
+    // A peer read its clock at some time during the round trip.
+    return findSupportedValue(sample -> sentTimeMs - sample.peerTimeMs())
+        - findSupportedValue(sample -> sample.peerTimeMs() - sentTimeMs - sample.roundTripMs());
+  }
+
+  /** Returns the highest positive value that a third of the weight reaches, or else 0. */
+  long findSupportedValue(ToLongFunction<Sample> getValue) {
+    List<Sample> samples = new ArrayList<>(samplesByNode.values());
+    samples.sort(Comparator.comparingLong(getValue).reversed());
+    long weight = 0;
+    for (Sample sample : samples) {
+      weight += sample.weight();
+      if (3 * weight >= totalWeight) {
+        return Math.max(0, getValue.applyAsLong(sample));
+      }
+    }
+    return 0;
+  }
+}
