@@ -1,6 +1,7 @@
 package coop.cirrane.cli.table;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,10 @@ record TableChecks(Path file, TableSchema schema, Header header) {
   /** What follows the comma of 0,15 or 1,250.5, perhaps with a symbol or a currency code. */
   private static final Pattern NUMBER_REMAINDER =
       Pattern.compile("[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?(\\h?(%|\\p{Sc}|[A-Z]{3})(/\\p{L}+)?)?");
+
+  /** Matches at least each cell that an optional column of numbers accepts. */
+  private static final Pattern OPTIONAL_NUMBER =
+      Pattern.compile("(?i)current|-?[0-9.,'\u2019e+\\h]*");
 
   void checkHeader() {
     List<String> keys = header.listKeys();
@@ -53,16 +58,40 @@ record TableChecks(Path file, TableSchema schema, Header header) {
   /** Sorting a whole sheet moves data rows above its header. */
   void checkTitleRow(Row<List<String>> row) {
     if (row.value().stream().filter(cell -> !cell.isEmpty()).count() > 1
-        && schema.requiredColumns().stream()
-            .noneMatch(column -> getCell(row, header.indexOf(column)).isEmpty())) {
+        && fillsRequiredColumns(row)) {
       throw createError(
           row.lineNumber(),
           "the row is above the header, but fills every required column; move it below the header, or remove it");
     }
   }
 
+  private boolean fillsRequiredColumns(Row<List<String>> row) {
+    return schema.requiredColumns().stream()
+        .noneMatch(column -> getCell(row, header.indexOf(column)).isEmpty());
+  }
+
+  /** A stray opening quote and any later quote at the end of a cell join the rows between them. */
+  void checkNoJoinedRows(long lineNumber, List<String> untrimmedCells) {
+    untrimmedCells.forEach(cell -> checkNoLoneQuote(lineNumber, cell));
+    List<String> lines =
+        String.join(String.valueOf(header.delimiter()), untrimmedCells).lines().toList();
+    if (lines.size() > 1 && lines.stream().filter(this::resemblesRow).limit(2).count() == 2) {
+      throw createError(
+          lineNumber,
+          "a double quote on an earlier line joins lines that resemble rows; close or remove it, or write the cell's text on one line");
+    }
+  }
+
+  /** The first required column holds a type or an ID, which is one word. */
+  private boolean resemblesRow(String line) {
+    Row<List<String>> row =
+        new Row<>(0, Splitter.on(header.delimiter()).trimResults().splitToList(line));
+    return fillsRequiredColumns(row)
+        && !getCell(row, header.indexOf(schema.requiredColumns().getFirst())).contains(" ");
+  }
+
   /** Two ditto marks quote everything between them, which would hide a row. */
-  void checkNoLoneQuote(long lineNumber, String untrimmedCell) {
+  private void checkNoLoneQuote(long lineNumber, String untrimmedCell) {
     CharMatcher separator = CharMatcher.anyOf("\r\n" + header.delimiter());
     if (CharMatcher.anyOf("\r\n").matchesAnyOf(untrimmedCell)
         && untrimmedCell.indexOf(header.delimiter()) >= 0
@@ -77,9 +106,13 @@ record TableChecks(Path file, TableSchema schema, Header header) {
 
   void checkRows(List<Row<List<String>>> rows) {
     List<String> keys = header.listKeys();
+    int lastRequiredIndex =
+        schema.requiredColumns().stream().mapToInt(header::indexOf).max().orElseThrow();
     for (Row<List<String>> row : rows) {
       List<String> cells = row.value();
-      if (cells.stream().skip(keys.size()).anyMatch(cell -> !cell.isEmpty())) {
+      // A split required cell moves text beyond that index, even if the surplus cells are empty.
+      if (cells.size() > keys.size()
+          && cells.stream().skip(lastRequiredIndex + 1L).anyMatch(cell -> !cell.isEmpty())) {
         throw createError(
             row.lineNumber(),
             "the row has %d cells and the header %d; quote a value that contains '%c'"
@@ -118,10 +151,15 @@ record TableChecks(Path file, TableSchema schema, Header header) {
             : !header.isNotesColumn(nextIndex)
                 && rows.stream()
                     .allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
-    // If the next column is optional, every row can be split and omit its last cell.
+    // If the next column is optional, every row can be split and omit its last cell. The
+    // content of that column is then one cell further right.
     boolean mayAllBeSplit =
         schema.optionalColumns().stream().anyMatch(name -> header.indexOf(name) == nextIndex)
-            && rows.stream().allMatch(row -> mayBeSplit(row, index));
+            && rows.stream()
+                .allMatch(
+                    row ->
+                        mayBeSplit(row, index)
+                            && OPTIONAL_NUMBER.matcher(getCell(row, nextIndex + 1)).matches());
     if (holdsNumbers
         && !mayAllBeSplit
         && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {

@@ -142,9 +142,7 @@ public final class TableReader {
     try (CSVParser parser = createFormat(header.delimiter()).get().parse(new StringReader(text))) {
       for (CSVRecord row : parser) {
         lineNumber = parser.getCurrentLineNumber();
-        for (String cell : row) {
-          checks.checkNoLoneQuote(lineNumber, cell);
-        }
+        checks.checkNoJoinedRows(lineNumber, row.toList());
         List<String> cells = row.stream().map(CharMatcher.whitespace()::trimFrom).toList();
         if (lineNumber < header.lineNumber()) {
           checks.checkTitleRow(new Row<>(lineNumber, cells));

@@ -87,6 +87,15 @@ class ProposalFileTest {
           type,key,value,notes/T,a,0,15 ct per kWh => line 2: value "0" and the next cell
           type,key,value,notes/T,a,1.5,"/T,b,2.5," => a lone double quote
           type,key,value,notes,comment/T,a,1.5,",x/T,b,2.5,",y => a lone double quote
+          type,key,value,notes/T,a,1.5,"old price/T,b,2.5,/T,c,3.5,pipe 5" => resemble rows
+          type,key,value,rationale/T,a,1.5,"as agreed/T,b,2.5,as agreed" => resemble rows
+          type,notes,key,value/T,"old,a,1.5/T,pipe 5",b,2.5 => resemble rows
+          type,key,value/T,"a,1.5/T,b",2.5 => resemble rows
+          type,key,value,expected_version,notes/T,a,2,1, => line 2: value "2" and the next cell "1"
+          type,key,value,expected_version,notes/T,a,2,1,current => line 2: value "2" and the next cell "1"
+          type,key,value,expected_version,notes/T,a,2,1,3 => line 2: value "2" and the next cell "1"
+          type,key,value,expected_version/T,a,2,1,/T,b,30, => line 2: the row has 5 cells
+          type,key,value,notes/T,a,north,south, => line 2: the row has 5 cells
           type,key,value/T,a,- => line 2: value "-"
           """)
   void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
@@ -187,6 +196,22 @@ class ProposalFileTest {
             .findValuesAsText("value"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type,key,value,expected_version,rationale\ndispatch_rule,a,40,3,Higher demand",
+        "type,key,value,expected_version,deadline\ndispatch_rule,a,40,3,14d",
+        "type,key,value,expected_version,effective\ndispatch_rule,a,40,3,2027-04-01",
+        "type,key,expected_version,value\ndispatch_rule,a,3,40",
+        "type;key;value;expected_version\ndispatch_rule;a;40;3"
+      })
+  void readsAnIntegerValueAndVersionThatCannotBeOneNumber(String table) throws IOException {
+    signFile("a.csv", table).assertExitCode(0);
+    JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
+    assertEquals("40", proposal.get("value").asText());
+    assertEquals(3, proposal.get("expected_version").longValue());
+  }
+
   @Test
   void refusesADittoMarkBeforeATab() throws IOException {
     signFile("a.csv", "type,key,value,notes\ndispatch_rule,a,1.5,\"\t\ndispatch_rule,b,2.5,\"\n")
@@ -199,7 +224,8 @@ class ProposalFileTest {
         """
         type,key,value,notes
         dispatch_rule,a,2027 winter plan,"first, second
-        third, fourth"
+        third, fourth
+        and the fifth, sixth, seventh"
         dispatch_rule,b,2027-Q1,
         dispatch_rule,c,zone 3,
         """;
