@@ -8,9 +8,8 @@ JSON tokens, and the count never falls.
 **Fix.** A node abridges a long list for a client that accepts it, and the client fetches and verifies the rest in pages. A file's transitions are decoded one
 at a time, and each has the token limit to itself.
 
-**Still open.** The binary proposal stream sends a new client's transitions in one frame of at most 64 MiB, and the format limits a file to 256 MiB. By
-arithmetic, either takes over a million changes of weights or member keys, and about 200,000 of whole nodes. Lifting them needs parts on the stream and
-receipts that start at a trusted snapshot, for which there was no time. `knownIssueTheStreamCannotCarryTheTransitionsOfAVeryLongChain` shows the first.
+**Still open.** The format limits a file to 256 MiB. By arithmetic, that takes over a million changes of weights or member keys, and about 200,000 of
+whole nodes. Lifting it needs receipts that start at a trusted snapshot, which was not tried. The proposal stream has [its own fix](stream-transitions.md).
 
 **Tests.** `LongEpochChainTest`, and `VerifyCommandTest.verifyReadsTransitionsBeyondTheTokenLimit`.
 

@@ -240,8 +240,9 @@ final class RequestExecutor {
       byte[] body = getSuccessBody(response);
       return TransitionFetch.verifyAnswer(
               () -> query.verifyBody().apply(body),
-              context.getVerifier(),
-              target -> fetchPage(node, target))
+              range ->
+                  TransitionFetch.fetchRange(
+                      context.getVerifier(), target -> fetchPage(node, target), range))
           .thenCompose(
               value -> query.pageCheck().verifyValue(value, target -> fetchPage(node, target)));
     }

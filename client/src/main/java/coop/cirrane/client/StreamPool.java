@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -63,6 +64,7 @@ final class StreamPool implements StreamConnection.Listener {
   private final Set<StreamConnection> connectionsToFlush = new LinkedHashSet<>();
   private final Set<StreamConnection> usedConnections = new LinkedHashSet<>();
   private final Map<StreamConnection, Integer> unverifiedByteCounts = new HashMap<>();
+  private final Map<URI, StreamTransitions> transitionsByNode = new HashMap<>();
   private final List<CompletableFuture<Boolean>> connectResults = new ArrayList<>();
   private long lastFlushNs = System.nanoTime();
   private final Deque<LedgerSample> ledgerSamples = new ArrayDeque<>();
@@ -105,6 +107,7 @@ final class StreamPool implements StreamConnection.Listener {
 
   void close(String reason) {
     usedConnections.forEach(connection -> connection.close(reason));
+    transitionsByNode.values().forEach(StreamTransitions::close);
   }
 
   void checkLiveness(long nowNs) {
@@ -198,13 +201,15 @@ final class StreamPool implements StreamConnection.Listener {
               () ->
                   context
                       .getVerifier()
-                      .verify(ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read)));
+                      .verify(
+                          completeBundle(
+                              ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read))));
       case StreamFrame.SharedReceipts shared ->
           startVerification(
               connection,
               shared.bundleBytes(),
               shared.getByteCount(),
-              connection.getBallotWindow().applyFrame(shared));
+              connection.getBallotWindow().applyFrame(shared, StreamPool::completeBundle));
       default -> connection.close("it sent a client's frame");
     }
   }
@@ -229,6 +234,10 @@ final class StreamPool implements StreamConnection.Listener {
     }
   }
 
+  private static ReceiptBundle completeBundle(ReceiptBundle bundle) {
+    return TransitionFetch.completeAnswer(bundle, ReceiptBundle.class);
+  }
+
   private void startVerification(
       StreamConnection connection,
       byte[] bundleBytes,
@@ -241,7 +250,13 @@ final class StreamPool implements StreamConnection.Listener {
     unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
     long deferralNs =
         ReceiptPriority.isDeferred(ReceiptBundle.peekOpenTimeMs(bundleBytes)) ? DEFERRAL_NS : 0;
-    CompletableFuture.supplyAsync(verification, context.getVerifierThreads(deferralNs))
+    StreamTransitions transitions =
+        transitionsByNode.computeIfAbsent(
+            connection.getNode(), node -> new StreamTransitions(context, eventLoop, node));
+    CompletableFuture.supplyAsync(
+            () -> TransitionFetch.verifyAnswer(verification, transitions::fetchRange),
+            context.getVerifierThreads(deferralNs))
+        .thenCompose(Function.identity())
         .whenCompleteAsync(
             (receipts, failure) -> {
               unverifiedByteCounts.merge(connection, -byteCount, Integer::sum);

@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,24 +30,30 @@ final class TransitionFetch {
   private final long endEpoch;
   private final List<EpochTransition> transitions = new ArrayList<>();
 
+  /**
+   * The transitions that close the epochs from {@code firstEpoch} up to, but not including, {@code
+   * endEpoch}.
+   */
+  record EpochRange(long firstEpoch, long endEpoch) implements Serializable {}
+
   /** Interrupts the verification of an answer whose list is abridged. */
   private static final class AbridgedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    final long firstEpoch;
-    final long endEpoch;
+    final EpochRange range;
 
     AbridgedException(List<EpochTransition> transitions) {
       super("the transitions are abridged");
-      firstEpoch = getClosedEpoch(transitions.getFirst());
-      endEpoch = getClosedEpoch(transitions.getLast()) + 1;
+      range =
+          new EpochRange(
+              getClosedEpoch(transitions.getFirst()), getClosedEpoch(transitions.getLast()) + 1);
     }
   }
 
   private TransitionFetch(
       ReceiptVerifier known,
       Function<String, CompletableFuture<byte[]>> fetchBody,
-      AbridgedException range) {
+      EpochRange range) {
     Epoch start =
         known.findEpoch(range.firstEpoch).orElseGet(() -> Epoch.createFirst(known.genesis()));
     verifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, start);
@@ -57,31 +64,42 @@ final class TransitionFetch {
 
   /** Parses an answer with all its transitions. Only for use within {@link #verifyAnswer}. */
   static <R> R parseAnswer(byte[] body, Class<R> type) {
+    return completeAnswer(Json.parse(body, type), type);
+  }
+
+  /** Returns {@code answer} with all its transitions. Only for use within {@link #verifyAnswer}. */
+  static <R> R completeAnswer(R answer, Class<R> type) {
     return type.cast(
         TransitionPages.editTransitions(
-            Json.parse(body, type),
+            answer,
             list ->
                 TransitionPages.isAbridged(list)
                     ? FETCHED.orElseThrow(() -> new AbridgedException(list))
                     : list));
   }
 
-  /**
-   * Runs {@code verify}, and again with the fetched transitions if its answer is abridged.
-   *
-   * @param fetchBody gets a target from the node of that answer, and completes on a verifier thread
-   */
+  /** Runs {@code verify}, and again with the fetched transitions if its answer is abridged. */
   static <T> CompletableFuture<T> verifyAnswer(
       Supplier<T> verify,
-      ReceiptVerifier known,
-      Function<String, CompletableFuture<byte[]>> fetchBody) {
+      Function<EpochRange, CompletableFuture<List<EpochTransition>>> fetchRange) {
     try {
       return CompletableFuture.completedFuture(verify.get());
-    } catch (AbridgedException range) {
-      return new TransitionFetch(known, fetchBody, range)
-          .fetchRemainingPages()
+    } catch (AbridgedException e) {
+      return fetchRange
+          .apply(e.range)
           .thenApply(fetched -> ScopedValue.where(FETCHED, fetched).call(verify::get));
     }
+  }
+
+  /**
+   * @param fetchBody gets a target from the node of the abridged answer, and completes on a
+   *     verifier thread
+   */
+  static CompletableFuture<List<EpochTransition>> fetchRange(
+      ReceiptVerifier known,
+      Function<String, CompletableFuture<byte[]>> fetchBody,
+      EpochRange range) {
+    return new TransitionFetch(known, fetchBody, range).fetchRemainingPages();
   }
 
   private CompletableFuture<List<EpochTransition>> fetchRemainingPages() {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The blocks whose ballots a node has shared on one stream. Not thread-safe. */
 public final class BallotWindow {
@@ -31,6 +32,15 @@ public final class BallotWindow {
    * @throws IllegalArgumentException if the frame exceeds the window or names a block outside it
    */
   public Supplier<List<VerifiedReceipt>> applyFrame(StreamFrame.SharedReceipts frame) {
+    return applyFrame(frame, UnaryOperator.identity());
+  }
+
+  /**
+   * {@code completeBundle} runs at each verification, and adds the transitions of an abridged
+   * bundle.
+   */
+  public Supplier<List<VerifiedReceipt>> applyFrame(
+      StreamFrame.SharedReceipts frame, UnaryOperator<ReceiptBundle> completeBundle) {
     frame.droppedHeights().forEach(this::removeBlock);
     for (StreamFrame.SharedBlock block : frame.addedBlocks()) {
       removeBlock(block.height());
@@ -53,7 +63,7 @@ public final class BallotWindow {
     byte[] bundleBytes = frame.bundleBytes();
     return () ->
         verifier.verify(
-            ByteReader.decode(bundleBytes, ReceiptBundle::read),
+            completeBundle.apply(ByteReader.decode(bundleBytes, ReceiptBundle::read)),
             slotsByGroup.stream()
                 .map(slots -> slots.stream().map(slot -> slot.ballots().get()).toList())
                 .toList());

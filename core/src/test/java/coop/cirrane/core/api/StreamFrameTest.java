@@ -1,13 +1,13 @@
 package coop.cirrane.core.api;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.CodecAssertions;
-import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.epoch.SnapshotChange;
@@ -56,7 +56,7 @@ class StreamFrameTest {
   }
 
   @Test
-  void knownIssueTheStreamCannotCarryTheTransitionsOfAVeryLongChain() {
+  void carriesTheAbridgedTransitionsOfAChainThatExceedsAFrame() {
     RandomValues values = new RandomValues(new Random(1));
     Head closingHead =
         Stream.generate(values::nextHead)
@@ -66,13 +66,12 @@ class StreamFrameTest {
     SnapshotChange change = new SnapshotChange.SetWeight("n".repeat(64), 1);
     EpochTransition transition =
         new EpochTransition(closingHead, Collections.nCopies(8_000, change));
+    List<EpochTransition> chain = Collections.nCopies(125, transition);
+    assertTrue(new ByteWriter().writeList(chain).size() > ApiLimits.MAX_RESPONSE_BYTES);
     ByteWriter bundle = new ByteWriter();
-    ReceiptBundle.writePrefix(bundle, Collections.nCopies(125, transition), closingHead, 0);
+    ReceiptBundle.writePrefix(bundle, TransitionPages.abridgeList(chain), closingHead, 0);
     byte[] frame = new StreamFrame.Receipts(bundle.toBytes()).encode();
 
-    assertThrows(
-        DecodingException.class,
-        () -> ByteReader.decode(frame, StreamFrame::read),
-        "invert this test once a stream sends transitions in parts");
+    assertArrayEquals(frame, ByteReader.decode(frame, StreamFrame::read).encode());
   }
 }

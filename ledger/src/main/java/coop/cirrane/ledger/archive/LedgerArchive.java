@@ -3,6 +3,7 @@ package coop.cirrane.ledger.archive;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
@@ -146,6 +147,8 @@ public interface LedgerArchive {
    * @param head the latest head, or any other head of this ledger that covers the decisions
    * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
    *     start there, or at 0 if a decision is older
+   * @param isAbridged whether a long list of transitions is cut as {@link TransitionPages}
+   *     describes
    * @param sharing is asked once per group, in order, with the heights of the blocks that hold its
    *     ballots; if it accepts, the group is written without ballots
    * @throws BundleTooLargeException if there are several decisions, and their ballots exceed 4 MiB
@@ -154,6 +157,7 @@ public interface LedgerArchive {
       List<Long> ledgerIndexes,
       Head head,
       long knownEpoch,
+      boolean isAbridged,
       Optional<Predicate<List<Long>>> sharing,
       ByteWriter writer);
 
@@ -163,7 +167,7 @@ public interface LedgerArchive {
   /** Returns what {@link #writeBundle} writes. */
   default ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
     ByteWriter writer = new ByteWriter();
-    writeBundle(ledgerIndexes, head, knownEpoch, Optional.empty(), writer);
+    writeBundle(ledgerIndexes, head, knownEpoch, false, Optional.empty(), writer);
     return ByteReader.decode(writer.toBytes(), ReceiptBundle::read);
   }
 

@@ -49,6 +49,7 @@ public final class BundleEncoder {
   /** The blocks that the client holds, least recently used first. */
   private final SequencedMap<Long, HeldBlock> heldBlocks = new LinkedHashMap<>();
 
+  private boolean isAbridged;
   private long heldCost;
   private long intervalStartNs;
   private long intervalByteCount;
@@ -62,6 +63,11 @@ public final class BundleEncoder {
     this.allowsSharing = allowsSharing;
     this.getTimeNs = getTimeNs;
     intervalStartNs = getTimeNs.getAsLong();
+  }
+
+  /** Lets later frames omit the transitions that the client can fetch in pages. */
+  void allowAbridgedTransitions() {
+    isAbridged = true;
   }
 
   /** Thread-safe. */
@@ -80,6 +86,7 @@ public final class BundleEncoder {
         ledgerIndexes,
         archive.findLatestHead().orElseThrow(),
         knownEpoch,
+        isAbridged,
         isSharing() ? Optional.of(selection::tryShareBlocks) : Optional.empty(),
         bundle);
     ByteWriter prefix = PREFIX_BUFFER.take();

@@ -69,6 +69,11 @@ final class ReceiptSender {
     encoder = new BundleEncoder(services.archive(), true, System::nanoTime);
   }
 
+  /** Requires that no receipt has been sent, and must follow {@link #allowSharing}. */
+  void allowAbridgedTransitions() {
+    encoder.allowAbridgedTransitions();
+  }
+
   boolean isSharing() {
     return encoder.isSharing();
   }

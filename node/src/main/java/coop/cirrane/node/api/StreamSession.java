@@ -67,6 +67,10 @@ final class StreamSession implements Subscriptions.Subscriber {
     receipts.allowSharing();
   }
 
+  void allowAbridgedTransitions() {
+    receipts.allowAbridgedTransitions();
+  }
+
   @Override
   public boolean needsProofs() {
     return !receipts.isSharing();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -65,6 +66,9 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
         ApiLimits.STREAM_SUBPROTOCOL);
     if (subprotocol.get().equals(ApiLimits.SHARING_SUBPROTOCOL)) {
       session.enableVersion2();
+    }
+    if (headers.contains(TransitionPages.REQUEST_HEADER)) {
+      session.allowAbridgedTransitions();
     }
     new WebSocketServerHandshaker13(
             ApiLimits.STREAM_PATH, subprotocol.get(), false, ApiLimits.MAX_REQUEST_BYTES)

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
@@ -290,6 +291,7 @@ final class DiskLedgerArchive implements LedgerArchive {
       List<Long> ledgerIndexes,
       Head head,
       long knownEpoch,
+      boolean isAbridged,
       Optional<Predicate<List<Long>>> sharing,
       ByteWriter writer) {
     checkArgument(!ledgerIndexes.isEmpty(), "ledgerIndexes must not be empty");
@@ -313,8 +315,12 @@ final class DiskLedgerArchive implements LedgerArchive {
           .add(entry);
       firstEpoch = entry.epoch() < knownEpoch ? 0 : firstEpoch;
     }
+    List<EpochTransition> transitions = readTransitions(firstEpoch, header.epoch());
     ReceiptBundle.writePrefix(
-        writer, readTransitions(firstEpoch, header.epoch()), head, entriesByBatch.size());
+        writer,
+        isAbridged ? TransitionPages.abridgeList(transitions) : transitions,
+        head,
+        entriesByBatch.size());
     long freeByteCount = ledgerIndexes.size() == 1 ? Long.MAX_VALUE : MAX_BUNDLE_BALLOT_BYTES;
     for (Map.Entry<GroupKey, List<Entry>> group : entriesByBatch.entrySet()) {
       BatchProofs batch = getBatchProofs(reader, group.getKey().openingHash());

@@ -4,8 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.api.TransitionPages;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
@@ -13,14 +17,22 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.TestNetwork;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +102,57 @@ class LongEpochChainTest {
       Receipt receipt =
           client.getValue(ProposalType.DISPATCH_RULE, "key", TIMEOUT).join().toReceipt();
       new ReceiptVerifier(NativeSignatureScheme.INSTANCE, cluster.getGenesis()).verify(receipt);
+
+      HttpClient httpClient = HttpClient.newHttpClient();
+      try {
+        WebSocket.Builder builder = httpClient.newWebSocketBuilder();
+        assertEquals(complete.transitions(), receiveBundle(builder, cluster, first).transitions());
+        builder.header(TransitionPages.REQUEST_HEADER, "1");
+        assertTrue(
+            receiveBundle(builder, cluster, first).transitions().size() < EPOCH_COUNT / 2 + 2);
+      } finally {
+        httpClient.shutdownNow();
+      }
+      CirraneClient streamClient = cluster.createClient(cluster.getUrl(0));
+      for (var outcome :
+          List.of(
+              streamClient.propose(cluster.createProposal("new", "1"), TIMEOUT),
+              streamClient.awaitOutcome(first.id(), TIMEOUT),
+              proposer.awaitOutcome(first.id(), TIMEOUT))) {
+        assertEquals(Outcome.PASSED, outcome.join().outcome());
+      }
     }
+  }
+
+  private static ReceiptBundle receiveBundle(
+      WebSocket.Builder builder, ApiCluster cluster, SignedProposal proposal) {
+    CompletableFuture<byte[]> bundleBytes = new CompletableFuture<>();
+    ByteWriter[] message = {new ByteWriter()};
+    WebSocket.Listener listener =
+        new WebSocket.Listener() {
+          @Override
+          public CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean isLast) {
+            message[0].writeFixed(data);
+            if (isLast) {
+              if (ByteReader.decode(message[0].toBytes(), StreamFrame::read)
+                  instanceof StreamFrame.Receipts receipts) {
+                bundleBytes.complete(receipts.bundleBytes());
+              }
+              message[0] = new ByteWriter();
+            }
+            return WebSocket.Listener.super.onBinary(socket, data, isLast);
+          }
+        };
+    builder
+        .subprotocols(ApiLimits.STREAM_SUBPROTOCOL)
+        .buildAsync(
+            URI.create("ws://" + cluster.getUrl(0).getAuthority() + ApiLimits.STREAM_PATH),
+            listener)
+        .join()
+        .sendBinary(
+            ByteBuffer.wrap(new StreamFrame.Subscribe(0, List.of(proposal.id())).encode()), true)
+        .join();
+    return ByteReader.decode(
+        bundleBytes.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join(), ReceiptBundle::read);
   }
 }
