@@ -16,8 +16,8 @@ a page against the verified ledger size and against the second node's page. Only
 submission stands only if no other node is reachable or may hold a copy. An open tally needs the member's signature, and does not refute a 404.
 An open proposal needs a key that its member has had. `dispatcher.mjs` asks the next node after an empty page.
 
-**Not done.** The lists of keys and of open proposals, the schedules and the status remain one node's report. They have no proof, and two honest nodes
-differ on them while the ledger is busy, so a required agreement would fail then. A client that reaches one node can still get a stale answer.
+**Not done.** The status remains one node's report. The lists of keys and of open proposals have [their own fix](unproved-lists.md).
+A client that reaches one node can still get a stale answer.
 
 **Tests.** `FaultyNodeTest` runs the commands and `Dispatcher.java` behind a node that forges, replays, omits, refuses, stalls or drops.
 `UnconfirmedRefusalTest` covers the stream, `PageRulesTest` the pages, and `dispatcher.test.mjs` the second dispatcher.

@@ -18,5 +18,5 @@ Taking the longer page was rejected: an honest filtered page can end at the node
 **Cost.** A backward list first reads the head. A follower with several URLs makes up to two head requests a second. If all of several URLs lack older history, a backward
 page that reaches it within 250 indexes is `unavailable`; before, the next page was.
 
-**Limits.** With only two URLs, a faulty node can hold a filtered search to 250 indexes a request, so `list` can end early with a `next_from`. A node can still
+**Limits.** With only two URLs, a faulty node can hold a filtered search to 250 indexes a request, so `list` can [time out](list-ends-early.md). A node can still
 slow a download, for up to half of a call's timeout, and serve `getBlocks` one block at a time. Neither changes an answer.

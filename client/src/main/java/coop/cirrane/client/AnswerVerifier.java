@@ -258,21 +258,18 @@ final class AnswerVerifier {
     return open.toTally(epoch);
   }
 
-  OpenProposalList verifyOpenProposals(
-      OpenProposalList list, EntryQuery query, MemberKeys memberKeys) {
+  void verifyOpenProposals(OpenProposalList list, EntryQuery query, MemberKeys memberKeys) {
     check(
         list.proposals().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
     list.proposals().forEach(item -> memberKeys.checkKey(item.proposal().proposal()));
     check(
         list.proposals().stream()
-                .allMatch(
-                    item ->
-                        item.proposal().id().equals(item.proposalId())
-                            && query.matchesProposal(item.proposal().proposal()))
-            && (list.nextCursor() == null || list.nextCursor() > query.fromIndex()),
+            .allMatch(
+                item ->
+                    item.proposal().id().equals(item.proposalId())
+                        && query.matchesProposal(item.proposal().proposal())),
         "the list does not match the query");
     checkSignatures(Lists.transform(list.proposals(), OpenProposalList.Item::proposal));
-    return list;
   }
 
   private void checkSignatures(List<SignedProposal> proposals) {

@@ -39,7 +39,6 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
-import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import io.netty.channel.EventLoop;
@@ -369,7 +368,8 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Returns a node's list of keys and values, which has no proof; {@link #getValue} proves one.
+   * Returns keys and values that a second node or a new entry confirms. {@link #getValue} gives the
+   * receipt of one.
    *
    * @param cursor the next cursor of the previous page, or null for the first
    */
@@ -379,33 +379,52 @@ public final class CirraneClient implements AutoCloseable {
       @Nullable String cursor,
       int pageSize,
       Duration timeout) {
-    return get(
+    return requestList(
         new RequestTarget("/v1/keys")
             .add("type", type)
             .add("prefix", prefix)
             .add("from", cursor)
-            .add("limit", pageSize),
+            .add("limit", pageSize)
+            .toGet(),
         KeyList.class,
-        timeout,
-        Function.identity());
+        new KeyListRules(type, prefix, cursor, pageSize),
+        timeout);
   }
 
-  /** Returns a node's report on the scheduled values of the first keys, which has no proof. */
+  /** Returns the scheduled values of the first keys, confirmed like those of {@link #listKeys}. */
   public CompletableFuture<KeySchedule.Page> getSchedules(
       List<KeySchedule.Key> keys, Duration timeout) {
+    return requestList(
+        HttpTransport.Request.createPost("/v1/schedules", keys, false),
+        KeySchedule.Page.class,
+        new ScheduleRules(List.copyOf(keys)),
+        timeout);
+  }
+
+  private <T> CompletableFuture<T> requestList(
+      HttpTransport.Request request, Class<T> pageType, ListRules<T> rules, Duration timeout) {
+    Supplier<Duration> remainingTime = startCountdown(timeout);
+    RecentChanges changes =
+        new RecentChanges(
+            () -> getHead(remainingTime.get()), query -> listEntries(query, remainingTime.get()));
     return requests.execute(
         new Query<>(
-            HttpTransport.Request.createPost("/v1/schedules", keys, false),
-            Duration.ZERO,
-            body -> {
-              KeySchedule.Page page = Json.parse(body, KeySchedule.Page.class);
-              VerificationException.check(
-                  !page.schedules().isEmpty() && page.schedules().size() <= keys.size(),
-                  "expected 1 to %s schedules",
-                  keys.size());
-              return page;
-            }),
+                request,
+                Duration.ZERO,
+                body -> {
+                  T page = Json.parse(body, pageType);
+                  rules.checkPage(page);
+                  return page;
+                })
+            .withConfirmation(rules.createConfirmation(changes))
+            .withPageCheck((page, _) -> changes.updateForAnswer(page)),
         timeout);
+  }
+
+  /** Returns a supplier of the part of {@code timeout} that remains. */
+  private static Supplier<Duration> startCountdown(Duration timeout) {
+    long deadlineNs = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+    return () -> Duration.ofNanos(deadlineNs - System.nanoTime());
   }
 
   /**
@@ -463,22 +482,21 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Lists open proposals. Their signatures and keys are verified; that they are open is the node's
-   * report.
+   * Lists the open proposals that two nodes report, with verified signatures and keys. One that
+   * opens or is decided during the call can be absent.
    */
   public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
-    long deadlineNs = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
-    Supplier<Duration> remainingTime = () -> Duration.ofNanos(deadlineNs - System.nanoTime());
+    Supplier<Duration> remainingTime = startCountdown(timeout);
     return unwrapFailure(
         getCurrentEpoch(timeout)
             .thenCompose(epoch -> fetchMemberKeys(epoch.number(), remainingTime.get()))
             .thenCompose(
                 keys ->
-                    get(
-                        query.toTarget("/v1/proposals/open"),
+                    requestList(
+                        query.toTarget("/v1/proposals/open").add("cursors", true).toGet(),
                         OpenProposalList.class,
-                        remainingTime.get(),
-                        list -> answers.verifyOpenProposals(list, query, keys))));
+                        new OpenListRules(query, answers, keys),
+                        remainingTime.get())));
   }
 
   private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {

@@ -4,13 +4,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
-import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Times;
-import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.KeySchedule;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -41,7 +40,7 @@ public final class KeysCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "CURSOR",
       description = "The next_from of the previous run.")
-  private @Nullable String firstCursor;
+  private String firstCursor = KeyList.CURSOR_SEPARATOR;
 
   @Option(
       names = "--limit",
@@ -52,35 +51,36 @@ public final class KeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PageOptions.checkLimit(limit);
     try (ClientSession session = new ClientSession(connection)) {
-      ObjectNode report = Output.createObject();
-      ArrayNode rows = report.putArray("keys");
-      String cursor = firstCursor;
-      do {
-        int pageSize = Math.min(limit - rows.size(), ApiLimits.MAX_PAGE_SIZE);
-        KeyList page =
-            ClientSession.await(
-                session
-                    .getClient()
-                    .listKeys(type, prefix, cursor, pageSize, session.getRemainingTime()));
-        Map<KeySchedule.Key, KeySchedule> schedules =
-            Schedules.fetchSchedules(
-                session,
-                page.keys().stream()
-                    .filter(item -> item.latest() != null)
-                    .map(KeysCommand::toKey)
-                    .toList(),
-                session.getRemainingTime(),
-                output);
-        for (KeyList.Item item : page.keys()) {
-          rows.add(describeKey(item, schedules.getOrDefault(toKey(item), KeySchedule.EMPTY)));
-        }
-        cursor = page.nextCursor();
-      } while (cursor != null && rows.size() < limit && PageOptions.hasTimeForPage(session));
-      output.printResult(report.put("next_from", cursor));
-      return ExitCode.SUCCESS;
+      return PageOptions.printPages(
+          "keys",
+          firstCursor,
+          limit,
+          output,
+          (cursor, pageSize) -> readPage(session, cursor, pageSize));
     }
+  }
+
+  private PageOptions.Page<String> readPage(ClientSession session, String cursor, int pageSize) {
+    KeyList page =
+        session.call((client, timeout) -> client.listKeys(type, prefix, cursor, pageSize, timeout));
+    Map<KeySchedule.Key, KeySchedule> schedules =
+        Schedules.fetchSchedules(
+            session,
+            page.keys().stream()
+                .filter(item -> item.latest() != null)
+                .map(KeysCommand::toKey)
+                .toList(),
+            session.getRemainingTime(),
+            output);
+    return new PageOptions.Page<>(
+        page.keys().stream()
+            .map(
+                item ->
+                    List.of(
+                        describeKey(item, schedules.getOrDefault(toKey(item), KeySchedule.EMPTY))))
+            .toList(),
+        page.nextCursor());
   }
 
   private static KeySchedule.Key toKey(KeyList.Item item) {

@@ -38,7 +38,6 @@ public final class ListCommand implements Callable<Integer> {
           query.outcome() == null && !pageOptions.needsEntries(),
           "--open excludes --outcome, --since, --until and --newest-first");
       return pageOptions.printRows(
-          session,
           "proposals",
           output,
           (cursor, pageSize) -> {
@@ -46,7 +45,7 @@ public final class ListCommand implements Callable<Integer> {
                 session.call(
                     (client, timeout) ->
                         client.listOpenProposals(query.withRange(cursor, pageSize), timeout));
-            return new PageOptions.Page(
+            return new PageOptions.Page<>(
                 Lists.transform(
                     list.proposals(),
                     item -> EntryFormat.listOpenRows(item.proposal(), query::matchesChange)),

@@ -9,9 +9,11 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.PeriodOptions;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.TimeRange;
+import coop.cirrane.core.json.Json;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,12 +45,12 @@ final class PageOptions {
   private int limit;
 
   /** The rows of each item of one request, and where the next starts; null at the end. */
-  record Page(List<List<ObjectNode>> rowsByItem, @Nullable Long nextIndex) {}
+  record Page<C>(List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor) {}
 
   /** Reads at most {@code pageSize} items. */
   @FunctionalInterface
-  interface PageReader {
-    Page readPage(long fromIndex, int pageSize);
+  interface PageReader<C> {
+    Page<C> readPage(C cursor, int pageSize);
   }
 
   /** Returns whether an option is set that applies to entries only. */
@@ -70,7 +72,6 @@ final class PageOptions {
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
     AtomicBoolean hasMatch = new AtomicBoolean();
     return printRows(
-        session,
         "entries",
         output,
         (index, pageSize) -> {
@@ -82,7 +83,7 @@ final class PageOptions {
           if (!list.entries().isEmpty()) {
             hasMatch.set(true);
           }
-          return new Page(
+          return new Page<>(
               annotateRows.apply(
                   (isNewestFirst ? list.entries().reversed() : list.entries())
                       .stream().map(item -> EntryFormat.listRows(item, query)).toList()),
@@ -90,34 +91,46 @@ final class PageOptions {
         });
   }
 
-  int printRows(ClientSession session, String fieldName, Output output, PageReader reader) {
+  int printRows(String fieldName, Output output, PageReader<Long> reader) {
     checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
-    checkLimit(limit);
-    ObjectNode report = Output.createObject();
-    ArrayNode rows = report.putArray(fieldName);
-    Long nextIndex =
+    long firstIndex =
         Objects.requireNonNullElse(fromIndex, isNewestFirst ? EntryQuery.END_INDEX : 0L);
-    int itemCount = 0;
-    do {
-      Page page = reader.readPage(nextIndex, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
-      page.rowsByItem().forEach(rows::addAll);
-      itemCount += page.rowsByItem().size();
-      nextIndex = page.nextIndex();
-    } while (nextIndex != null
-        && itemCount < limit
-        && rows.size() < MAX_LIMIT
-        && hasTimeForPage(session));
-    output.printResult(report.put("next_from", nextIndex));
-    return ExitCode.SUCCESS;
+    return printPages(fieldName, firstIndex, limit, output, reader);
   }
 
-  static void checkLimit(int limit) {
+  /**
+   * Succeeds only at the limit or the end of the list. If a later page is unavailable, it prints
+   * the earlier ones with the cursor that continues them.
+   */
+  static <C> int printPages(
+      String fieldName, C firstCursor, int limit, Output output, PageReader<C> reader) {
     checkArgument(
         limit >= 1 && limit <= MAX_LIMIT, "--limit must be in 1..%s, got %s", MAX_LIMIT, limit);
-  }
-
-  /** A listing that has used half of the timeout ends early, with a next_from. */
-  static boolean hasTimeForPage(ClientSession session) {
-    return session.getRemainingTime().compareTo(session.getTimeout().dividedBy(2)) > 0;
+    ObjectNode report = Output.createObject();
+    ArrayNode rows = report.putArray(fieldName);
+    C cursor = firstCursor;
+    int exitCode = ExitCode.SUCCESS;
+    try {
+      int itemCount = 0;
+      while (cursor != null && itemCount < limit && rows.size() < MAX_LIMIT) {
+        Page<C> page =
+            reader.readPage(cursor, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
+        page.rowsByItem().forEach(rows::addAll);
+        itemCount += page.rowsByItem().size();
+        cursor = page.nextCursor();
+      }
+    } catch (ApiException e) {
+      if (firstCursor.equals(cursor) || !e.getError().code().isRetryable()) {
+        throw e;
+      }
+      exitCode = ExitCode.UNAVAILABLE;
+      String message = "the list is incomplete, and next_from continues it: " + e.getMessage();
+      output.printProgress("cirrane: " + message);
+      if (output.isJson()) {
+        report.put("error", message).put("exit_code", exitCode);
+      }
+    }
+    output.printResult(report.set("next_from", Json.MAPPER.valueToTree(cursor)));
+    return exitCode;
   }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.cli.member;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +55,13 @@ final class FaultyNode implements AutoCloseable {
 
   private record Answer(int status, byte[] body) {}
 
+  /** Lets each edited answer reflect what the previous edit, of any proxy, has committed. */
+  private static final Object EDIT_LOCK = new Object();
+
   private final ApiCluster cluster;
   private final HttpServer server;
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
+  private final Map<String, Consumer<ObjectNode>> editsByPath = new ConcurrentHashMap<>();
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private volatile Runnable beforeRequest = () -> {};
   private volatile int slowByteCount;
@@ -83,6 +89,7 @@ final class FaultyNode implements AutoCloseable {
   void setFault(Fault newFault) {
     fault = newFault;
     createPage = null;
+    editsByPath.clear();
     isHeadUnavailable = false;
     beforeRequest = () -> {};
   }
@@ -104,6 +111,11 @@ final class FaultyNode implements AutoCloseable {
   /** Answers each request for entries with the body that a function of its parameters gives. */
   void replacePages(Function<Map<String, String>, String> newCreatePage) {
     createPage = newCreatePage;
+  }
+
+  /** Applies {@code edit} to each forwarded answer of the route {@code path} with status 200. */
+  void editAnswers(String path, Consumer<ObjectNode> edit) {
+    editsByPath.put(path, edit);
   }
 
   private void serveRequest(HttpExchange exchange) throws IOException {
@@ -207,6 +219,22 @@ final class FaultyNode implements AutoCloseable {
             .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
     Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
         .ifPresent(value -> request.header("Authorization", value));
+    Consumer<ObjectNode> edit = editsByPath.get(exchange.getRequestURI().getPath());
+    if (edit == null) {
+      return sendRequest(request);
+    }
+    synchronized (EDIT_LOCK) {
+      Answer answer = sendRequest(request);
+      if (answer.status != 200) {
+        return answer;
+      }
+      ObjectNode json = Json.parse(answer.body, ObjectNode.class);
+      edit.accept(json);
+      return new Answer(200, Json.toBytes(json));
+    }
+  }
+
+  private Answer sendRequest(HttpRequest.Builder request) {
     HttpResponse<byte[]> response = cluster.send(request, HttpResponse.BodyHandlers.ofByteArray());
     return new Answer(response.statusCode(), response.body());
   }

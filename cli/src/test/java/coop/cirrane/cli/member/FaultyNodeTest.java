@@ -136,6 +136,7 @@ class FaultyNodeTest {
         "value --type=dispatch_rule --key=price",
         "value --type=dispatch_rule --key=unset",
         "history --type=dispatch_rule --key=price",
+        "keys --prefix=price",
         "list",
         "list --newest-first",
         "list --since=2020-01-01",
@@ -337,16 +338,6 @@ class FaultyNodeTest {
     runCommand(cluster.getUrl(1), "evidence", "submit", file).assertExitCode(0);
   }
 
-  @Test
-  void knownIssueOneNodeForgesAValueInTheListOfKeys() {
-    faultyNode.setFault(Fault.FORGE);
-    // Under load, the hedged request to an honest node can answer first.
-    TestSupport.waitUntil(
-        "keys prints the forged value; if it no longer does, invert this test",
-        () -> runQuery(joinUrls(), "keys --prefix=price").contains("\"value\":\"666\""));
-  }
-
-  /** The lists of keys and of open proposals, and the status, are one node's report. */
   @ParameterizedTest
   @EnumSource(names = {"OMIT", "REFUSE", "UNAVAILABLE", "STALL", "DROP"})
   void getsUnprovedReportsFromAnotherNode(Fault fault) {

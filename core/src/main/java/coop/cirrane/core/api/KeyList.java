@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param nextCursor the {@code from} of the next page; null at the end
  */
 public record KeyList(List<Item> keys, @Nullable String nextCursor) {
+  /** Separates the type, which holds no space, from the key in a cursor. */
+  public static final String CURSOR_SEPARATOR = " ";
+
   /**
    * One key.
    *
@@ -17,8 +20,12 @@ public record KeyList(List<Item> keys, @Nullable String nextCursor) {
    *     decision under another key has overridden a weight or a threshold
    * @param latest the highest version, if it is not the one in force
    */
-  public record Item(
-      String type, String key, @Nullable Version inForce, @Nullable Version latest) {}
+  public record Item(String type, String key, @Nullable Version inForce, @Nullable Version latest) {
+    /** Returns the cursor of a page that starts with this key. */
+    public String toCursor() {
+      return type + CURSOR_SEPARATOR + key;
+    }
+  }
 
   /**
    * One version of a key.

@@ -1,5 +1,6 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param nextCursor the {@code from} of the next page, or its {@code before}; null at the end
  */
 public record OpenProposalList(List<Item> proposals, @Nullable Long nextCursor) {
-  /** An open proposal with its ID. */
-  public record Item(Digest proposalId, SignedProposal proposal) {}
+  /**
+   * An open proposal with its ID.
+   *
+   * @param cursor the opening height times the greatest batch size, plus the position in the batch;
+   *     null unless the request has {@code cursors=true} and the node knows that parameter
+   */
+  public record Item(
+      Digest proposalId,
+      SignedProposal proposal,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long cursor) {}
 }

@@ -62,6 +62,13 @@ public record ApiRequest(
     return getInteger(name, 0, Limits.MAX_JSON_INTEGER, defaultValue);
   }
 
+  /** Returns false if the parameter is absent. */
+  boolean getBoolean(String name) {
+    String text = findText(name).orElse("false");
+    checkArgument(text.matches("true|false"), "%s must be true or false, got \"%s\"", name, text);
+    return text.equals("true");
+  }
+
   public Digest getDigest(String name) {
     return Digest.parseHex(name, getText(name));
   }

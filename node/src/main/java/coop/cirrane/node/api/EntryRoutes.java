@@ -77,12 +77,7 @@ final class EntryRoutes {
         new TimeRange(
             request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
     long knownEpoch = request.getKnownEpoch();
-    String ballotsText = request.findText("ballots").orElse("false");
-    checkArgument(
-        ballotsText.matches("true|false"),
-        "ballots must be true or false, got \"%s\"",
-        ballotsText);
-    boolean hasBallots = ballotsText.equals("true");
+    boolean hasBallots = request.getBoolean("ballots");
     int pageSize =
         Math.min(
             request.getPageSize(),

@@ -1,6 +1,7 @@
 package coop.cirrane.node.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.api.KeyList.CURSOR_SEPARATOR;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds one page of keys, within a bound on its size and on the work. Not thread-safe. */
 final class KeySearch {
-  /** Separates the type, which holds no space, from the key in a cursor. */
-  private static final String CURSOR_SEPARATOR = " ";
-
   /** A row costs 1 and another 1 per KiB, and a search of a key's history {@link #HISTORY_COST}. */
   private static final int MAX_COST = 50_000;
 

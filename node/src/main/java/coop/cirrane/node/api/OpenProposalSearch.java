@@ -32,6 +32,7 @@ final class OpenProposalSearch {
   private final long fromCursor;
   private final long beforeCursor;
   private final boolean isBackward;
+  private final boolean hasCursors;
   private final int pageSize;
   private final @Nullable String memberId;
   private final @Nullable String type;
@@ -43,6 +44,7 @@ final class OpenProposalSearch {
     fromCursor = request.getIndex("from", 0);
     beforeCursor = request.getIndex("before", Long.MAX_VALUE);
     isBackward = beforeCursor != Long.MAX_VALUE;
+    hasCursors = request.getBoolean("cursors");
     pageSize = request.getPageSize();
     memberId = request.findText("member_id").orElse(null);
     type = request.findText("type").orElse(null);
@@ -92,7 +94,9 @@ final class OpenProposalSearch {
         }
         SignedProposal signed = proposals.get(position);
         if (matchesProposal(signed)) {
-          items.add(new OpenProposalList.Item(signed.id(), signed));
+          items.add(
+              new OpenProposalList.Item(
+                  signed.id(), signed, hasCursors ? firstCursor + position : null));
           itemByteCount += signed.proposal().valueByteCount();
         }
       }

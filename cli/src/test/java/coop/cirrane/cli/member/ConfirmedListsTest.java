@@ -1,0 +1,265 @@
+package coop.cirrane.cli.member;
+
+import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The lists without proofs, behind a node that edits them, and on a ledger that changes. */
+class ConfirmedListsTest {
+  private static final String KEYS_PATH = "/v1/keys";
+  private static final String SCHEDULES_PATH = "/v1/schedules";
+  private static final String OPEN_PATH = "/v1/proposals/open";
+  private static final String KEYS_QUERY = "keys --prefix=price";
+  private static final String OPEN_QUERY = "list --open --key=open-a";
+  private static final AtomicInteger NEXT_VALUE = new AtomicInteger(1);
+
+  private static ApiCluster cluster;
+  private static CirraneClient honestClient;
+  private static SignedProposal withdrawn;
+
+  private FaultyNode firstProxy;
+  private FaultyNode secondProxy;
+
+  record Forgery(String query, String path, Consumer<ObjectNode> edit) {}
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ApiCluster(directory);
+    honestClient = cluster.createClient(cluster.getUrl(1));
+    Stream.of("price-a", "price-b", "price-c").forEach(key -> setValue(key).join());
+    scheduleValue("price-a");
+    scheduleValue("price-a");
+    withdrawn = openProposal("open-a");
+    runAsMember("withdraw " + withdrawn.id());
+    IntStream.range(0, 3).forEach(_ -> openProposal("open-a"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startProxies() throws IOException {
+    firstProxy = new FaultyNode(cluster);
+    secondProxy = new FaultyNode(cluster);
+  }
+
+  @AfterEach
+  void stopProxies() {
+    firstProxy.close();
+    secondProxy.close();
+  }
+
+  private static CompletableFuture<?> setValue(String key) {
+    return honestClient.propose(
+        cluster.createProposal(key, String.valueOf(NEXT_VALUE.getAndIncrement())), TIMEOUT);
+  }
+
+  private static void scheduleValue(String key) {
+    int value = NEXT_VALUE.getAndIncrement();
+    runAsMember(
+        "propose --type=dispatch_rule --key=%s --value=%d --effective=%s"
+            .formatted(
+                key,
+                value,
+                Instant.ofEpochSecond(Instant.now().getEpochSecond() + 86_400 + value)));
+  }
+
+  private static SignedProposal openProposal(String key) {
+    SignedProposal open =
+        cluster.createProposal(cluster.getMemberKey(0), "dispatch_rule", key, "1", 86_400_000);
+    honestClient.submit(open, TIMEOUT).join();
+    TestSupport.waitUntil(
+        "the proposal is open",
+        () -> cluster.get(1, "/v1/proposals/" + open.id() + "/tally").statusCode() == 200);
+    return open;
+  }
+
+  private static void runAsMember(String command) {
+    runCommand(cluster.getUrl(1), command + " --member-key=" + cluster.getMemberKeyFile(0), TIMEOUT)
+        .assertExitCode(0);
+  }
+
+  private static CommandResult runCommand(Object urls, String command, Duration timeout) {
+    return CommandResult.runCommand(
+        List.of(command.split(" ", -1)),
+        "--node=" + urls,
+        "--genesis=" + cluster.getGenesisFile(),
+        "--timeout=" + timeout.toSeconds() + "s");
+  }
+
+  private static JsonNode runQuery(Object urls, String query) {
+    return runCommand(urls, query, TIMEOUT).assertExitCode(0);
+  }
+
+  private String joinProxyUrls() {
+    return firstProxy.getUrl() + "," + secondProxy.getUrl();
+  }
+
+  static List<Forgery> listForgeries() {
+    return List.of(
+        new Forgery(
+            KEYS_QUERY, KEYS_PATH, page -> page.withObject("/keys/1/in_force").put("value", "666")),
+        new Forgery(
+            KEYS_QUERY,
+            KEYS_PATH,
+            page ->
+                page.withObject("/keys/1/in_force").put("version", 9).put("ledger_index", 9_999)),
+        new Forgery(KEYS_QUERY, KEYS_PATH, page -> page.withObject("/keys/0").putNull("latest")),
+        new Forgery(KEYS_QUERY, KEYS_PATH, page -> page.withArray("/keys").remove(1)),
+        new Forgery(KEYS_QUERY, KEYS_PATH, page -> page.withArray("/keys").remove(2)),
+        new Forgery(
+            KEYS_QUERY,
+            KEYS_PATH,
+            page -> page.put("next_cursor", "dispatch_rule\t a").putArray("keys")),
+        new Forgery(
+            KEYS_QUERY,
+            SCHEDULES_PATH,
+            page -> page.withObject("/schedules/0/versions/0").put("value", "666")),
+        new Forgery(
+            KEYS_QUERY, SCHEDULES_PATH, page -> page.withArray("/schedules/0/versions").remove(0)),
+        new Forgery(OPEN_QUERY, OPEN_PATH, page -> page.putArray("proposals")),
+        new Forgery(
+            OPEN_QUERY + " --limit=2", OPEN_PATH, page -> page.withArray("/proposals").remove(1)),
+        new Forgery(
+            OPEN_QUERY,
+            OPEN_PATH,
+            page ->
+                page.withArray("/proposals")
+                    .addObject()
+                    .putPOJO("proposal_id", withdrawn.id())
+                    .putPOJO("proposal", withdrawn)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listForgeries")
+  void listsLikeAnHonestNode(Forgery forgery) {
+    firstProxy.editAnswers(forgery.path, forgery.edit);
+    JsonNode expected = runQuery(cluster.getUrl(1), forgery.query);
+    for (String urls : List.of(joinProxyUrls(), cluster.getUrl(1) + "," + firstProxy.getUrl())) {
+      assertEquals(expected, runQuery(urls + "," + cluster.getUrl(2), forgery.query));
+    }
+  }
+
+  @Test
+  void failsIfOnlyTwoNodesAnswerAndContradictEachOther() {
+    firstProxy.editAnswers(KEYS_PATH, page -> page.putArray("keys"));
+    // The decisions that could explain the difference are unavailable too.
+    firstProxy.refuseHeads();
+    secondProxy.refuseHeads();
+    CompletableFuture<Boolean> honestAnswer = new CompletableFuture<>();
+    secondProxy.editAnswers(KEYS_PATH, _ -> honestAnswer.complete(true));
+    firstProxy.runBeforeEachRequest(honestAnswer::join);
+    runCommand(joinProxyUrls(), KEYS_QUERY, Duration.ofSeconds(8)).assertExitCode(3);
+  }
+
+  /** Commits a change after each answer of {@code path}, so that no two answers are equal. */
+  private void changeAfterEachAnswer(String path, Runnable change) {
+    firstProxy.editAnswers(path, _ -> change.run());
+    secondProxy.editAnswers(path, _ -> change.run());
+  }
+
+  @Test
+  void listsKeysThatChangeBetweenAllAnswers() {
+    setValue("busy").join();
+    changeAfterEachAnswer(
+        KEYS_PATH,
+        () ->
+            CompletableFuture.allOf(setValue("busy"), setValue("busy" + NEXT_VALUE.get())).join());
+    JsonNode row = runQuery(joinProxyUrls(), "keys --prefix=busy").at("/keys/0");
+    JsonNode entry =
+        runQuery(cluster.getUrl(1), "list --limit=1 --from=" + row.get("ledger_index"))
+            .at("/entries/0");
+    assertEquals("busy", entry.get("key").asText());
+    assertEquals(entry.get("value"), row.get("value"));
+  }
+
+  @Test
+  void listsAScheduleThatChangesBetweenAllAnswers() {
+    scheduleValue("plan");
+    JsonNode expected = runQuery(cluster.getUrl(1), "keys --prefix=plan").at("/keys/0/scheduled/0");
+    changeAfterEachAnswer(SCHEDULES_PATH, () -> scheduleValue("plan"));
+    assertEquals(
+        expected, runQuery(joinProxyUrls(), "keys --prefix=plan").at("/keys/0/scheduled/0"));
+  }
+
+  @Test
+  void listsOpenProposalsThatChangeBetweenAllAnswers() {
+    SignedProposal lasting = openProposal("open-b");
+    SignedProposal[] current = {openProposal("open-b")};
+    changeAfterEachAnswer(
+        OPEN_PATH,
+        () -> {
+          runAsMember("withdraw " + current[0].id());
+          current[0] = openProposal("open-b");
+        });
+    assertTrue(
+        runQuery(joinProxyUrls(), "list --open --key=open-b")
+            .findValuesAsText("proposal_id")
+            .contains(lasting.id().toHex()));
+  }
+
+  @Test
+  void failsIfShortPagesKeepAFilteredListFromItsEnd() {
+    IntStream.range(0, 1_500)
+        .mapToObj(index -> setValue("filler" + index))
+        .toList()
+        .forEach(CompletableFuture::join);
+    setValue("last").join();
+    secondProxy.replacePages(
+        parameters -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          return "{\"entries\":[],\"next_index\":%d,\"proof\":null}"
+              .formatted(Long.parseLong(parameters.get("from")) + 250);
+        });
+    CommandResult result = runCommand(joinProxyUrls(), "list --key=last", Duration.ofSeconds(10));
+    // The honest page stands, and the list is complete, if the other node counts as silent.
+    assertEquals(
+        result.getJson().findValuesAsText("key").equals(List.of("last")) ? 0 : 3,
+        result.exitCode(),
+        result.stdout());
+  }
+
+  @Test
+  void printsTheConfirmedPagesBeforeAnUnavailableOne() {
+    firstProxy.editAnswers(
+        KEYS_PATH,
+        page -> {
+          page.put("next_cursor", "dispatch_rule price-c").withArray("/keys").remove(2);
+          page.withObject("/keys/0").putNull("latest");
+          firstProxy.setFault(FaultyNode.Fault.UNAVAILABLE);
+        });
+    JsonNode result =
+        runCommand(firstProxy.getUrl(), KEYS_QUERY, Duration.ofSeconds(15)).assertExitCode(3);
+    assertEquals(List.of("price-a", "price-b"), result.findValuesAsText("key"));
+    assertEquals("dispatch_rule price-c", result.get("next_from").asText());
+  }
+}

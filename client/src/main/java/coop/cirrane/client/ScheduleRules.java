@@ -1,0 +1,80 @@
+package coop.cirrane.client;
+
+import static coop.cirrane.core.receipt.VerificationException.check;
+
+import com.google.common.collect.Comparators;
+import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.api.KeySchedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks and compares the schedules of {@code keys}. */
+record ScheduleRules(List<KeySchedule.Key> keys) implements ListRules<KeySchedule.Page> {
+  @Override
+  public void checkPage(KeySchedule.Page page) {
+    check(
+        !page.schedules().isEmpty() && page.schedules().size() <= keys.size(),
+        "expected 1 to %s schedules",
+        keys.size());
+    for (KeySchedule schedule : page.schedules()) {
+      check(
+          (schedule.isComplete() || !schedule.versions().isEmpty())
+              && Comparators.isInStrictOrder(
+                  schedule.versions(), Comparator.comparingLong(KeySchedule.Version::version)),
+          "a schedule is out of order, or lacks its highest version");
+    }
+  }
+
+  @Override
+  public boolean isShortened(KeySchedule.Page first, KeySchedule.Page second) {
+    return first.schedules().size() < second.schedules().size();
+  }
+
+  @Override
+  public Optional<KeySchedule.Page> mergePages(
+      KeySchedule.Page first, KeySchedule.Page second, RecentChanges changes) {
+    List<KeySchedule> schedules = new ArrayList<>();
+    int count = Math.min(first.schedules().size(), second.schedules().size());
+    for (int index = 0; index < count; index++) {
+      KeySchedule firstSchedule = first.schedules().get(index);
+      KeySchedule secondSchedule = second.schedules().get(index);
+      if (isConfirmed(keys.get(index), secondSchedule, firstSchedule, changes)) {
+        schedules.add(secondSchedule);
+      } else if (isConfirmed(keys.get(index), firstSchedule, secondSchedule, changes)) {
+        schedules.add(firstSchedule);
+      } else {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new KeySchedule.Page(schedules));
+  }
+
+  /** A node that lacks old entries gives only the last versions, and says so. */
+  private static boolean isConfirmed(
+      KeySchedule.Key key, KeySchedule schedule, KeySchedule other, RecentChanges changes) {
+    List<KeySchedule.Version> versions = listUnprovedVersions(key, schedule, changes);
+    List<KeySchedule.Version> otherVersions = listUnprovedVersions(key, other, changes);
+    int missingCount = otherVersions.size() - versions.size();
+    return (schedule.isComplete() ? other.isComplete() && missingCount == 0 : missingCount >= 0)
+        && otherVersions.subList(missingCount, otherVersions.size()).equals(versions);
+  }
+
+  private static List<KeySchedule.Version> listUnprovedVersions(
+      KeySchedule.Key key, KeySchedule schedule, RecentChanges changes) {
+    return schedule.versions().stream()
+        .filter(
+            version ->
+                !changes.hasVersion(
+                    key.type(),
+                    key.key(),
+                    new KeyList.Version(
+                        version.value(),
+                        version.version(),
+                        version.ledgerIndex(),
+                        null,
+                        version.effectiveMs())))
+        .toList();
+  }
+}
