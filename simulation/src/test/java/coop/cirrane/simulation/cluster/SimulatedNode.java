@@ -140,6 +140,13 @@ public final class SimulatedNode {
   public void installRelease(int rulesVersion) {
     crash();
     log("installs the release of rules version " + rulesVersion);
+    if (latestRulesVersion == RulesVersion.FIRST) {
+      // The journal of that release has no such records; only its stand-in writes them.
+      disk.replace(
+          disk.load().stream()
+              .filter(record -> !(record instanceof JournalRecord.ClosedChoice))
+              .toList());
+    }
     latestRulesVersion = rulesVersion;
   }
 
