@@ -5,11 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.weights.DominanceOptions;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -54,6 +56,10 @@ final class CheckCommand implements Callable<Integer> {
       genesis.snapshot().verifyKeys(NativeSignatureScheme.INSTANCE);
     } catch (IllegalArgumentException e) {
       errors.add(String.valueOf(e.getMessage()));
+    }
+    int rulesVersion = genesis.snapshot().rulesVersion();
+    if (rulesVersion > RulesVersion.LATEST) {
+      errors.add("rules_version must be at most " + RulesVersion.LATEST + ", got " + rulesVersion);
     }
     Set<String> checkedMemberIds = new HashSet<>();
     for (Path file : descriptorFiles) {
@@ -100,7 +106,16 @@ final class CheckCommand implements Callable<Integer> {
           .put("threshold_percent", type.thresholdPercent())
           .put("required_weight", epoch.getRequiredWeight(type));
     }
+    snapshot
+        .charter()
+        .map(Charter::quotas)
+        .ifPresent(
+            quotas ->
+                summary
+                    .put("budget_bytes", quotas.budgetBytes())
+                    .put("refill_bytes_per_day", quotas.refillBytesPerDay()));
     return summary
+        .put("rules_version", snapshot.rulesVersion())
         .put("node_count", snapshot.nodeCount())
         .put("total_weight", snapshot.totalWeight())
         .put("commit_quorum", epoch.getCommitQuorum())

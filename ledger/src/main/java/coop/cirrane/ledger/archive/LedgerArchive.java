@@ -133,9 +133,11 @@ public interface LedgerArchive {
   List<LateBallot> readLateBallots(long ledgerIndex);
 
   /**
-   * Returns each node's first signed ballot at a position of a batch in one epoch, in chain order.
+   * Returns each node's first signed ballot at a position of a batch in one epoch, in chain order,
+   * up to {@code lastHeight}. That is of no later epoch, or {@link Long#MAX_VALUE}.
    */
-  List<BallotProof> readBallots(BlockHeader opening, long epochNumber, int position);
+  List<BallotProof> readBallots(
+      BlockHeader opening, long epochNumber, int position, long lastHeight);
 
   List<Digest> proveInclusion(long ledgerIndex, long ledgerSize);
 

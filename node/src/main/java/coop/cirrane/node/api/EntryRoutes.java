@@ -69,13 +69,16 @@ final class EntryRoutes {
         request.findEnum("outcome", Outcome.values()).orElse(null));
   }
 
+  private static TimeRange parsePeriod(ApiRequest request) {
+    return new TimeRange(
+        request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
+  }
+
   private ApiResponse listEntries(ApiRequest request, EntryFilter filter)
       throws InterruptedException {
     long fromIndex = request.getIndex("from", 0);
     long beforeIndex = request.getIndex("before", -1);
-    TimeRange period =
-        new TimeRange(
-            request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
+    TimeRange period = parsePeriod(request);
     long knownEpoch = request.getKnownEpoch();
     boolean hasBallots = request.getBoolean("ballots");
     int pageSize =
@@ -203,6 +206,7 @@ final class EntryRoutes {
             : ApiRequest.parseInteger("Last-Event-ID", lastEventId, -1, Limits.MAX_JSON_INTEGER)
                 + 1;
     EntryFilter filter = parseFilter(request);
+    TimeRange period = parsePeriod(request);
     String preamble = "";
     if (fromIndex < 0) {
       gateway.awaitBarrier();
@@ -211,18 +215,20 @@ final class EntryRoutes {
       preamble = "id: " + (fromIndex - 1) + "\n\n";
     }
     AtomicLong nextIndex = new AtomicLong(fromIndex);
-    return new ApiResponse.EventStream(preamble, () -> awaitEvents(request, nextIndex, filter));
+    return new ApiResponse.EventStream(
+        preamble, () -> awaitEvents(request, nextIndex, filter, period));
   }
 
   /** A quiet stream says nothing about the end of the ledger, so it needs no read barrier. */
-  private String awaitEvents(ApiRequest request, AtomicLong nextIndex, EntryFilter filter)
+  private String awaitEvents(
+      ApiRequest request, AtomicLong nextIndex, EntryFilter filter, TimeRange period)
       throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     for (long waitMs = HEARTBEAT_INTERVAL_MS;
         waitMs > 0;
         waitMs = HEARTBEAT_INTERVAL_MS - stopwatch.elapsed().toMillis()) {
       awaitEntry(request, nextIndex.get(), waitMs);
-      String text = gateway.getQueries().run(request, () -> readEvents(nextIndex, filter));
+      String text = gateway.getQueries().run(request, () -> readEvents(nextIndex, filter, period));
       if (!text.isEmpty()) {
         return text;
       }
@@ -235,12 +241,15 @@ final class EntryRoutes {
     request.cancellation().await(() -> monitor.awaitEntry(ledgerIndex, waitMs));
   }
 
-  private String readEvents(AtomicLong nextIndex, EntryFilter filter) {
+  private String readEvents(AtomicLong nextIndex, EntryFilter filter, TimeRange period) {
     long ledgerSize = archive.getLedgerSize();
     EntryPage page = searchEntries(filter, nextIndex.get(), EVENTS_PER_WRITE);
     StringBuilder text = new StringBuilder();
     for (EntryDetails details : page.entries()) {
       nextIndex.set(details.entry().index() + 1);
+      if (!period.contains(details.entry().timestampMs())) {
+        continue;
+      }
       text.append("id: ")
           .append(details.entry().index())
           .append("\nevent: entry\ndata: ")

@@ -120,8 +120,8 @@ final class OpenProposalRoutes {
     return gateway.runQuery(request, () -> ApiResponse.createJson(search.readPage(batches)));
   }
 
-  /** Where an open proposal is, in the epoch that counts its ballots. */
-  private record OpenLocation(Epoch epoch, OpenBatch batch, int position) {}
+  /** Where a proposal is open at {@code height}, in the epoch that counts its ballots. */
+  record OpenLocation(Epoch epoch, OpenBatch batch, int position, long height) {}
 
   private ApiResponse getTally(ApiRequest request) throws InterruptedException {
     Digest proposalId = request.getDigest("proposal_id");
@@ -171,7 +171,7 @@ final class OpenProposalRoutes {
         lateBallots);
   }
 
-  private Optional<OpenLocation> findOpenLocation(LedgerState state, Digest proposalId) {
+  Optional<OpenLocation> findOpenLocation(LedgerState state, Digest proposalId) {
     Optional<OpenPosition> open = state.findOpenPosition(proposalId);
     if (open.isEmpty() && state.ledgerSize() > archive.getLedgerSize()) {
       throw new HistoryUnavailableException("this node is catching up");
@@ -181,10 +181,11 @@ final class OpenProposalRoutes {
             new OpenLocation(
                 state.epoch(),
                 state.listOpenBatches(found.openingHeight(), false, 1).getFirst(),
-                found.position()));
+                found.position(),
+                state.height()));
   }
 
-  private TallyResponse createOpenTally(OpenLocation location, long knownEpoch) {
+  TallyResponse createOpenTally(OpenLocation location, long knownEpoch) {
     int position = location.position();
     long epochNumber = location.epoch().number();
     BlockHeader header = location.batch().openingHeader();
@@ -195,7 +196,7 @@ final class OpenProposalRoutes {
             header,
             position,
             new MerkleTree(Lists.transform(proposals, SignedProposal::id)).proveInclusion(position),
-            archive.readBallots(header, epochNumber, position),
+            archive.readBallots(header, epochNumber, position, location.height()),
             LedgerRoutes.readTransitions(archive, knownEpoch, epochNumber));
     return new TallyResponse(ballots.toTally(location.epoch()), null, ballots, List.of());
   }

@@ -183,6 +183,10 @@ final class StatusRoute {
       return "Proposals wait here and no block commits, although enough weight answers. Some of those nodes do not vote;"
           + " /v1/ready or /v1/status of each names the cause, such as its clock, its signer or its disk.";
     }
+    if (monitor.checkQuorum().join().isPresent()) {
+      return "Enough weight answers, but this node has not caught up with the blocks that they have voted for, and commits none."
+          + " After a restore, start a node that has those blocks.";
+    }
     List<ClusterStatus.Threshold> blocked =
         thresholds.stream().filter(threshold -> threshold.missingWeight() > 0).toList();
     if (blocked.isEmpty()) {

@@ -71,7 +71,8 @@ public interface DecidedProposals {
             .openingHeader();
     for (long epoch = opening.epoch(); epoch < entry.epoch(); epoch++) {
       int nodeIndex = archive.findEpoch(epoch).orElseThrow().snapshot().indexOf(nodeId);
-      for (BallotProof ballot : archive.readBallots(opening, epoch, decision.position())) {
+      for (BallotProof ballot :
+          archive.readBallots(opening, epoch, decision.position(), Long.MAX_VALUE)) {
         if (nodeIndex >= 0
             && ballot.attestation().hasSigner(nodeIndex)
             && ballot.getChoice(decision.position()) != Choice.BLANK) {

@@ -238,13 +238,14 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public List<BallotProof> readBallots(BlockHeader opening, long epochNumber, int position) {
+  public List<BallotProof> readBallots(
+      BlockHeader opening, long epochNumber, int position, long lastHeight) {
     return List.copyOf(
         ballotReader
             .collectBallots(
                 opening,
                 getSnapshot(epochNumber),
-                Map.of(position, Long.MAX_VALUE),
+                Map.of(position, lastHeight),
                 Long.MAX_VALUE,
                 new ByteWriter())
             .decodeProofs()

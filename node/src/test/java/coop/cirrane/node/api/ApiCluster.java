@@ -118,14 +118,18 @@ public final class ApiCluster implements AutoCloseable {
     startNodes(IntStream.range(0, WEIGHTS.length).toArray());
   }
 
-  /** Returns when all of them are ready. */
-  public void startNodes(int... indexes) throws IOException {
+  void launchNodes(int... indexes) throws IOException {
     for (int index : indexes) {
       nodesByIndex.put(
           index,
           CirraneNode.start(
               configs.get(index), () -> Instant.now().plusMillis(clockOffsetsMs.get(index))));
     }
+  }
+
+  /** Returns when all of them are ready. */
+  public void startNodes(int... indexes) throws IOException {
+    launchNodes(indexes);
     for (int index : indexes) {
       TestSupport.waitUntil(
           "node " + index + " is ready", () -> get(index, "/v1/ready").statusCode() == 200);

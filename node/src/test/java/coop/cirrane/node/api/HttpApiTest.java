@@ -227,6 +227,23 @@ class HttpApiTest {
   }
 
   @Test
+  void filtersTheEventStreamByTime() {
+    decide("timed-event");
+    long ledgerIndex = decide("timed-event");
+    long timeMs =
+        Json.parse(cluster.get(0, "/v1/entries?key=timed-event").body(), EntryList.class)
+            .entries()
+            .getLast()
+            .entry()
+            .timestampMs();
+    String target = "/v1/events?from=0&key=timed-event&since_ms=" + timeMs;
+    try (Stream<String> lines =
+        cluster.send(cluster.startRequest(0, target), HttpResponse.BodyHandlers.ofLines()).body()) {
+      assertEquals("id: " + ledgerIndex, lines.findFirst().orElseThrow());
+    }
+  }
+
+  @Test
   void resumesTheEventStreamAfterTheLastEventId() {
     long firstIndex = decide("event");
     long secondIndex = decide("event");
