@@ -18,7 +18,4 @@ their choices become late records if they close during the replay, and the polic
 **Cost.** Journal format 2 and signer protocol 4. Up to three more journal writes per late record, and up to 12 MiB of retained sheets.
 Speed was not measured.
 
-**Still open.** A question to the webhook is forgotten if its batch closed before the node stopped
-(`WebhookTest.knownIssueRestartForgetsTheQuestionOnADecidedProposal`). No fix was tried: it needs a stored list of such questions, and a
-check of each against the journal and the chain. A checkpoint that skips a batch keeps
-the node's choices binding, but does not record them.
+**Related.** [A forgotten question](restart-forgets-question.md), and [a batch that a checkpoint skips](checkpoint-drops-late-ballots.md).

@@ -4,16 +4,16 @@
 five times in a minute. Another such test showed the first cause with one restart.
 
 **Symptom.** In a run with one webhook node of four, seven restarts and a boundary every 3 s, 94 of the 930 proposals that the webhook was asked about
-got no ballot. The 24 that were examined were never sent again, so the mock webhook was not at fault.
+got no ballot. The 24 that were examined were never sent again, so the mock webhook was not at fault. [An aborted poll](aborted-poll-loses-answer.md) is a further cause.
 
 | Cause | Fix |
 | --- | --- |
 | A batch whose first sheet was of a later epoch than its opening looked, to the next process, like one from before a lost journal. Its decided proposals were withheld from the policy. | The node reserves such a batch in its opening epoch, before any other sheet and before the floor rises. The signer does so only if its journal covers that opening. |
 | A batch without a choice entered the journal only in the maintenance, up to 500 ms after the question. If it then closed while the node was down, the next process did not ask. | It is reserved when the policy defers it. |
 | A signed yes became a late record only if it was of the epoch in which the stored ledger ended. | That of a later epoch does too. |
-| `policy-questions` lacked a batch for up to 500 ms after it closed in a replay, and dropped a stored one for up to 5 s once the replica asked about it again. | The first is written at once, and the second stays. |
+| `policy-questions` got a batch 5 s after this process learned of its outcomes, or up to 500 ms after it closed. After a restart it can close sooner. | A batch that is already decided when the policy sees it is written at once. A first fix did so only for closed or stored batches, and left 2 of 787 unrecorded. |
 
-**Tests.** Seen failing without the fixes: all of `DeferredChoiceRestartTest`, and in `WebhookTest`, `aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState`
+**Tests.** Seen failing without the fixes: all of `DeferredChoiceRestartTest`, and in `WebhookTest`, `aQuestionOnAnOldBatchIsStoredAtOnce`, `aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState`
 and the second case of `aBatchThatClosesDuringTheReplayGoesToTheWebhook`.
 
 **Cost.** A node that defers sends its signer one request per batch, where it sent two a second. No format or protocol changed.

@@ -17,6 +17,7 @@ import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.consensus.recovery.RecoveryStatus;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -108,6 +109,11 @@ public final class Replica {
    */
   public boolean hasChoice(DeferredChoice choice) {
     return getLoop().getInstance().hasChoice(choice);
+  }
+
+  /** Returns this node's choice on the proposal of {@code choice}, or a blank if it holds none. */
+  public Choice getKnownChoice(DeferredChoice choice) {
+    return getLoop().getShared().ownBallots.getKnownChoice(choice);
   }
 
   /** Returns whether the policy has yet to see a final batch, after a start or an epoch change. */

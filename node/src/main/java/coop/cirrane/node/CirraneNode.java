@@ -1,12 +1,12 @@
 package coop.cirrane.node;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.block.SignedBlock;
@@ -59,6 +59,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -192,8 +193,16 @@ public final class CirraneNode implements AutoCloseable {
         NodeHost.CONSENSUS_CHANNEL,
         new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
     transport.setKeyChangeListener(this::onPeerKeyChanged);
+    SigningHistory history = new SigningHistory(journalRecords);
     new PeerBootstrap(config, storage, transport, replicaThread)
-        .start(new SigningHistory(journalRecords).isUsable(), services, meterRegistry, this::fail);
+        .start(
+            history.isUsable(),
+            () ->
+                policy.storeUnrecordedBatches(
+                    history, Lists.transform(storedBlocks, signed -> signed.block().header())),
+            services,
+            meterRegistry,
+            this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(new ReplicaEventHandler(identity, scheme, transport, directory, this::fail));
     listeners.add(metrics);
@@ -287,14 +296,15 @@ public final class CirraneNode implements AutoCloseable {
             storage.getStore(),
             EarlierValues.create(getArchive()),
             choices -> runOnReplica(running -> running.castBallots(choices)),
-            this::hasChoice,
+            choice -> callReplica(running -> running.hasChoice(choice)),
+            choice -> callReplica(running -> running.getKnownChoice(choice)),
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
   }
 
-  private boolean hasChoice(DeferredChoice choice) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    runOnReplica(running -> result.complete(running.hasChoice(choice)));
+  private <T> T callReplica(Function<Replica, T> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runOnReplica(running -> result.complete(query.apply(running)));
     return result.orTimeout(ReplicaGateway.CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
   }
 

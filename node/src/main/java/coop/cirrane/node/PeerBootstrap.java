@@ -24,6 +24,7 @@ record PeerBootstrap(
   /** Connects to the peers, and blocks while a node that is far behind fetches a checkpoint. */
   void start(
       boolean hasUsableJournal,
+      Runnable beforeCheckpoint,
       Resources services,
       MeterRegistry meterRegistry,
       Consumer<Throwable> onFailure)
@@ -43,7 +44,8 @@ record PeerBootstrap(
     sync.registerChannel(transport);
     replicaThread.execute(this::connectPeers);
     transport.listen(Addresses.resolve(config.peerListenAddress()));
-    if (sync.fetchCheckpointAtStart(!hasUsableJournal || !bootstrapPeerIds.isEmpty())) {
+    if (sync.fetchCheckpointAtStart(
+        !hasUsableJournal || !bootstrapPeerIds.isEmpty(), beforeCheckpoint)) {
       replicaThread.execute(this::connectPeers);
     }
     sync.startBackfill(storage.getStore()::backfill, meterRegistry, onFailure);

@@ -38,7 +38,11 @@ class WipedVoterTest extends ClusterTest {
         createOptions(1, 7)
             .setRulesVersion(rulesVersion)
             .setBehavior(6, SCRIPTED)
-            .setVotePattern((index, _) -> choices[index]));
+            .setVotePattern(
+                (index, signed) ->
+                    signed.proposal().type().equals(ProposalType.WEIGHT_CHANGE)
+                        ? Choice.YES
+                        : choices[index]));
     proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofDays(14));
     advanceSeconds(3);
     // From here on, only the ballots that the nodes have cast can make it pass.
@@ -116,6 +120,22 @@ class WipedVoterTest extends ClusterTest {
     choices[0] = Choice.YES;
     cluster.getNode(0).crash();
     cluster.getNode(0).start();
+    assertOutcome(Outcome.PASSED, proposal);
+  }
+
+  @Test
+  void aNodeWithoutAnEpochRequestVotesOnNewProposalsAndKeepsItsChoiceForTheNextBoundary() {
+    exhaustEpochRequests();
+    choices[0] = Choice.YES;
+    wipeNode(0);
+    advanceSeconds(30);
+    assertTrue(client.findOutcome(proposal).isEmpty());
+
+    // A new proposal needs all five nodes.
+    Arrays.fill(choices, 0, 5, Choice.YES);
+    assertProposalPasses();
+    Arrays.fill(choices, Choice.BLANK);
+    client.submitWeightChange(cluster.getNode(1), 11, LIFETIME);
     assertOutcome(Outcome.PASSED, proposal);
   }
 }

@@ -144,13 +144,16 @@ public final class OwnBallots {
 
   /** Returns whether the node may have made a choice on the proposal of {@code choice}. */
   boolean hasChoice(DeferredChoice choice) {
-    OwnBatch own = batches.get(choice.openingHash());
     return recordedLateIds.contains(choice.proposalId())
         || history.mayHaveEvictedChoice(choice.deadlineMs())
-        || history.getBindingChoice(choice.openingHash(), choice.position()) != Choice.BLANK
-        || (own != null
-            && choice.position() < own.header.batchSize()
-            && getKnownChoices(own).get(choice.position()) != Choice.BLANK);
+        || getKnownChoice(choice) != Choice.BLANK;
+  }
+
+  public Choice getKnownChoice(DeferredChoice choice) {
+    OwnBatch own = batches.get(choice.openingHash());
+    return own != null && choice.position() < own.header.batchSize()
+        ? getKnownChoices(own).get(choice.position())
+        : history.getBindingChoice(choice.openingHash(), choice.position());
   }
 
   @Nullable OwnBatch findBatch(Digest openingHash, long epoch) {

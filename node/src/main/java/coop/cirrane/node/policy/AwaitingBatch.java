@@ -57,6 +57,9 @@ final class AwaitingBatch {
   /** The elapsed time at which {@link #openCount} last became 0. */
   long closedMs;
 
+  /** Its outcomes have an unknown age, so the batch can leave the state at any time. */
+  boolean wasDecidedWhenAdded;
+
   boolean isListed;
   boolean isRemoved;
 

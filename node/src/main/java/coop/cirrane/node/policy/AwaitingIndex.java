@@ -74,6 +74,7 @@ final class AwaitingIndex {
     candidate.decidedPositions.stream().forEach(position -> markDecided(batch, position));
     if (known == null) {
       positions.stream().forEach(position -> setState(batch, position, State.RULES));
+      batch.wasDecidedWhenAdded = batch.openCount == 0;
     }
     return known == null;
   }

@@ -45,6 +45,7 @@ public final class ManualVoting {
 
   private static final long CALL_TIMEOUT_SECONDS = 10;
 
+  private final String nodeId;
   private final PolicyThread thread;
   private final ReplicaAccess replica;
   private final LedgerView ledger;
@@ -62,7 +63,10 @@ public final class ManualVoting {
     CONFLICTING,
     /** The proposal has an outcome, and this node has voted or the deadline has passed. */
     DECIDED,
-    /** The proposal is unknown or past its deadline, or this node has voted on it automatically. */
+    /**
+     * The proposal is unknown or past its deadline, or this node has voted on it automatically or
+     * has left the snapshot.
+     */
     NOT_AWAITING,
     /** The vote is yes on a rules version that this software does not implement. */
     UNSUPPORTED_RULES_VERSION
@@ -79,12 +83,14 @@ public final class ManualVoting {
       DeferredChoice choice, Optional<DecidedProposals.Decision> decision, boolean isImplemented) {}
 
   ManualVoting(
+      String nodeId,
       PolicyThread thread,
       ReplicaAccess replica,
       LedgerView ledger,
       AwaitingIndex index,
       ManualVoteStore votes,
       DecidedProposals decidedProposals) {
+    this.nodeId = nodeId;
     this.thread = thread;
     this.replica = replica;
     this.ledger = ledger;
@@ -240,6 +246,9 @@ public final class ManualVoting {
     DeferredChoice choice = target.choice();
     if (choice.choice() == Choice.YES && !target.isImplemented()) {
       return Result.UNSUPPORTED_RULES_VERSION;
+    }
+    if (replica.finalizedState().get().epoch().snapshot().indexOf(nodeId) < 0) {
+      return Result.NOT_AWAITING;
     }
     Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
     boolean isAwaiting =

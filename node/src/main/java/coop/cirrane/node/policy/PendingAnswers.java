@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** The questions that the webhook has been asked, and the choices that its answers give. */
 final class PendingAnswers {
-  /** An open proposal whose promised answer takes longer is sent again. */
+  /** A proposal whose promised answer takes longer is sent again. */
   private static final long LATER_TIMEOUT_MS = 60_000;
 
   private static final int MAX_ITEM_COUNT = 65_536;
@@ -78,13 +78,9 @@ final class PendingAnswers {
         return false;
       }
     }
-    awaitPromise(question);
-    return true;
-  }
-
-  private void awaitPromise(WebhookQuestion question) {
     question.laterTimeoutMs = thread.getElapsedMs() + LATER_TIMEOUT_MS;
     promisedQuestions.add(question);
+    return true;
   }
 
   boolean hasPromises() {
@@ -113,8 +109,8 @@ final class PendingAnswers {
     }
   }
 
-  /** Passes on the questions whose promise has lapsed, or for which there is no space. */
-  void dropLapsedPromises(long blockTimeMs, Consumer<WebhookQuestion> onDropped) {
+  /** Passes on the questions whose promise has lapsed, and those for which there is no space. */
+  void dropLapsedPromises(Consumer<WebhookQuestion> onLapsed, Consumer<WebhookQuestion> onEvicted) {
     // One unanswered question at the head would keep a minute of answered ones in memory.
     promisedQuestions.removeIf(question -> question.unansweredCount == 0);
     while (hasPromises()) {
@@ -122,12 +118,7 @@ final class PendingAnswers {
       if (hasSpace && promisedQuestions.element().laterTimeoutMs > thread.getElapsedMs()) {
         return;
       }
-      WebhookQuestion question = promisedQuestions.remove();
-      if (hasSpace && question.isDecided() && question.deadlineMs >= blockTimeMs) {
-        awaitPromise(question);
-      } else {
-        onDropped.accept(question);
-      }
+      (hasSpace ? onLapsed : onEvicted).accept(promisedQuestions.remove());
     }
   }
 

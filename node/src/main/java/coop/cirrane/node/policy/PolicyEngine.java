@@ -3,7 +3,9 @@ package coop.cirrane.node.policy;
 import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -33,6 +35,7 @@ import java.util.Optional;
 public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCloseable {
   private static final long TICK_INTERVAL_MS = 500;
 
+  private final String nodeId;
   private final PolicyThread thread;
   private final ReplicaAccess replica;
   private final LedgerViews.FinalView ledger;
@@ -78,6 +81,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       ReplicaAccess replica,
       DecidedProposals decidedProposals)
       throws IOException {
+    nodeId = origin.nodeId();
     this.thread = thread;
     this.replica = replica;
     ledger = new LedgerViews.FinalView(replica);
@@ -89,11 +93,23 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
     deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
     manualVoting =
-        new ManualVoting(thread, replica, ledger, deferred.index, votes, decidedProposals);
+        new ManualVoting(nodeId, thread, replica, ledger, deferred.index, votes, decidedProposals);
     scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
     storedQuestions =
         new StoredQuestions(thread, replica, deferred, decidedProposals, dataDirectory);
     status = deferred.getStatus();
+  }
+
+  /**
+   * Stores the journal's positions that may still need a ballot, since a checkpoint skips the
+   * closing of their batches. Must precede the checkpoint and {@link #start}.
+   *
+   * @param unfinalizedHeaders those of the block log, which can be ahead of the ledger
+   */
+  public void storeUnrecordedBatches(SigningHistory history, List<BlockHeader> unfinalizedHeaders) {
+    storedQuestions.addRows(
+        UnrecordedBatches.listRows(
+            replica.finalizedState().get(), unfinalizedHeaders, history, nodeId));
   }
 
   /** Starts reloading and retrying. */
@@ -121,7 +137,6 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   @Override
   public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
     addFinalBatch(new BlankPositions(batch, castChoices), replica.finalizedState().get());
-    thread.execute(storedQuestions::scheduleStore); // The next process would not see this batch.
   }
 
   private void addFinalBatch(BlankPositions blanks, LedgerState finalized) {
@@ -136,6 +151,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
           () -> {
             deferred.index.onLedgerSize(ledgerSize);
             deferred.addBatch(blanks);
+            if (blanks.batch.wasDecidedWhenAdded) {
+              storedQuestions.scheduleStore();
+            }
           });
     }
   }

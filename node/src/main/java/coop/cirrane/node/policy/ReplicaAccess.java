@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -31,6 +33,7 @@ import java.util.function.Supplier;
  * @param castBallots passes choices to the replica; thread-safe
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
  *     of {@code castBallots}; waits for the replica thread
+ * @param getKnownChoice like {@code hasChoice}, and returns that choice or a blank
  * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
@@ -42,6 +45,7 @@ public record ReplicaAccess(
     LongPredicate isBatchClosed,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
+    Function<DeferredChoice, Choice> getKnownChoice,
     Consumer<Throwable> onFailure) {
 
   public static ReplicaAccess create(
@@ -50,6 +54,7 @@ public record ReplicaAccess(
       EarlierValues earlierValues,
       Consumer<List<DeferredChoice>> castBallots,
       Predicate<DeferredChoice> hasChoice,
+      Function<DeferredChoice, Choice> getKnownChoice,
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
@@ -75,6 +80,7 @@ public record ReplicaAccess(
                 && ledger.findPackedBatch(height).isEmpty(),
         castBallots,
         hasChoice,
+        getKnownChoice,
         onFailure);
   }
 }

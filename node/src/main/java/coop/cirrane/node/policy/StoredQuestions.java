@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +67,12 @@ final class StoredQuestions {
     inheritedRows = new HashSet<>(file.getRows());
   }
 
+  /** Returns when {@code rows} are durable. Must precede {@link #restoreQuestions}. */
+  void addRows(List<Row> rows) {
+    inheritedRows.addAll(rows);
+    file.replaceRows(Set.copyOf(inheritedRows));
+  }
+
   /** Runs {@link #storeQuestions} once, after the queued tasks. */
   void scheduleStore() {
     if (!isStoreScheduled) {
@@ -79,12 +85,11 @@ final class StoredQuestions {
   void storeQuestions() {
     isStoreScheduled = false;
     Set<Row> rows = new HashSet<>(inheritedRows);
-    Set<Long> storedHeights = file.getRows().stream().map(Row::height).collect(Collectors.toSet());
     for (AwaitingBatch batch : deferred.index.listClosedBatches()) {
       BitSet positions = deferred.findAutomaticPositions(batch);
       if (!positions.isEmpty()
           && (thread.getElapsedMs() - batch.closedMs >= WRITE_DELAY_MS
-              || storedHeights.contains(batch.height)
+              || batch.wasDecidedWhenAdded
               || replica.isBatchClosed().test(batch.height))) {
         rows.add(
             new Row(
@@ -143,7 +148,10 @@ final class StoredQuestions {
       return;
     }
     try {
-      blankPositions.set(position, needsChoice(batch, position));
+      // A row of the block log can name a block that never became final.
+      if (readProposals(row.height()).size() == row.batchSize()) {
+        blankPositions.set(position, restoreChoice(batch, position));
+      }
       thread.execute(() -> restorePositions(row, batch, position + 1, blankPositions));
     } catch (HistoryUnavailableException | CompletionException e) {
       LOG.debug("Cannot check the ballots on block {} yet: {}", row.height(), e.getMessage());
@@ -152,30 +160,42 @@ final class StoredQuestions {
   }
 
   /**
-   * The file can be older than a choice. The replica forgets a choice once the chain holds it, so
-   * the chain is read afterwards.
+   * Casts the replica's choice again if the chain lacks it, and returns whether the position needs
+   * a new one. The replica forgets a choice once the chain holds it, so the chain is read
+   * afterwards.
    */
-  private boolean needsChoice(AwaitingBatch batch, int position) {
+  private boolean restoreChoice(AwaitingBatch batch, int position) {
     SignedProposal proposal = batch.proposals.get(position);
-    return proposal.proposal().deadlineMs() >= replica.finalizedState().get().timestampMs()
-        && !replica.hasChoice().test(batch.createChoice(position, proposal, Choice.ABSTAIN))
-        && decidedProposals
-            .find(proposal.id())
-            .filter(
-                decision -> decision.canRecordBallot() && decision.earlierChoice() == Choice.BLANK)
-            .isPresent();
+    if (proposal.proposal().deadlineMs() < replica.finalizedState().get().timestampMs()) {
+      return false;
+    }
+    DeferredChoice query = batch.createChoice(position, proposal, Choice.ABSTAIN);
+    boolean hasChoice = replica.hasChoice().test(query);
+    Choice known = hasChoice ? replica.getKnownChoice().apply(query) : Choice.BLANK;
+    DecidedProposals.Decision decision = decidedProposals.find(proposal.id()).orElse(null);
+    if (decision == null || !decision.openingHash().equals(batch.openingHash)) {
+      return false;
+    }
+    if (known != Choice.BLANK && decision.canRecordChoice(known)) {
+      replica.castBallots().accept(List.of(batch.createChoice(position, proposal, known)));
+    }
+    return !hasChoice && decision.canRecordBallot() && decision.earlierChoice() == Choice.BLANK;
+  }
+
+  private List<SignedProposal> readProposals(long height) {
+    CachedBlock block = cachedBlock;
+    if (block.height() != height) {
+      block = new CachedBlock(height, replica.readProposals().apply(height));
+      cachedBlock = block;
+    }
+    return block.proposals();
   }
 
   private List<SignedProposal> createProposalView(Row row) {
     return new AbstractList<>() {
       @Override
       public SignedProposal get(int position) {
-        CachedBlock block = cachedBlock;
-        if (block.height() != row.height()) {
-          block = new CachedBlock(row.height(), replica.readProposals().apply(row.height()));
-          cachedBlock = block;
-        }
-        return block.proposals().get(position);
+        return readProposals(row.height()).get(position);
       }
 
       @Override

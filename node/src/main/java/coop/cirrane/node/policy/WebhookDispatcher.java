@@ -131,7 +131,8 @@ final class WebhookDispatcher {
       window.onSuccess(nowMs);
     }
     pending.dropLapsedPromises(
-        ledger.getTimeMs(), question -> onOmitted(question, question.isDecided()));
+        question -> repeatPromisedQuestion(question, 0),
+        question -> onOmitted(question, question.isDecided()));
     dispatch();
   }
 
@@ -363,6 +364,13 @@ final class WebhookDispatcher {
     }
   }
 
+  /** The webhook may have written the answer to a poll that has failed or was aborted. */
+  private void repeatPromisedQuestion(WebhookQuestion question, long delayMs) {
+    if (pending.withdrawQuestion(question)) {
+      repeatQuestion(question, delayMs);
+    }
+  }
+
   private void repeatQuestion(WebhookQuestion question, long delayMs) {
     if (question.isAwaitingAnswer()) {
       index.setState(question.batch, question.position, State.WEBHOOK);
@@ -400,11 +408,7 @@ final class WebhookDispatcher {
     }
     if (call.request.questions().isEmpty()) { // The lost response may have held any of the answers.
       pending.dropPromises(
-          question -> {
-            if (pending.withdrawQuestion(question)) {
-              repeatQuestion(question, WebhookWindow.MIN_DELAY_MS);
-            }
-          });
+          question -> repeatPromisedQuestion(question, WebhookWindow.MIN_DELAY_MS));
     }
     if (window.isDown()) {
       queue.demoteNewBatches(nowMs);

@@ -48,7 +48,7 @@ record CheckpointFetcher(
   private record PeerOffer(String peerId, CheckpointOffer offer) {}
 
   /** Returns whether it imported a checkpoint. If not, the node catches up block by block. */
-  boolean fetchIfBehind(Duration probeTimeout) {
+  boolean fetchIfBehind(Duration probeTimeout, Runnable beforeImport) {
     Set<String> failedPeerIds = new HashSet<>();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       Map<String, SyncMessage.Status> statuses =
@@ -59,6 +59,7 @@ record CheckpointFetcher(
       if (peerIds.isEmpty()) {
         return false;
       }
+      beforeImport.run();
       List<String> askedPeerIds = List.copyOf(peerIds);
       for (PeerOffer offer : requestOffers(peerIds)) {
         if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds)) {

@@ -1,5 +1,6 @@
 package coop.cirrane.node.sync;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -101,16 +102,22 @@ public final class LedgerSync implements AutoCloseable {
    *
    * @param isJoining whether the node is wiped or joins through a bootstrap peer, so that it is
    *     worth waiting longer for the first answer
+   * @param beforeImport runs before each round of imports, while the ledger has its old state
    */
-  public boolean fetchCheckpointAtStart(boolean isJoining) {
+  public boolean fetchCheckpointAtStart(boolean isJoining, Runnable beforeImport) {
     long stateAgeMs = System.currentTimeMillis() - ledger.getFinalizedState().timestampMs();
     return stateAgeMs > RECENT_STATE_AGE.toMillis()
-        && fetchCheckpointIfBehind(isJoining ? JOINING_PROBE_TIMEOUT : PROBE_TIMEOUT);
+        && fetchCheckpointIfBehind(isJoining ? JOINING_PROBE_TIMEOUT : PROBE_TIMEOUT, beforeImport);
   }
 
+  @VisibleForTesting
   boolean fetchCheckpointIfBehind(Duration probeTimeout) {
+    return fetchCheckpointIfBehind(probeTimeout, () -> {});
+  }
+
+  boolean fetchCheckpointIfBehind(Duration probeTimeout, Runnable beforeImport) {
     return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost)
-        .fetchIfBehind(probeTimeout);
+        .fetchIfBehind(probeTimeout, beforeImport);
   }
 
   /** Starts or resumes the backfill of the blocks that a checkpoint skipped, if there are any. */

@@ -7,10 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
@@ -26,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -426,5 +433,69 @@ class PolicyEngineTest {
     fixture.chain.vote(fixture.commitBatch(List.of(proposal)), "y", 1, 2, 3);
     fixture.reload(REJECT_SECOND_VALUE);
     assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aRemovedNodeAcknowledgesNoVote() {
+    SignedProposal open = fixture.commitProposal();
+    SignedProposal decided = fixture.commitProposal();
+    fixture.passWithoutThisNode(decided);
+    String nodeId = TestNetwork.getNodeId(0);
+    NodeInfo added =
+        fixture.network.createNode("added", TestNetwork.getMemberId(0), 10, "region-1");
+    fixture.chain.approveProposals(
+        fixture.chain.createProposal(
+            ProposalType.MEMBERSHIP_CHANGE, added.nodeId(), TestNetwork.formatNodeAddition(added)),
+        fixture.chain.createProposal(
+            ProposalType.MEMBERSHIP_CHANGE, nodeId, "{\"action\":\"remove_node\"}"));
+    fixture.chain.commitEmptyBlock();
+    assertEquals(-1, fixture.chain.getState().epoch().snapshot().indexOf(nodeId));
+
+    assertEquals(
+        List.of(Result.NOT_AWAITING, Result.NOT_AWAITING),
+        List.of(fixture.castVote(open, Choice.NO), fixture.castVote(decided, Choice.NO)));
+  }
+
+  private static JournalRecord createReservation(BlockHeader header) {
+    return new JournalRecord.SignedSheet(
+        header.epochView(),
+        new Sheet(header.computeHash(), ChoiceVector.createBlank(header.batchSize())));
+  }
+
+  @Test
+  void theJournalsBatchesGetBallotsIfACheckpointSkipsTheirClosing() throws IOException {
+    List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
+    SignedProposal signed = fixture.commitProposal();
+    SignedProposal deferred = fixture.commitProposal();
+    fixture
+        .chain
+        .getState()
+        .getBatches()
+        .forEach(batch -> journal.add(createReservation(batch.openingHeader())));
+    SignedProposal unjournaled = fixture.commitProposal();
+    SignedProposal unfinalized = fixture.createProposals(1).getFirst();
+    ExecutedBlock block = fixture.receiveBlock(List.of(unfinalized));
+    ExecutedBlock abandoned = fixture.receiveBlock(fixture.createProposals(2));
+    List<BlockHeader> headers = List.of(block.block().header(), abandoned.block().header());
+    headers.forEach(header -> journal.add(createReservation(header)));
+    fixture.signedChoices.put(signed.id(), Choice.NO);
+
+    fixture.engine.storeUnrecordedBatches(new SigningHistory(journal), headers);
+    fixture.chain.commit(block);
+    List<SignedProposal> proposals = List.of(signed, deferred, unfinalized, unjournaled);
+    proposals.forEach(fixture::passWithoutThisNode);
+    fixture.chain.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.isHistoryMissing = true;
+    fixture.restart();
+    fixture.advanceTime(6_000);
+    fixture.isHistoryMissing = false;
+    fixture.advanceTime(6_000);
+
+    assertEquals(
+        List.of(Choice.NO, Choice.YES, Choice.YES, Choice.BLANK),
+        proposals.stream().map(fixture::getBallot).toList());
+    assertEquals(Set.of(), new QuestionFile(directory).getRows());
   }
 }

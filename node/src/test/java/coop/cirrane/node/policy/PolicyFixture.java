@@ -61,6 +61,9 @@ final class PolicyFixture implements AutoCloseable {
   /** The first choice on each proposal. */
   final Map<Digest, Choice> ballots = new HashMap<>();
 
+  /** The choices that bind the replica, and that it does not send. */
+  final Map<Digest, Choice> signedChoices = new HashMap<>();
+
   final Map<Digest, DecidedProposals.Decision> decisions = new HashMap<>();
 
   /** By proposal, its first key before the outcome. */
@@ -124,7 +127,10 @@ final class PolicyFixture implements AutoCloseable {
             choices ->
                 choices.forEach(
                     choice -> ballots.putIfAbsent(choice.proposalId(), choice.choice())),
-            choice -> ballots.containsKey(choice.proposalId()),
+            choice ->
+                ballots.containsKey(choice.proposalId())
+                    || signedChoices.containsKey(choice.proposalId()),
+            choice -> signedChoices.getOrDefault(choice.proposalId(), Choice.BLANK),
             failures::add);
     engine =
         new PolicyEngine(
@@ -147,6 +153,7 @@ final class PolicyFixture implements AutoCloseable {
                 real.isBatchClosed(),
                 real.castBallots(),
                 real.hasChoice(),
+                real.getKnownChoice(),
                 real.onFailure()),
             id -> Optional.ofNullable(decisions.get(id)));
     engine.onEpochStarted(chain.getState().epoch());

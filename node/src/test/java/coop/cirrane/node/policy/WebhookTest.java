@@ -251,6 +251,21 @@ class WebhookTest {
     assertEquals(Map.of(proposal.id(), Choice.NO), fixture.ballots);
   }
 
+  /** An aborted poll can take the answer, without any failure of the current one. */
+  @Test
+  void decidedProposalIsRepeatedWhenItsPromiseLapses() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    assertEquals(List.of(), takeRequest().listIds());
+    fixture.passWithoutThisNode(proposal);
+    for (String answer : List.of("later", "no")) {
+      fixture.advanceTime(61_000);
+      assertEquals(2, fixture.engine.countWebhookRequests());
+      answerAll(takeRequest(), answer);
+    }
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
   @Test
   void failedPollRepeatsThePromisedProposals() throws Exception {
     SignedProposal proposal = fixture.commitProposal();
@@ -738,6 +753,18 @@ class WebhookTest {
     fixture.restart();
     SignedProposal proposal = fixture.commitProposal();
     serveRequests(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aQuestionOnAnOldBatchIsStoredAtOnce() throws Exception {
+    SignedProposal proposal = passUnansweredProposals(1).getFirst();
+    Files.delete(directory.resolve(QuestionFile.FILE_NAME));
+    fixture.restart();
+    fixture.runTasks();
+    fixture.chain.commitEmptyBlock();
+    fixture.restart();
+    serveRequests(5_000);
     assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
 

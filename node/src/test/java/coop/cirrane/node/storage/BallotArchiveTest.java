@@ -280,7 +280,13 @@ class BallotArchiveTest {
         LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {})) {
       ReplicaAccess access =
           ReplicaAccess.create(
-              storage.getLedger(), storage.getStore(), null, _ -> {}, _ -> false, _ -> {});
+              storage.getLedger(),
+              storage.getStore(),
+              null,
+              _ -> {},
+              _ -> false,
+              _ -> Choice.BLANK,
+              _ -> {});
       assertThrows(HistoryUnavailableException.class, () -> access.readProposals().apply(height));
     }
   }

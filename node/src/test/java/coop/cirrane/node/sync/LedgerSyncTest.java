@@ -36,6 +36,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -221,6 +222,19 @@ class LedgerSyncTest {
 
     sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
     TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
+  }
+
+  @Test
+  void reportsACheckpointBeforeItReplacesTheState() throws Exception {
+    extendChain(100);
+    bootstrapPeerIds = List.of("bootstrap:old");
+    startPeer("bootstrap:old", chainStore, Optional::of);
+    restartNode();
+    List<Long> heights = new ArrayList<>();
+    assertTrue(
+        sync.fetchCheckpointIfBehind(
+            PROBE_TIMEOUT, () -> heights.add(storage.getLedger().getFinalizedState().height())));
+    assertEquals(0, heights.getLast());
   }
 
   /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
