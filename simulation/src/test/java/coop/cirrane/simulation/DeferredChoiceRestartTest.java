@@ -120,7 +120,10 @@ class DeferredChoiceRestartTest extends ClusterTest {
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> !sender.equals(node) || !(message instanceof Message.Ballots));
+            (sender, _, message) ->
+                !sender.equals(node)
+                    || !(message instanceof Message.Ballots
+                        || message instanceof Message.Escalation));
     choice = Choice.YES;
     node.reevaluateBallots();
     advanceSeconds(1);
