@@ -25,6 +25,4 @@ order and stops the socket. Beyond the total, the largest backlog is dropped.
 **Cost.** A thread start and a handoff per large frame, not measured. An honest large frame still waits for one frame of each flooding peer. On one core the
 decoder takes up to half of it; that was not run.
 
-**Still open.** No limit covers the sum of the peers' budgets of 1%. A node that a hundred peers flood is really busy, and so declines to lead; after four
-skipped windows it leads anyway. Budgets by weight would bound the sum. They were not built: light honest relays would then wait in normal operation, and the effect
-could not be measured at 600 nodes. `InboundLimitsTest.knownIssueNoLimitCoversTheSumOfThePeersTimeBudgets` shows it.
+The sum of the peers' budgets has [its own fix](many-flooding-peers.md).

@@ -20,3 +20,7 @@ generation; its size at 600 nodes was not measured. The files still grow in a cr
 It was suspected too, and was only read. A start loads the blocks that the last process also held in memory, plus the committed ones that were not yet pruned,
 normally of one window, and eight reusable files. [The rule for stalls](stalled-views.md) bounds the first kind. A log that a stall filled under an earlier
 release needs a higher `-Xmx` until the next commit. None of its blocks may be dropped, since a notarization can depend on this copy.
+
+A second model-run review confirmed from the code that a start needs little more than the last process did: it reads one file at a time, and the reusable files
+normally have 4 MB each. The rule for stalls bounds windows and not bytes, though. Nine windows of unnotarized blocks hold about 144 MiB, but notarized blocks
+are exempt from a window's budget, and nine windows of 32 full ones hold 1,152 MiB.

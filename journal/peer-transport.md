@@ -62,7 +62,7 @@ Limiting bytes per poll is not enough: 64 KB holds 300 certificates, each worth 
 hard rate limit would throttle the leader, which legitimately uses most of the thread. So the
 transport measures handler time. A peer above its budget moves to a shared round-robin that gets 1 ms
 per poll, and all the time that is otherwise idle. This bounds the delay that a few flooding peers
-cause. Hundreds of peers that each stay within 1% can still saturate the thread together.
+cause. Hundreds of peers need [a shared budget and turns by weight](many-flooding-peers.md).
 
 Netty drains its task queue for up to a second before it polls again, so the round-robin uses
 zero-delay timers, which run only after a poll.

@@ -41,3 +41,19 @@ New tests kill 44, and five have reasons.
 
 The full run took 65 minutes of CPU time, so it stays out of `.ci/run`. It was not repeated with the new tests: 43 kills were seen in a
 run of these three classes, and one with the mutant applied to the source.
+
+## Later changes, checked independently
+
+A model-run review by another author compared each with the form that it replaced.
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `LateBallotTest`, filters that also drop escalated sets | As strict. They keep the set-up, in which a set misses its batch, and the assertions. | None |
+| `LateBallotTest`, a `yes` in place of a `no` behind a broken link | Weaker. The new test of a `no` healed the link, and accepted any recorded choice. | `dissentOnAnIdleLedgerIsRecordedWhileALinkStaysBroken` |
+| `EpochRequestTest`, the shared bucket under version 2 only | As strict. The two tests of version 3 also check the burst, its sharing and the daily refill. | None |
+| `InboundLimitsTest.dropsFramesOnlyWhileBacklogsExceedTheTotal` | Weaker. Its frames had become large ones, so nothing checked the exact limit for frames that wait for time credit. | It runs with both sizes, and exhausts the credit again. |
+| `InboundLimitsTest`, the deleted expected failure for a costly frame | Its bug was fixed only for the decoding of large frames. | A waiting peer now [pays the whole cost](many-flooding-peers.md) against other peers. A costly frame can still take over half of the thread from timers. |
+| `PeerTransportTest`, large frames | The guest's limit only moved to another class, and the test of decoding is new. | None |
+| `ClientTest`, a head before the backward list | As strict. Without it, the altered answer would reach the client's new forward request and not the backward one. The count of requests is still exact. | None |
+| `ClientTest`, a repeated set-up after `deadline_passed` | The same assertions. `DeadlineRefusalTest` checks that refusal. | None |
+| `bin/upgrade-test`, the text of the old release's refusal | Weaker. The index version now refuses first, so nothing checked that an old node refuses to start again after an unknown rules version. | The last node must exit with 2 and "install a newer release" before its upgrade. |

@@ -42,6 +42,32 @@ class DeadlineTest extends ClusterTest {
                     block.getBody().ballots().isEmpty() && block.getBody().ballotSets().isEmpty()));
   }
 
+  /** The boundary voids two early ballots, and may void the deciding one too. */
+  @ParameterizedTest(name = "changeOffsetMs={0}")
+  @ValueSource(ints = {-1_000, -500, -400, -300, -200, -100, 0, 100, 1_000, 4_500})
+  void aBallotWithTheMarginDecidesWheneverTheEpochEnds(int changeOffsetMs) {
+    start(
+        createOptions(1, 4)
+            .setVotePattern(
+                (index, signed) ->
+                    index < 2 || signed.proposal().type().equals(ProposalType.WEIGHT_CHANGE)
+                        ? Choice.YES
+                        : index == 2 ? choice : Choice.BLANK));
+    SignedProposal proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofSeconds(10));
+    for (int offsetMs = -5_000; offsetMs < 5_000; offsetMs += 100) {
+      if (offsetMs == changeOffsetMs) {
+        client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+      }
+      if (offsetMs == 0) {
+        choice = Choice.YES;
+        cluster.getNode(2).reevaluateBallots();
+      }
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+    assertEquals(1, getEpoch().number());
+    assertOutcome(Outcome.PASSED, proposal);
+  }
+
   @Test
   void idleClusterExpiresAProposalWithinHalfASecond() {
     start(createOptions(1, 7).setVotePattern((_, _) -> choice));

@@ -416,6 +416,24 @@ class LateBallotTest extends ClusterTest {
     assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.YES)), listLateItems());
   }
 
+  @Test
+  void dissentOnAnIdleLedgerIsRecordedWhileALinkStaysBroken() {
+    SignedProposal proposal = passWithoutDissenter(LIFETIME);
+    breakLinkToLeader();
+    castNo(proposal);
+    advanceSeconds(20);
+
+    Batch batch =
+        cluster
+            .getNode(0)
+            .getProcess()
+            .getLedger()
+            .getFinalizedState()
+            .findBatch(getDecision(proposal).openingHash())
+            .orElseThrow();
+    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+  }
+
   /** The next block closes the batch after the deadline, which rules out a late record. */
   @Test
   void lateDissentNearItsDeadlineReachesAnIdleLeaderThroughTheOtherNodes() {

@@ -129,7 +129,7 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
    * Notes an incomplete message, whose bytes a control frame between its fragments must not
    * release.
    */
-  private final class MessageAggregator extends WebSocketFrameAggregator {
+  final class MessageAggregator extends WebSocketFrameAggregator {
     MessageAggregator() {
       super(ApiLimits.MAX_REQUEST_BYTES);
     }

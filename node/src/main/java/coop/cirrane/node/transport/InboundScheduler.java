@@ -1,5 +1,6 @@
 package coop.cirrane.node.transport;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.node.runtime.ReplicaThread;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -8,14 +9,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Shares the replica thread between peers. A peer within its time budget is served as its frames
- * arrive. The others take turns between polls of the sockets, and TCP stops them while their
- * backlog is full. Together, flooding peers thus get at most half of a busy thread. Nothing can
- * interrupt that thread, so another one decodes the large frames, one at a time and in turns of
- * their peers.
+ * Shares the replica thread between peers. A frame is served as it arrives while its peer, and all
+ * peers together, are within their time budgets. Other frames wait in a {@link FairQueue}, which is
+ * served between polls of the sockets, and TCP stops a peer while its backlog is full. Nothing can
+ * interrupt that thread, so another one decodes the large frames, one at a time and from a second
+ * such queue.
  */
 final class InboundScheduler {
   private static final long MAX_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -26,19 +28,48 @@ final class InboundScheduler {
   /** A peer earns this fraction of the elapsed time as credit. */
   private static final int CREDIT_DIVISOR = 100;
 
+  /** The same for all peers together. */
+  private static final int TOTAL_CREDIT_DIVISOR = 2;
+
   private static final int MAX_BACKLOG_BYTES = 32 << 10;
   private static final int FRAME_OVERHEAD_BYTES = 48;
 
   /** Above a message of proposals. The costliest content of this size decodes in about 10 ms. */
   static final int MAX_INLINE_FRAME_BYTES = 512 << 10;
 
+  /** A token bucket of thread time. */
+  private static final class TimeBudget {
+    private final long maxCreditNs;
+    private final int divisor;
+    private long creditNs;
+    private long refillTimeNs;
+
+    TimeBudget(long maxCreditNs, int divisor) {
+      this.maxCreditNs = maxCreditNs;
+      this.divisor = divisor;
+      creditNs = maxCreditNs;
+    }
+
+    boolean hasCredit(long nowNs) {
+      creditNs = Math.min(maxCreditNs, creditNs + (nowNs - refillTimeNs) / divisor);
+      refillTimeNs = nowNs;
+      return creditNs > 0;
+    }
+
+    /** The debt is capped, so that a past leader recovers soon. */
+    void chargeTime(long durationNs) {
+      creditNs = Math.max(-4 * MAX_CREDIT_NS, creditNs - durationNs);
+    }
+  }
+
   /** The budget and backlog of one peer. */
   static final class Account {
     private final Peer peer;
     private final Queue<FrameDecoder.Payload> backlog = new ArrayDeque<>(0);
+    private final TimeBudget budget = new TimeBudget(MAX_CREDIT_NS, CREDIT_DIVISOR);
+    private final FairQueue.Flow<Account> deliveryFlow = new FairQueue.Flow<>(this);
+    private final FairQueue.Flow<Account> decodingFlow = new FairQueue.Flow<>(this);
     private int backlogByteCount;
-    private long creditNs = MAX_CREDIT_NS;
-    private long refillTimeNs = System.nanoTime();
 
     Account(Peer peer) {
       this.peer = peer;
@@ -54,16 +85,19 @@ final class InboundScheduler {
   }
 
   private final ReplicaThread thread;
+  private final LongSupplier nanoClock;
+  private final long originNs;
   private final BiFunction<Peer, FrameDecoder.Payload, Runnable> decodeFrame;
 
   /** The accounts whose next frame is small. */
-  private final Queue<Account> backloggedAccounts = new ArrayDeque<>();
+  private final FairQueue<Account> backloggedAccounts = new FairQueue<>();
 
   /**
    * The accounts whose next frame is large. That frame stays in its backlog until it is decoded.
    */
-  private final Queue<Account> decodingAccounts = new ArrayDeque<>();
+  private final FairQueue<Account> decodingAccounts = new FairQueue<>();
 
+  private final TimeBudget totalBudget = new TimeBudget(MAX_TURN_NS, TOTAL_CREDIT_DIVISOR);
   private boolean isDecoding;
   private long totalBacklogByteCount;
   private boolean isTurnScheduled;
@@ -71,9 +105,17 @@ final class InboundScheduler {
 
   /** {@code decodeFrame} runs on any thread, and returns the action that delivers the frame. */
   InboundScheduler(
-      ReplicaThread thread, BiFunction<Peer, FrameDecoder.Payload, Runnable> decodeFrame) {
+      ReplicaThread thread,
+      LongSupplier nanoClock,
+      BiFunction<Peer, FrameDecoder.Payload, Runnable> decodeFrame) {
     this.thread = thread;
+    this.nanoClock = nanoClock;
     this.decodeFrame = decodeFrame;
+    originNs = nanoClock.getAsLong();
+  }
+
+  private long getTimeNs() {
+    return nanoClock.getAsLong() - originNs;
   }
 
   /**
@@ -84,13 +126,10 @@ final class InboundScheduler {
     thread.runCompletions();
     Account account = peer.inboundAccount;
     if (account.backlog.isEmpty() && !isLarge(payload)) {
-      long nowNs = System.nanoTime();
-      account.creditNs =
-          Math.min(
-              MAX_CREDIT_NS, account.creditNs + (nowNs - account.refillTimeNs) / CREDIT_DIVISOR);
-      account.refillTimeNs = nowNs;
-      if (account.creditNs > 0) {
-        deliverAndCharge(account, nowNs, decodeFrame.apply(account.peer, payload));
+      long nowNs = getTimeNs();
+      if (account.budget.hasCredit(nowNs) && totalBudget.hasCredit(nowNs)) {
+        totalBudget.chargeTime(
+            deliverAndCharge(account, nowNs, decodeFrame.apply(account.peer, payload)));
         return Optional.empty();
       }
     }
@@ -103,8 +142,8 @@ final class InboundScheduler {
       if (largest.backlogByteCount <= account.backlogByteCount + getByteCount(payload)) {
         return Optional.of(peer);
       }
-      backloggedAccounts.remove(largest);
-      decodingAccounts.remove(largest);
+      backloggedAccounts.remove(largest.deliveryFlow, 0);
+      decodingAccounts.remove(largest.decodingFlow, largest.backlogByteCount);
       largest.backlog.clear();
       addBacklogBytes(largest, -largest.backlogByteCount);
       droppedPeer = Optional.of(largest.peer);
@@ -127,10 +166,10 @@ final class InboundScheduler {
 
   private void enqueueAccount(Account account) {
     if (account.isNextFrameSmall()) {
-      backloggedAccounts.add(account);
+      backloggedAccounts.add(account.deliveryFlow, account.peer.weight);
       scheduleTurn();
     } else if (!account.backlog.isEmpty()) {
-      decodingAccounts.add(account);
+      decodingAccounts.add(account.decodingFlow, account.peer.weight);
       startDecoding();
     }
   }
@@ -140,7 +179,7 @@ final class InboundScheduler {
       return;
     }
     isDecoding = true;
-    Account account = decodingAccounts.element();
+    Account account = decodingAccounts.selectNext();
     FrameDecoder.Payload payload = account.backlog.element();
     CompletableFuture<Runnable> delivery =
         CompletableFuture.supplyAsync(
@@ -155,9 +194,9 @@ final class InboundScheduler {
     isDecoding = false;
     // The backlog may have been dropped meanwhile.
     if (payload.equals(account.backlog.peek())) {
-      decodingAccounts.remove(account);
+      decodingAccounts.remove(account.decodingFlow, getByteCount(payload));
       addBacklogBytes(account, -getByteCount(account.backlog.remove()));
-      deliverAndCharge(account, System.nanoTime(), delivery);
+      deliverAndCharge(account, getTimeNs(), delivery);
       enqueueAccount(account);
     }
     startDecoding();
@@ -165,10 +204,10 @@ final class InboundScheduler {
 
   /** Serves the backlog for as long as the thread has just spent on other work. */
   private void serveBacklog() {
-    long nowNs = System.nanoTime();
+    long nowNs = getTimeNs();
     long deadlineNs = nowNs + Math.min(nowNs - waitStartNs, MAX_TURN_NS);
     while (!backloggedAccounts.isEmpty() && nowNs - deadlineNs <= 0) {
-      nowNs = serveAccount(backloggedAccounts.remove(), nowNs);
+      nowNs = serveAccount(backloggedAccounts.selectNext(), nowNs);
     }
     isTurnScheduled = false;
     scheduleTurn();
@@ -177,7 +216,7 @@ final class InboundScheduler {
   private void scheduleTurn() {
     if (!isTurnScheduled && !backloggedAccounts.isEmpty()) {
       isTurnScheduled = true;
-      waitStartNs = System.nanoTime();
+      waitStartNs = getTimeNs();
       thread.schedule(0, this::serveBacklog);
     }
   }
@@ -191,17 +230,20 @@ final class InboundScheduler {
       addBacklogBytes(account, -getByteCount(payload));
       deliverAndCharge(account, nowNs, decodeFrame.apply(account.peer, payload));
       thread.runCompletions();
-      nowNs = System.nanoTime();
+      nowNs = getTimeNs();
     }
+    backloggedAccounts.remove(account.deliveryFlow, nowNs - startTimeNs);
     enqueueAccount(account);
     return nowNs;
   }
 
-  /** The debt is capped, so that a past leader recovers soon. */
-  private void deliverAndCharge(Account account, long startTimeNs, Runnable delivery) {
+  /** Returns the nanoseconds since {@code startTimeNs}. */
+  @CanIgnoreReturnValue
+  private long deliverAndCharge(Account account, long startTimeNs, Runnable delivery) {
     delivery.run();
-    long endTimeNs = System.nanoTime();
-    account.creditNs = Math.max(-4 * MAX_CREDIT_NS, account.creditNs - (endTimeNs - startTimeNs));
+    long durationNs = getTimeNs() - startTimeNs;
+    account.budget.chargeTime(durationNs);
+    return durationNs;
   }
 
   private void addBacklogBytes(Account account, int delta) {

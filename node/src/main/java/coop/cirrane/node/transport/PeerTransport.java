@@ -142,7 +142,7 @@ public final class PeerTransport implements AutoCloseable {
     dialer = new Dialer(thread, this::dial);
     duplicateGuard =
         new DuplicateGuard(thread, incarnation, metrics, this::acceptConnection, onFailure);
-    inboundScheduler = new InboundScheduler(thread, this::decodeFrame);
+    inboundScheduler = new InboundScheduler(thread, System::nanoTime, this::decodeFrame);
     livenessMonitor = new LivenessMonitor(thread, peers);
     livenessMonitor.scheduleRounds();
   }

@@ -3,7 +3,7 @@ package coop.cirrane.node.transport;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Iterables;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.runtime.ReplicaThread;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,14 +11,18 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InboundLimitsTest {
@@ -29,6 +33,7 @@ class InboundLimitsTest {
   private static final int FRAME_OVERHEAD_BYTES = 48;
 
   private final AtomicInteger deliveredCount = new AtomicInteger();
+  private final AtomicLong timeNs = new AtomicLong();
   private Duration deliveryTime = Duration.ZERO;
 
   @Test
@@ -64,11 +69,12 @@ class InboundLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void dropsFramesOnlyWhileBacklogsExceedTheTotal(int excessByteCount) {
+  @CsvSource({"0, 1", "1, 1", "0, 4", "1, 4"})
+  void dropsFramesOnlyWhileBacklogsExceedTheTotal(int excessByteCount, int sizeDivisor) {
+    int frameCount = FRAME_COUNT * sizeDivisor;
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     try (ReplicaThread thread = new ReplicaThread(failures::add)) {
-      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
+      InboundScheduler scheduler = createScheduler(thread);
       Peer peer = new Peer("peer", null, new OutboundQueue.Totals());
       IntPredicate submitFrame =
           byteCount -> scheduler.submit(peer, createPayload(byteCount)).isEmpty();
@@ -76,17 +82,17 @@ class InboundLimitsTest {
       boolean isAccepted =
           CompletableFuture.supplyAsync(
                   () -> {
-                    fillBacklog(submitFrame, excessByteCount);
-                    return submitFrame.test(FRAME_BYTES);
+                    fillBacklog(submitFrame, frameCount, excessByteCount);
+                    return submitFrame.test(FRAME_BYTES / sizeDivisor);
                   },
                   thread)
               .join();
       assertEquals(excessByteCount == 0, isAccepted);
 
-      int expectedCount = isAccepted ? FRAME_COUNT + 1 : FRAME_COUNT;
+      int expectedCount = isAccepted ? frameCount + 1 : frameCount;
       TestSupport.waitUntil(
           "the backlog is delivered", () -> deliveredCount.get() == expectedCount);
-      CompletableFuture.runAsync(() -> fillBacklog(submitFrame, 0), thread).join();
+      CompletableFuture.runAsync(() -> fillBacklog(submitFrame, frameCount, 0), thread).join();
     }
     assertEquals(List.of(), failures);
   }
@@ -96,7 +102,7 @@ class InboundLimitsTest {
   void aFullTotalDropsTheLargestBacklogAndNotAnotherPeersFrames(int floodFrameBytes) {
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     try (ReplicaThread thread = new ReplicaThread(failures::add)) {
-      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
+      InboundScheduler scheduler = createScheduler(thread);
       Peer flooder = new Peer("flooder", null, new OutboundQueue.Totals());
       Peer leader = new Peer("leader", null, new OutboundQueue.Totals());
       List<Peer> droppedPeers = new ArrayList<>();
@@ -119,33 +125,77 @@ class InboundLimitsTest {
   }
 
   @Test
-  void knownIssueNoLimitCoversTheSumOfThePeersTimeBudgets() {
+  void oneTimeBudgetCoversAllPeersTogether() {
     int peerCount = 300;
     deliveryTime = Duration.ofMillis(4);
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     try (ReplicaThread thread = new ReplicaThread(failures::add)) {
-      InboundScheduler scheduler = new InboundScheduler(thread, (_, _) -> this::countDelivery);
+      InboundScheduler scheduler = createScheduler(thread);
+      List<Peer> peers = createPeers(peerCount, 1);
       int undelayedCount =
           CompletableFuture.supplyAsync(
                   () -> {
-                    for (int index = 0; index < peerCount; index++) {
-                      Peer peer = new Peer("n" + index, null, new OutboundQueue.Totals());
+                    for (Peer peer : peers) {
                       assertEquals(Optional.empty(), scheduler.submit(peer, createPayload(100)));
                     }
                     return deliveredCount.get();
                   },
                   thread)
               .join();
-      assertEquals(
-          peerCount,
-          undelayedCount,
-          "light peers now share a time budget; expect most frames to wait");
+      assertTrue(undelayedCount < peerCount / 2, "undelayed frames: " + undelayedCount);
+      TestSupport.waitUntil("all frames are delivered", () -> deliveredCount.get() == peerCount);
     }
     assertEquals(List.of(), failures);
   }
 
+  /** An honest peer sends 5 frames when 36 of a flood's 70 are delivered. */
+  @ParameterizedTest(name = "{0} flooders of weight {1}, honest weight {2}, {3} bytes")
+  @CsvSource({"35, 1, 35, 100", "1, 1000, 1, 100", "35, 1, 35, 600000", "1, 1000, 1, 600000"})
+  void neitherManyNorHeavyFloodersStarveAnHonestPeer(
+      int flooderCount, int flooderWeight, int honestWeight, int frameBytes) {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    Peer honest = createPeers(1, honestWeight).getFirst();
+    List<Peer> senders = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failures::add)) {
+      CompletableFuture<InboundScheduler> scheduler = new CompletableFuture<>();
+      Consumer<Peer> submitFrame =
+          peer -> assertTrue(scheduler.join().submit(peer, createPayload(frameBytes)).isEmpty());
+      scheduler.complete(
+          new InboundScheduler(
+              thread,
+              timeNs::get,
+              (peer, _) ->
+                  () -> {
+                    timeNs.addAndGet(Duration.ofMillis(10).toNanos());
+                    senders.add(peer);
+                    if (senders.size() == 36) {
+                      Collections.nCopies(5, honest).forEach(submitFrame);
+                    }
+                  }));
+      List<Peer> flooders = createPeers(flooderCount, flooderWeight);
+      thread.execute(() -> Iterables.limit(Iterables.cycle(flooders), 70).forEach(submitFrame));
+      TestSupport.waitUntil("all frames are delivered", () -> senders.size() == 75);
+    }
+    assertEquals(List.of(), failures);
+    int turnCount = senders.lastIndexOf(honest) - 35;
+    assertTrue(turnCount <= 20, "5 honest frames took " + turnCount + " turns");
+  }
+
+  private static List<Peer> createPeers(int count, int weight) {
+    List<Peer> peers = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      peers.add(new Peer("n" + index, null, new OutboundQueue.Totals()));
+      peers.getLast().weight = weight;
+    }
+    return peers;
+  }
+
+  private InboundScheduler createScheduler(ReplicaThread thread) {
+    return new InboundScheduler(thread, timeNs::get, (_, _) -> this::countDelivery);
+  }
+
   private void countDelivery() {
-    Uninterruptibles.sleepUninterruptibly(deliveryTime);
+    timeNs.addAndGet(deliveryTime.toNanos());
     deliveredCount.incrementAndGet();
   }
 
@@ -154,11 +204,17 @@ class InboundLimitsTest {
         TransportFixture.CHANNEL, new byte[byteCount - FRAME_OVERHEAD_BYTES]);
   }
 
-  /** Queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
-  private void fillBacklog(IntPredicate submitFrame, int excessByteCount) {
-    assertTrue(submitFrame.test(FRAME_BYTES + excessByteCount));
-    for (int count = 1; count < FRAME_COUNT; count++) {
-      assertTrue(submitFrame.test(FRAME_BYTES));
+  /** Exhausts the peer's time credit, then queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
+  private void fillBacklog(IntPredicate submitFrame, int frameCount, int excessByteCount) {
+    int frameBytes = (int) (PeerTransport.MAX_BUFFERED_BYTES / frameCount);
+    deliveryTime = Duration.ofMillis(30);
+    deliveredCount.set(0);
+    do {
+      assertTrue(submitFrame.test(frameBytes + excessByteCount));
+    } while (deliveredCount.getAndSet(0) > 0);
+    deliveryTime = Duration.ZERO;
+    for (int count = 1; count < frameCount; count++) {
+      assertTrue(submitFrame.test(frameBytes));
     }
   }
 }
