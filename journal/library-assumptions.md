@@ -10,7 +10,7 @@ their repositories, not at the exact release in use; noble was read as installed
 | Netty `MessageAggregator`, `ByteToMessageDecoder` | They call `read()` during an incomplete message even if auto-read is off | That turning auto-read off stops a stream client | `ConnectionGuard` drops those reads | `ConnectionGuardTest` |
 | Netty write queue | A water mark only sets a flag | That 4 MiB per connection bounded memory. One address may open 2,048 connections. | A shared limit on unsent bytes | `ConnectionGuardTest` |
 | Netty task queue | It has no bound | That the limit above sufficed. 1,000 unread 2 MB responses still took a node from 345 MB to 1,045 MB, since handlers outpace the event loop. | Responses count from the moment that they are built. The peak is then 783 MB, garbage included, and a node with `-Xmx256m` survives. | `HttpApiTest` |
-| Netty `WebSocketFrameAggregator` | Control frames pass between fragments | That any frame meant that the decoders were empty | `StreamSocket` keeps the bytes charged | None |
+| Netty `WebSocketFrameAggregator` | Control frames pass between fragments | That any frame meant that the decoders were empty | `StreamSocket` keeps the bytes charged | `StreamSocketTest` |
 | Netty `WebSocketProtocolHandler` | It queues a pong for every ping | That a node reads what the client writes | `PingFilter` | `PingFilterTest` |
 | `Socket.setSoTimeout` | It limits each read | That a signer handshake ends in 10 s. 64 slow ones locked the node out. | The oldest unfinished handshake is closed | `RemoteSignerTest` |
 | Linux `fsync` (known behavior; not reproduced) | After a failure the pages stay readable and count as clean | That a sync at the next start makes loaded blocks durable | The block log and the segment log write their tails again | `BlockLogTest` checks the write; no test fails a real sync |
