@@ -70,8 +70,15 @@ public final class WithdrawCommand implements Callable<Integer> {
     CompletableFuture<VerifiedReceipt> outcome =
         session.getClient().awaitOutcome(withdrawal.proposalId(), session.getRemainingTime());
     while (!outcome.isDone()) {
+      CompletableFuture<Boolean> isSubmitted =
+          session
+              .getClient()
+              .submitWithdrawal(withdrawal, session.getRemainingTime())
+              .thenApply(_ -> true);
+      // A refusal can wait for a second node until the timeout, and a receipt needs none.
+      outcome.thenRun(() -> isSubmitted.complete(false));
       try {
-        session.call((client, timeout) -> client.submitWithdrawal(withdrawal, timeout));
+        ClientSession.await(isSubmitted);
       } catch (ApiException refusal) {
         return findOutcome(session, withdrawal.proposalId(), refusal);
       }
