@@ -17,7 +17,7 @@ import {
   listChanges,
   MAX_DOCUMENT_BYTES,
   parseGenesis,
-  verifyProof,
+  verifyResponse,
 } from "../verifier-js/src/index.js";
 
 /** @typedef {{ledger_index: number, type: string, key: string, passed_ms?: number, effective_ms: number}} Change */
@@ -52,6 +52,8 @@ const schedules = new Map();
 const timeoutsMs = nodeUrls.map(() => INITIAL_TIMEOUT_MS);
 let currentNodeIndex = 0;
 let verifiedLedgerSize = 0;
+/** @type {ReturnType<typeof verifyResponse>["epoch"] | undefined} the highest verified epoch */
+let latestEpoch;
 
 /**
  * Returns the ledger indexes of the scheduled changes that `change` cancels.
@@ -101,7 +103,7 @@ function appendRecord(record) {
  * @param {string} target
  * @param {number} waitMs how long the node may hold the request
  */
-async function fetchBody(nodeIndex, target, waitMs = 0) {
+async function fetchBody(nodeIndex, target, waitMs) {
   const controller = new AbortController();
   const abortRequest = () => controller.abort(new Error(`no byte for ${READ_TIMEOUT_MS} ms`));
   let readTimer = setTimeout(abortRequest, waitMs + READ_TIMEOUT_MS);
@@ -134,6 +136,27 @@ async function fetchBody(nodeIndex, target, waitMs = 0) {
 }
 
 /**
+ * Returns a head or a page of entries. It is verified from the highest known epoch, if it `hasProof`.
+ *
+ * @param {number} nodeIndex
+ * @param {string} target
+ * @param {(response: any) => boolean} hasProof
+ * @param {number} waitMs how long the node may hold the request
+ */
+async function fetchVerified(nodeIndex, target, hasProof, waitMs = 0) {
+  const knownEpoch = latestEpoch;
+  const separator = target.includes("?") ? "&" : "?";
+  const bytes = await fetchBody(nodeIndex, `${target}${separator}known_epoch=${knownEpoch?.snapshot.epoch ?? 0}`, waitMs);
+  const response = JSON.parse(bytes.toString());
+  if (hasProof(response)) {
+    const { head, epoch } = verifyResponse(genesis, bytes, knownEpoch);
+    verifiedLedgerSize = Math.max(verifiedLedgerSize, head.ledger_size);
+    if (!latestEpoch || head.epoch > latestEpoch.snapshot.epoch) latestEpoch = epoch;
+  }
+  return response;
+}
+
+/**
  * Logs the failure, and selects the next node if the current one has failed.
  *
  * @param {number} nodeIndex
@@ -151,23 +174,20 @@ function listNodeIndexes() {
 }
 
 /**
- * Raises verifiedLedgerSize to the heads of two nodes, because no signature proves the end of the ledger. Returns
+ * Raises verifiedLedgerSize to the heads of all nodes, because no signature proves the end of the ledger. Returns
  * whether any node has answered.
  */
 async function updateLedgerSize() {
-  let answerCount = 0;
+  let hasAnswer = false;
   for (const nodeIndex of listNodeIndexes()) {
     try {
-      const bytes = await fetchBody(nodeIndex, "/v1/head");
-      const { head } = JSON.parse(bytes.toString());
-      if (head !== null && verifyProof(genesis, bytes).kind !== "epoch_chain") throw new Error("not a head");
-      if (head !== null) verifiedLedgerSize = Math.max(verifiedLedgerSize, head.ledger_size);
-      if (++answerCount === 2) break;
+      await fetchVerified(nodeIndex, "/v1/head", ({ head }) => head !== null);
+      hasAnswer = true;
     } catch (error) {
       recordFailure(nodeIndex, "valid head", error);
     }
   }
-  return answerCount > 0;
+  return hasAnswer;
 }
 
 async function followLedgerSize() {
@@ -185,16 +205,12 @@ async function fetchPage(nodeIndex, fromIndex) {
   const expectedCount = Math.min(PAGE_SIZE, verifiedLedgerSize - fromIndex);
   const waitMs = expectedCount > 0 ? 0 : POLL_WAIT_MS;
   const target = `/v1/entries?from=${fromIndex}&limit=${PAGE_SIZE}&wait_ms=${waitMs}`;
-  const bytes = await fetchBody(nodeIndex, target, waitMs);
-  /** @type {{entries: any[], proof: any}} */
-  const page = JSON.parse(bytes.toString());
+  /** @type {{entries: any[]}} */
+  const page = await fetchVerified(nodeIndex, target, ({ entries }) => entries?.length > 0, waitMs);
   if (!Array.isArray(page.entries)) throw new Error("entries is not an array");
-  // verifyProof accepts other kinds of proof too, and such a one would say nothing about the entries.
-  if (page.entries.length > 0 && verifyProof(genesis, bytes).kind !== "entries") throw new Error("not a page");
   for (const [offset, { entry }] of page.entries.entries()) {
     if (entry.index !== fromIndex + offset) throw new Error(`expected entry ${fromIndex + offset}, got ${entry.index}`);
   }
-  if (page.entries.length > 0) verifiedLedgerSize = Math.max(verifiedLedgerSize, page.proof.head.ledger_size);
   if (
     page.entries.length < expectedCount &&
     Buffer.byteLength(JSON.stringify(page.entries.map(({ proposal }) => proposal))) < MIN_FULL_PAGE_BYTES

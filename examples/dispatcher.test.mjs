@@ -37,15 +37,23 @@ async function createFixture(context, getPage, getHeadReceipt = () => receipts.a
   const journalFile = join(directory, "journal.jsonl");
   /** @type {import("node:child_process").ChildProcess} */
   let child;
+  let transitionCount = 0;
   const server = createServer((request, response) => {
     const url = new URL(`http://localhost${request.url}`);
+    /** @type {(name: string, value: any) => unknown} */
+    const omitKnownTransitions = (name, value) => {
+      if (name !== "transitions") return value;
+      const transitions = value.slice(Number(url.searchParams.get("known_epoch")));
+      transitionCount += transitions.length;
+      return transitions;
+    };
     if (url.pathname.endsWith("/v1/head")) {
       const { head = null, transitions = [] } = getHeadReceipt(url.pathname) ?? {};
-      response.end(JSON.stringify({ head, transitions }));
+      response.end(JSON.stringify({ head, transitions }, omitKnownTransitions));
       return;
     }
     const page = getPage(Number(url.searchParams.get("from")), url.pathname);
-    if (page) response.end(JSON.stringify(page));
+    if (page) response.end(JSON.stringify(page, omitKnownTransitions));
     else child.kill("SIGKILL");
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -56,6 +64,7 @@ async function createFixture(context, getPage, getHeadReceipt = () => receipts.a
   const nodeUrl = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
   return {
     journalFile,
+    countSentTransitions: () => transitionCount,
     /** @param {string[]} prefixes the path of each node's URL */
     async runDispatcher(prefixes = [""], { options = ["--once"], preloadCode = "" } = {}) {
       const urls = prefixes.map((prefix) => nodeUrl + prefix).join();
@@ -188,6 +197,65 @@ for (const [name, { getReceipt, options }] of Object.entries({
     assert.equal(lastPath, "/honest/v1/entries");
   });
 }
+
+test("stops following a node that shortens its pages, without --once", async (context) => {
+  /** @type {string[]} */
+  const requests = [];
+  const fixture = await createFixture(
+    context,
+    (index, path) => {
+      requests.push(`${path} ${index}`);
+      return index < 2 ? createPage(receipts[index]) : undefined;
+    },
+    (path) => (path.startsWith("/faulty") ? undefined : receipts.at(-1)),
+  );
+  // The first page arrives once the second round of heads starts, and so after the first has been verified.
+  const preloadCode = `const realFetch = fetch;
+    let headCount = 0;
+    let releasePages;
+    const secondRound = new Promise((resolve) => (releasePages = resolve));
+    globalThis.fetch = async (url, { headers }) => {
+      if (url.includes("/v1/entries")) await secondRound;
+      else if (++headCount === 3) releasePages();
+      return realFetch(url, { headers });
+    };`;
+  await fixture.runDispatcher(["/faulty", "/honest"], { options: [], preloadCode });
+  assert.deepEqual(requests, ["/faulty/v1/entries 0", "/faulty/v1/entries 1", "/honest/v1/entries 2"]);
+});
+
+const laterHeadReceipt = readReceipt("receipt-later-head.json");
+
+test("fetches each transition once", async (context) => {
+  const fixture = await createFixture(
+    context,
+    (index) => (index === 0 ? createPage(laterHeadReceipt) : undefined),
+    () => laterHeadReceipt,
+  );
+  await fixture.runDispatcher(["/a", "/b"]);
+  assert.equal(fixture.readChanges().length, 1);
+  assert.equal(fixture.countSentTransitions(), 2);
+});
+
+test("refuses an altered head of an epoch that it knows", async (context) => {
+  const head = { ...laterHeadReceipt.head, timestamp_ms: laterHeadReceipt.head.timestamp_ms + 1 };
+  const fixture = await createFixture(
+    context,
+    () => createPage({ ...laterHeadReceipt, head }),
+    () => laterHeadReceipt,
+  );
+  assert.equal(await fixture.runDispatcher(), 3);
+  assert.deepEqual(fixture.readChanges(), []);
+});
+
+test("reads to the newest head, although the first two nodes give an old one", async (context) => {
+  const fixture = await createFixture(
+    context,
+    (index) => createPage(receipts[index]),
+    (path) => receipts.at(path.startsWith("/faulty") ? 0 : -1),
+  );
+  assert.equal(await fixture.runDispatcher(["/faulty1", "/faulty2", "/honest"]), 0);
+  assert.equal(fixture.readChanges().at(-1)?.ledger_index, 3);
+});
 
 const [first, second] = receipts;
 const altered = createPage({ ...first, proposal: { ...first.proposal, value: "0" } });

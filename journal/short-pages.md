@@ -13,7 +13,7 @@ background. With several URLs, a page that is neither full nor covers 250 indexe
 Taking the longer page was rejected: an honest filtered page can end at the node's work limit, and a faulty node could then omit every later match.
 
 **Tests.** In `FaultyNodeTest`: `listsAllEntriesDespiteEmptyPagesOfTheSecondNode`, `demotesANodeThatShortensAFilteredPage`, `replacesAPageThatEndsBeforeItIsFull` and
-`aFollowerDetectsAStaleEndOfTheLedger`. Each failed without its part of the fix.
+`aFollowerDetectsAStaleEndOfTheLedger`. Each failed without its part of the fix. `dispatcher.test.mjs` covers short pages with and without `--once`.
 
 **Cost.** A backward list first reads the head. A follower with several URLs makes up to two head requests a second. If all of several URLs lack older history, a backward
 page that reaches it within 250 indexes is `unavailable`; before, the next page was.

@@ -1,18 +1,16 @@
 import { CHOICES } from "./codec.js";
 import { checkProof } from "./errors.js";
 import { ENTRY, EVIDENCE, hashTagged } from "./formats.js";
-import { verifyHead } from "./head.js";
 import { computeRoot, hashLeaf } from "./merkle.js";
 import { computeProposalId } from "./proposal.js";
 
 /**
  * Verifies a response of /v1/entries. An entry without a path is proved by the next one's previous_hash.
  *
- * @param {import("./genesis.js").Genesis} genesis
+ * @param {{ledger_size: number, ledger_root: string, epoch: number}} head the verified head of `page`
  * @param {import("./codec.js").ValueOf<typeof import("./formats.js").ENTRY_PAGE>} page
  */
-export function verifyEntries(genesis, { entries, proof }) {
-  const head = verifyHead(genesis, proof);
+export function verifyEntries(head, { entries }) {
   entries.forEach(({ entry, proposal, evidence, inclusion_path, ballots }, position) => {
     const proposalId = proposal && computeProposalId(proposal);
     const evidenceHash = evidence && hashTagged("evidence", EVIDENCE.encode(evidence));

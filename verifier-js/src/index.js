@@ -1,5 +1,6 @@
 import { parseObject } from "./codec.js";
 import { verifyEntries } from "./entries.js";
+import { Epoch } from "./epoch.js";
 import { checkFormat, checkProof, FormatError, NotAProofError, VerificationError } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
 import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT, TRANSITIONS } from "./formats.js";
@@ -99,6 +100,29 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
 }
 
 /**
+ * Verifies a response of /v1/head or /v1/entries from `knownEpoch` on, and returns its head and that head's epoch.
+ *
+ * @param {Genesis} genesis
+ * @param {Uint8Array} bytes the body, which may omit the transitions to `knownEpoch`
+ * @param {Epoch} [knownEpoch] from an earlier result; a head of an earlier epoch is refused
+ */
+export function verifyResponse(genesis, bytes, knownEpoch = new Epoch(genesis)) {
+  const document = parseObject(parseStrictJson(bytes), "the document");
+  const page = "entries" in document ? parsePage(document) : undefined;
+  const { head, transitions } = page?.proof ?? parseChain(document);
+  const epoch = transitions.reduce((closed, transition) => closed.verifyTransition(transition), knownEpoch);
+  epoch.verifyHead("head", head);
+  if (page) verifyEntries(head, page);
+  return { head, epoch };
+}
+
+/** @param {Record<string, unknown>} document */
+function parsePage(document) {
+  const fields = Object.entries(document).filter(([name]) => name !== "next_index");
+  return ENTRY_PAGE.parse(Object.fromEntries(fields), "page");
+}
+
+/**
  * @param {Genesis} genesis
  * @param {Record<string, unknown>} document
  * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
@@ -114,9 +138,9 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
     return { chain: { head: proof.new_head, transitions: proof.transitions }, result };
   }
   if ("entries" in document) {
-    const fields = Object.entries(document).filter(([name]) => name !== "next_index");
-    const page = ENTRY_PAGE.parse(Object.fromEntries(fields), "page");
-    return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...verifyEntries(genesis, page) } };
+    const page = parsePage(document);
+    const result = verifyEntries(verifyHead(genesis, page.proof), page);
+    return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...result } };
   }
   // A response of /v1/head repeats these fields of its head.
   const { ledger_size, ledger_root, epoch, ...fields } = document;

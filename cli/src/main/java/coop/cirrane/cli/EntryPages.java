@@ -1,12 +1,17 @@
 package coop.cirrane.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.SnapshotChange;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -15,8 +20,9 @@ public final class EntryPages {
   private EntryPages() {}
 
   /**
-   * Passes each match before {@code endIndex} to {@code visitor}, with the epoch of its entry. The
-   * next page is in flight meanwhile, and {@code timeout} applies to each request.
+   * Passes each match of a forward query before {@code endIndex} to {@code visitor}, with the epoch
+   * of its entry. The next page is in flight meanwhile, and {@code timeout} applies to each
+   * request.
    */
   public static void visitEntries(
       CirraneClient client,
@@ -24,7 +30,8 @@ public final class EntryPages {
       long endIndex,
       Duration timeout,
       BiConsumer<ProvenEntry, Epoch> visitor) {
-    Epoch epoch = null;
+    Epoch epoch = ClientSession.await(client.getEpoch(0, timeout));
+    List<EpochTransition> transitions = List.of();
     EntryQuery nextQuery = query;
     CompletableFuture<EntryList> request =
         client.listEntries(query.withRange(query.fromIndex(), ApiLimits.MAX_PAGE_SIZE), timeout);
@@ -43,8 +50,16 @@ public final class EntryPages {
         if (item.entry().index() >= endIndex) {
           return;
         }
-        if (epoch == null || epoch.number() != item.entry().epoch()) {
-          epoch = ClientSession.await(client.getEpoch(item.entry().epoch(), timeout));
+        if (transitions.size() < item.entry().epoch()) {
+          long headEpoch = requireNonNull(page.proof()).head().header().epoch();
+          transitions = ClientSession.await(client.getTransitions(headEpoch, timeout));
+        }
+        while (epoch.number() < item.entry().epoch()) {
+          List<SnapshotChange> changes = transitions.get(Math.toIntExact(epoch.number())).changes();
+          epoch =
+              new Epoch(
+                  epoch.genesis(),
+                  SnapshotChange.applyAll(epoch.snapshot(), epoch.number() + 1, changes));
         }
         visitor.accept(item, epoch);
       }
