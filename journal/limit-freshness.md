@@ -4,10 +4,17 @@
 
 **Cause.** A head that was valid yesterday is the same bytes today. An idle ledger writes nothing, so a head's age does not show that a newer one exists.
 
-**What was fixed.** A client with several URLs [confirms with a second node](one-node-believed.md) that a head, value or tally is current.
+**What was fixed.** A client first asked only [a second node](one-node-believed.md), so two faulty URLs before an honest one gave it an old head and value, and no tally.
+It now asks all its URLs for a head, epoch, value or tally, and takes the newest answer. `dispatcher.mjs` does so for the head.
+`FaultyNodeTest.getsTheNewestAnswerDespiteTwoStaleNodes` and a test in `dispatcher.test.mjs` failed without that.
 
-**What remains.** A client gets an old head if both nodes that it asks are faulty, or if one is and no other answers in time. A fix is possible, and was not tried:
+**Cost.** One request per URL, and a third round trip. A paused node delays such a call by 5 s, and is then skipped for 10 s. It delays `dispatcher.mjs --once` by 10 s. Not measured.
+
+**Open.** Two faulty nodes still confirm each other's lists and refusals; `knownIssueTwoFaultyNodesConfirmAFalseList` shows it. No fix was tried. Those answers have no proof, so
+a third node that could overrule or block two would give one faulty node that power. A majority would help from five URLs on.
+
+**What remains.** A client gets an old head if none of its honest nodes answers in time. A fix is possible, and was not tried:
 every honest node runs a read barrier, so the newest of authenticated answers from a third of the weight is current. A member can already get a provably
 fresh head, from the receipt of a new proposal. The promise is that no *honest* node shows an old ledger, and it holds without this.
 
-An independent model-run review checked this argument, and its corrections are included.
+An independent model-run review checked the argument of the last paragraph, and its corrections are included.

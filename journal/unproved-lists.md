@@ -15,7 +15,8 @@ Rejected without a run: equal pages, which [broke the dry run](dry-run-on-changi
 and their intersection, which is empty under load.
 
 **Tests.** In `ConfirmedListsTest`, all eleven cases of `listsLikeAnHonestNode` and `failsIfOnlyTwoNodesAnswerAndContradictEachOther` failed without the fix.
-Three further tests commit a change between all answers.
+Three further tests commit a change between all answers. The first version of the fix returned the second node's whole page if the merged page equaled neither;
+`ReportsTest` failed with it.
 
 **Cost.** With several URLs, each page takes a second request, and under load also heads and the new entries. `propose` reads schedules for its warning, so it
 waits up to 3.75 s if its only other node is paused. With two URLs, a faulty node can make these lists `unavailable`. Not measured.

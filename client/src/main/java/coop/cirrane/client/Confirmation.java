@@ -16,6 +16,7 @@ import java.util.function.Predicate;
  * @param interpolation resolves a contradiction that a change of the state explains
  * @param isInferior whether the first of two answers demotes its node, even if it is selected
  * @param refutesRefusal whether an answer proves that another node's refusal is false
+ * @param asksAllNodes whether any further node's answer can replace the result of two nodes
  */
 record Confirmation<T>(
     Predicate<T> isRequired,
@@ -23,7 +24,8 @@ record Confirmation<T>(
     Interpolation<T> interpolation,
     BiPredicate<T, T> isInferior,
     Predicate<T> refutesRefusal,
-    RefusalRule refusalRule) {
+    RefusalRule refusalRule,
+    boolean asksAllNodes) {
   Confirmation(
       Predicate<T> isRequired,
       BiFunction<T, T, Optional<T>> combine,
@@ -35,7 +37,8 @@ record Confirmation<T>(
         (_, _, _) -> Optional.empty(),
         (_, _) -> false,
         refutesRefusal,
-        refusalRule);
+        refusalRule,
+        false);
   }
 
   /** Compares one node's answer with two successive answers of another node. */
@@ -66,8 +69,11 @@ record Confirmation<T>(
     return new Confirmation<>(
         _ -> true,
         BinaryOperator.maxBy(order).andThen(Optional::of),
+        (_, _, _) -> Optional.empty(),
+        (_, _) -> false,
         _ -> true,
-        RefusalRule.CONFIRM);
+        RefusalRule.CONFIRM,
+        true);
   }
 
   /** For answers without a proof, which honest nodes give alike. */
@@ -81,16 +87,34 @@ record Confirmation<T>(
 
   Confirmation<T> withRefutation(Predicate<T> newRefutesRefusal) {
     return new Confirmation<>(
-        isRequired, combine, interpolation, isInferior, newRefutesRefusal, refusalRule);
+        isRequired,
+        combine,
+        interpolation,
+        isInferior,
+        newRefutesRefusal,
+        refusalRule,
+        asksAllNodes);
   }
 
   Confirmation<T> withInterpolation(Interpolation<T> newInterpolation) {
     return new Confirmation<>(
-        isRequired, combine, newInterpolation, isInferior, refutesRefusal, refusalRule);
+        isRequired,
+        combine,
+        newInterpolation,
+        isInferior,
+        refutesRefusal,
+        refusalRule,
+        asksAllNodes);
   }
 
   Confirmation<T> withDemotion(BiPredicate<T, T> newIsInferior) {
     return new Confirmation<>(
-        isRequired, combine, interpolation, newIsInferior, refutesRefusal, refusalRule);
+        isRequired,
+        combine,
+        interpolation,
+        newIsInferior,
+        refutesRefusal,
+        refusalRule,
+        asksAllNodes);
   }
 }

@@ -59,13 +59,22 @@ final class Reports<T> {
           confirmation
               .combine()
               .apply(value.value(), other.value())
-              .map(selected -> selected.equals(value.value()) ? first : second);
+              .map(selected -> new Value<>(second.node(), selected));
       case Value<T> value ->
           Optional.of(first).filter(_ -> confirmation.refutesRefusal().test(value.value()));
       case Refusal<T> refusal when second instanceof Refusal<T> other ->
           Optional.of(first).filter(_ -> refusal.error().code() == other.error().code());
       case Refusal<T> _ -> combineReports(second, first);
     };
+  }
+
+  /** Returns the newest report that supersedes or refutes {@code confirmed}, or else that one. */
+  Report<T> selectNewest(Report<T> confirmed) {
+    Report<T> newest = confirmed;
+    for (Report<T> report : reportsByNode.values()) {
+      newest = combineReports(newest, report).orElse(newest);
+    }
+    return newest;
   }
 
   List<URI> listInferiorNodes() {

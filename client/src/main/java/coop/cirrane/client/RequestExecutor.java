@@ -107,6 +107,12 @@ final class RequestExecutor {
     /** The nodes whose answer has begun to arrive, and is not verified yet. */
     private final Set<URI> answeringNodes = new HashSet<>();
 
+    /** The nodes that have answered or failed at least once. */
+    private final Set<URI> finishedNodes = new HashSet<>();
+
+    /** The result of two nodes, while a further node may still give a newer one. */
+    private Reports.@Nullable Report<T> provisionalResult;
+
     private List<URI> nodes = List.of();
     private @Nullable Future<?> nextAttempt;
     private @Nullable Future<?> confirmationTimer;
@@ -191,10 +197,16 @@ final class RequestExecutor {
     }
 
     private void startAttempt() {
-      if (result.isDone() || refusal != null || attemptsByNode.size() == nodes.size()) {
+      if (result.isDone()
+          || refusal != null
+          || provisionalResult != null
+          || attemptsByNode.size() == nodes.size()) {
         return;
       }
-      URI node = selectNode();
+      sendRequest(selectNode());
+    }
+
+    private void sendRequest(URI node) {
       attemptCount++;
       deliveries.recordSent(node);
       Duration serverWait = Duration.ofNanos(getRemainingNs(query.serverWait()));
@@ -216,6 +228,7 @@ final class RequestExecutor {
           .whenCompleteAsync(
               (value, failure) -> {
                 attemptsByNode.remove(node);
+                finishedNodes.add(node);
                 unreachableNodes.remove(node);
                 answeringNodes.remove(node);
                 if (!attempt.isCompletedExceptionally()) {
@@ -283,19 +296,29 @@ final class RequestExecutor {
         return;
       }
       if (confirmationTimer == null) {
-        confirmationTimer =
-            eventLoop.schedule(
-                this::acceptUnconfirmedValue,
-                Math.min(
-                    getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
-                    getRemainingNs(timeout) / 4 * 3),
-                TimeUnit.NANOSECONDS);
+        startConfirmationTimer();
       }
       applyReport(new Reports.Value<>(node, value));
     }
 
+    private void startConfirmationTimer() {
+      if (confirmationTimer != null) {
+        confirmationTimer.cancel(false);
+      }
+      confirmationTimer =
+          eventLoop.schedule(
+              this::acceptUnconfirmedValue,
+              Math.min(
+                  getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
+                  getRemainingNs(timeout) / 4 * 3),
+              TimeUnit.NANOSECONDS);
+    }
+
     private void acceptUnconfirmedValue() {
-      if (!answeringNodes.isEmpty()) {
+      if (provisionalResult != null) {
+        listAwaitedNodes().forEach(nodeOrder::recordMissedConfirmation);
+        continueCall(false);
+      } else if (!answeringNodes.isEmpty()) {
         // A current answer has more transitions than a stale one, and so takes longer.
         confirmationTimer =
             eventLoop.schedule(
@@ -354,10 +377,31 @@ final class RequestExecutor {
     }
 
     private void applyReport(Reports.Report<T> report) {
-      reports.addReport(report).ifPresent(this::applyResult);
+      reports
+          .addReport(report)
+          .ifPresent(
+              query.confirmation().asksAllNodes() ? this::askRemainingNodes : this::applyResult);
       reports.listInferiorNodes().forEach(nodeOrder::recordFailure);
       // Two honest nodes differ if a commit lies between their answers, so a round has no delays.
       continueCall(attemptCount % nodes.size() != 0);
+    }
+
+    private void askRemainingNodes(Reports.Report<T> confirmed) {
+      if (provisionalResult == null) {
+        provisionalResult = confirmed;
+        startConfirmationTimer();
+        listAwaitedNodes().stream()
+            .filter(node -> !attemptsByNode.containsKey(node))
+            .forEach(this::sendRequest);
+      }
+    }
+
+    private List<URI> listAwaitedNodes() {
+      return nodes.stream()
+          .filter(
+              node ->
+                  !finishedNodes.contains(node) && !nodeOrder.hasRecentlyMissedConfirmation(node))
+          .toList();
     }
 
     private void applyResult(Reports.Report<T> report) {
@@ -369,6 +413,9 @@ final class RequestExecutor {
 
     private void continueCall(boolean isImmediate) {
       reports.findUndisputed().filter(this::lacksSecondNode).ifPresent(this::applyResult);
+      if (provisionalResult != null && listAwaitedNodes().isEmpty()) {
+        applyResult(reports.selectNewest(provisionalResult));
+      }
       if (refusal != null
           && (attemptsByNode.isEmpty() || !isSubmission || !refusal.code().isConditional())) {
         fail(refusal);

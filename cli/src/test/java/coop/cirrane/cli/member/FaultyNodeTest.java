@@ -238,6 +238,49 @@ class FaultyNodeTest {
   }
 
   @Test
+  void withdrawReportsAnOutcomeWhileTheOnlyOtherNodeIsSilent() {
+    faultyNode.setFault(Fault.STALL);
+    JsonNode result =
+        runCommand(
+                cluster.getUrl(1) + "," + faultyNode.getUrl(),
+                "withdraw",
+                decided.id(),
+                "--member-key",
+                cluster.getMemberKeyFile(0))
+            .assertExitCode(1);
+    assertEquals("passed", result.path("outcome").asText());
+  }
+
+  private static String joinUrlsWithTwoFaultyNodes() {
+    return "%s,%s/,%s".formatted(faultyNode.getUrl(), faultyNode.getUrl(), cluster.getUrl(1));
+  }
+
+  @Test
+  void getsTheNewestAnswerDespiteTwoStaleNodes() {
+    faultyNode.setFault(Fault.REPLAY);
+    assertAll(
+        Stream.of("head", "value --type=dispatch_rule --key=price", "tally " + decided.id())
+            .map(
+                query ->
+                    () ->
+                        assertEquals(
+                            runQuery(cluster.getUrl(1), query),
+                            runQuery(joinUrlsWithTwoFaultyNodes(), query),
+                            query)));
+  }
+
+  @Test
+  void knownIssueTwoFaultyNodesConfirmAFalseList() {
+    faultyNode.setFault(Fault.FORGE);
+    // Under load, the hedged request to the honest node can be the only one that is answered.
+    TestSupport.waitUntil(
+        "keys prints the forged value; if it no longer does, invert this test",
+        () ->
+            runQuery(joinUrlsWithTwoFaultyNodes(), "keys --prefix=price")
+                .contains("\"value\":\"666\""));
+  }
+
+  @Test
   void demotesANodeThatShortensAFilteredPage() {
     AtomicInteger requestCount = new AtomicInteger();
     faultyNode.replacePages(
