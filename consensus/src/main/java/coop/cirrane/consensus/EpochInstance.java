@@ -578,10 +578,7 @@ final class EpochInstance {
     return isVoting()
         ? Optional.of(
             new Message.BarrierReply(
-                context.getEpochNumber(),
-                query.nonce(),
-                certificates.findHighestNotarization(),
-                shared.blockClock.getSteadyTimeMs()))
+                context.getEpochNumber(), query.nonce(), certificates.findHighestNotarization()))
         : Optional.empty();
   }
 

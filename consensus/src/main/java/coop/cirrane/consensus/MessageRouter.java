@@ -106,8 +106,10 @@ final class MessageRouter {
 
   private void routeCurrentMessage(EpochInstance instance, int senderIndex, Message message) {
     switch (message) {
-      case Message.ClockReply reply ->
-          shared.clockProbe.onReply(instance.context, senderIndex, reply);
+      case Message.ClockReply reply -> {
+        shared.clockProbe.onReply(senderIndex, reply);
+        shared.barriers.onClockReply(senderIndex, reply);
+      }
       case Message.BarrierReply reply -> {
         if (shared.barriers.isAwaited(senderIndex, reply)) {
           instance.addCertificates(senderIndex, reply.certificates());

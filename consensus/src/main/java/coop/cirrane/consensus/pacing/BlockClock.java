@@ -32,7 +32,7 @@ public final class BlockClock {
   }
 
   /** Returns the wall time, without the part of a forward step that is not accepted yet. */
-  public long getSteadyTimeMs() {
+  long getSteadyTimeMs() {
     long wallTimeMs = replica.host().getWallTimeMs();
     long elapsedMs = replica.getNowMs() - updatedMs;
     updatedMs += elapsedMs;

@@ -152,17 +152,14 @@ public final class ClockProbe {
             query.epoch(), query.nonce(), clock.getSteadyTimeMs(), delays.getBusyPercent()));
   }
 
-  public void onReply(EpochContext context, int senderIndex, Message.ClockReply reply) {
+  public void onReply(int senderIndex, Message.ClockReply reply) {
     Round round =
         Stream.concat(Stream.ofNullable(currentRound), lateRounds.stream())
             .filter(open -> open.epochNumber() == reply.epoch() && open.nonce() == reply.nonce())
             .findFirst()
             .orElse(null);
     if (round != null) {
-      round
-          .answers()
-          .addSample(
-              senderIndex, context.getWeight(senderIndex), reply.wallTimeMs(), reply.busyPercent());
+      round.answers().addReply(senderIndex, reply);
     }
   }
 

@@ -2,7 +2,9 @@ package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,26 +20,26 @@ public final class PeerClocks {
   record Sample(int weight, long peerTimeMs, long roundTripMs, int busyPercent) {}
 
   private final ReplicaContext replica;
-  private final long totalWeight;
+  private final Snapshot snapshot;
   private final long sentMs;
   private final Map<Integer, Sample> samplesByNode = new HashMap<>();
 
   /** Must be created when the query is sent. */
   public PeerClocks(EpochContext context) {
     replica = context.replica;
-    totalWeight = context.epoch.snapshot().totalWeight();
+    snapshot = context.epoch.snapshot();
     sentMs = context.getNowMs();
   }
 
   /** A node's first answer stands. */
-  public void addSample(int nodeIndex, int weight, long peerTimeMs, int busyPercent) {
+  public void addReply(int nodeIndex, Message.ClockReply reply) {
     samplesByNode.putIfAbsent(
         nodeIndex,
         new Sample(
-            weight,
-            Math.clamp(peerTimeMs, 0, Limits.MAX_JSON_INTEGER),
+            snapshot.getNode(nodeIndex).weight(),
+            Math.clamp(reply.wallTimeMs(), 0, Limits.MAX_JSON_INTEGER),
             getAgeMs(),
-            Math.clamp(busyPercent, 0, 100)));
+            Math.clamp(reply.busyPercent(), 0, 100)));
   }
 
   long getAgeMs() {
@@ -45,11 +47,11 @@ public final class PeerClocks {
   }
 
   boolean hasThirdAnswered() {
-    return 3 * sumAnsweredWeight() >= totalWeight;
+    return 3 * sumAnsweredWeight() >= snapshot.totalWeight();
   }
 
   boolean haveTwoThirdsAnswered() {
-    return 3 * sumAnsweredWeight() > 2 * totalWeight;
+    return 3 * sumAnsweredWeight() > 2 * snapshot.totalWeight();
   }
 
   private long sumAnsweredWeight() {
@@ -71,7 +73,7 @@ public final class PeerClocks {
     long weight = 0;
     for (Sample sample : samples) {
       weight += sample.weight();
-      if (3 * weight >= totalWeight) {
+      if (3 * weight >= snapshot.totalWeight()) {
         return Math.max(0, getValue.applyAsLong(sample));
       }
     }

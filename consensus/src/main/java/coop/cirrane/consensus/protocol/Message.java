@@ -70,9 +70,7 @@ public sealed interface Message extends Encodable {
               epoch, reader.readLong(), reader.readCount(ChainSegment.MAX_BLOCK_COUNT));
       case 10 -> new ChainResponse(epoch, reader.readOptional(ChainSegment::read));
       case 11 -> new BarrierQuery(epoch, reader.readLong());
-      case 12 ->
-          new BarrierReply(
-              epoch, reader.readLong(), reader.readOptional(Certificate::read), reader.readLong());
+      case 12 -> new BarrierReply(epoch, reader.readLong(), reader.readOptional(Certificate::read));
       case 13 -> new RecoveryQuery(epoch, reader.readLong(), reader.readBoolean());
       case 14 ->
           new RecoveryReply(
@@ -363,7 +361,7 @@ public sealed interface Message extends Encodable {
   }
 
   /** The notarization or finalization of the sender's highest notarized view in its epoch. */
-  record BarrierReply(long epoch, long nonce, Optional<Certificate> certificate, long wallTimeMs)
+  record BarrierReply(long epoch, long nonce, Optional<Certificate> certificate)
       implements Message {
     @Override
     public List<Certificate> certificates() {
@@ -372,12 +370,7 @@ public sealed interface Message extends Encodable {
 
     @Override
     public void write(ByteWriter writer) {
-      writer
-          .writeByte(12)
-          .writeLong(epoch)
-          .writeLong(nonce)
-          .writeOptional(certificate)
-          .writeLong(wallTimeMs);
+      writer.writeByte(12).writeLong(epoch).writeLong(nonce).writeOptional(certificate);
     }
   }
 

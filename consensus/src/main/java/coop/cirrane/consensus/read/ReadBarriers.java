@@ -98,7 +98,7 @@ public final class ReadBarriers {
         .ifPresentOrElse(round -> round.reads.add(read), () -> startRound(List.of(read), true));
   }
 
-  /** Spaces the rounds, since each costs two messages for every node that it asks. */
+  /** Spaces the rounds, since each costs four messages for every node that it asks. */
   private void addRead(Read read) {
     if (waitingReads.isEmpty()) {
       long intervalMs = 2L + getContext().getNodeCount() / 12;
@@ -132,7 +132,20 @@ public final class ReadBarriers {
   private void query(Round round, IntStream nodeIndexes, long retryDelayMs) {
     EpochContext context = round.context;
     round.retryMs = replica.getNowMs() + retryDelayMs;
-    context.send(nodeIndexes, new Message.BarrierQuery(context.getEpochNumber(), round.nonce));
+    int[] indexes = nodeIndexes.toArray();
+    // A connection keeps the order, so a node's time arrives before its answer.
+    context.send(
+        IntStream.of(indexes), new Message.ClockQuery(context.getEpochNumber(), round.nonce));
+    context.send(
+        IntStream.of(indexes), new Message.BarrierQuery(context.getEpochNumber(), round.nonce));
+  }
+
+  /** Requires a reply of the current epoch. */
+  public void onClockReply(int senderIndex, Message.ClockReply reply) {
+    Round round = roundsByNonce.get(reply.nonce());
+    if (round != null) {
+      round.clocks.addReply(senderIndex, reply);
+    }
   }
 
   /** Returns whether a round of the current epoch needs the answer in {@code reply}. */
@@ -152,11 +165,6 @@ public final class ReadBarriers {
       round.answeredNodes.set(senderIndex);
       round.answeredWeight += round.context.getWeight(senderIndex);
       round.requiredView = Math.max(round.requiredView, view);
-      round.clocks.addSample(
-          senderIndex,
-          round.context.getWeight(senderIndex),
-          reply.wallTimeMs(),
-          /* busyPercent= */ 0);
       if (round.answeredWeight >= round.context.epoch.getCommitQuorum()) {
         quorumClocks = round.clocks;
       }

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.protocol;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -39,6 +40,7 @@ import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -107,6 +109,13 @@ class MessageCodecTest {
               new SigningRequest.ForceVoting(EpochView.FIRST));
         },
         SigningRequest::read);
+  }
+
+  /** Reads during a rolling upgrade need the replies of both releases. */
+  @Test
+  void aBarrierReplyKeepsItsReleasedEncoding() {
+    byte[] bytes = HexFormat.of().parseHex("0c0000000000000001000000000000000200");
+    assertArrayEquals(bytes, ByteReader.decode(bytes, Message::read).encode());
   }
 
   @Test
@@ -187,7 +196,7 @@ class MessageCodecTest {
             epoch, values.nextSegment().listHeaders(), values.nextSegment().head()),
         new ChainResponse(epoch, Optional.of(values.nextSegment()).filter(_ -> isPresent)),
         new BarrierQuery(epoch, number),
-        new BarrierReply(epoch, number, certificates.stream().findFirst(), number),
+        new BarrierReply(epoch, number, certificates.stream().findFirst()),
         new RecoveryQuery(epoch, number, isPresent),
         new RecoveryReply(epoch, number, isPresent, number, certificates, claims, sets),
         new Claims(epoch, claims, sets));

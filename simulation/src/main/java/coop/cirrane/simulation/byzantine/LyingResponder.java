@@ -19,11 +19,7 @@ public final class LyingResponder implements Behavior {
     Adversary adversary = new Adversary(process);
     if (message instanceof BarrierQuery query) {
       Message reply =
-          new BarrierReply(
-              drawEpoch(adversary, query),
-              query.nonce(),
-              drawCertificate(adversary),
-              Long.MAX_VALUE);
+          new BarrierReply(drawEpoch(adversary, query), query.nonce(), drawCertificate(adversary));
       process.transmit(List.of(peerId), reply);
       process.transmit(List.of(peerId), reply);
     } else if (message instanceof RecoveryQuery query) {

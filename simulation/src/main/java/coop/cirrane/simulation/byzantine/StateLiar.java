@@ -26,7 +26,7 @@ public final class StateLiar implements Behavior {
                   List.of(),
                   List.of());
           case BarrierReply reply ->
-              new BarrierReply(reply.epoch(), reply.nonce(), Optional.empty(), 0);
+              new BarrierReply(reply.epoch(), reply.nonce(), Optional.empty());
           case Status status -> new Status(status.epoch(), 0, List.of(), status.proposal());
           default -> message;
         });
