@@ -51,6 +51,7 @@ final class BallotsVoteCommand implements Callable<Integer> {
     ObjectNode result = responses.createResult();
     ArrayNode rows = result.putArray("results");
     boolean isRefused = false;
+    boolean isUnavailable = false;
     for (JsonNode answer : responses.answers()) {
       for (JsonNode item : answer.path("results")) {
         rows.addObject().put("node_id", answer.path("node_id").asText()).setAll((ObjectNode) item);
@@ -58,6 +59,8 @@ final class BallotsVoteCommand implements Callable<Integer> {
         if (nodeResult.equals(Json.toName(Result.ACCEPTED))
             || nodeResult.equals(Json.toName(Result.LATE))) {
           unacceptedIds.remove(item.path("proposal_id").asText());
+        } else if (nodeResult.equals(Json.toName(Result.UNAVAILABLE))) {
+          isUnavailable = true;
         } else {
           // The ballot of the member's first node can decide the proposal before the others vote.
           isRefused |= !nodeResult.equals(Json.toName(Result.DECIDED));
@@ -65,6 +68,9 @@ final class BallotsVoteCommand implements Callable<Integer> {
       }
     }
     output.printResult(result);
+    if (isUnavailable) {
+      return responses.getExitCode(ExitCode.UNAVAILABLE);
+    }
     return responses.getExitCode(
         isRefused || !unacceptedIds.isEmpty() ? ExitCode.NEGATIVE_RESULT : ExitCode.SUCCESS);
   }

@@ -16,6 +16,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenPosition;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
@@ -25,10 +26,12 @@ import coop.cirrane.node.api.ScheduleReader;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.PolicyJson;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
@@ -126,13 +129,12 @@ public record BallotRoutes(
     if (positions.containsValue(Optional.empty())) {
       gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
     }
-    Map<Digest, Result> results =
-        engine
-            .getManualVoting()
-            .castVotes(
-                gateway.runQuery(request, () -> findTargets(positions, choice)),
-                gateway.readPresentTime())
-            .join();
+    Map<Digest, Result> results = new HashMap<>();
+    List<ManualVoting.Target> targets =
+        gateway.runQuery(
+            request,
+            () -> findTargets(positions, choice, id -> results.put(id, Result.UNAVAILABLE)));
+    results.putAll(engine.getManualVoting().castVotes(targets, gateway.readPresentTime()).join());
     ObjectNode response = createResponse();
     ArrayNode rows = response.putArray("results");
     for (Digest proposalId : proposalIds) {
@@ -144,16 +146,23 @@ public record BallotRoutes(
   }
 
   private List<ManualVoting.Target> findTargets(
-      Map<Digest, Optional<OpenPosition>> positions, Choice choice) {
+      Map<Digest, Optional<OpenPosition>> positions,
+      Choice choice,
+      Consumer<Digest> onUnavailable) {
     List<ManualVoting.Target> targets =
         engine
             .getManualVoting()
             .createOpenTargets(
                 positions.values().stream().flatMap(Optional::stream).toList(), choice);
     for (Digest id : Maps.filterValues(positions, Optional::isEmpty).keySet()) {
-      decidedProposals
-          .find(id)
-          .ifPresent(decision -> targets.add(ManualVoting.createLateTarget(id, decision, choice)));
+      try {
+        decidedProposals
+            .find(id)
+            .ifPresent(
+                decision -> targets.add(ManualVoting.createLateTarget(id, decision, choice)));
+      } catch (HistoryUnavailableException e) {
+        onUnavailable.accept(id);
+      }
     }
     return targets;
   }

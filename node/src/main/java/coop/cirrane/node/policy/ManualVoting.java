@@ -68,6 +68,9 @@ public final class ManualVoting {
      * has left the snapshot.
      */
     NOT_AWAITING,
+    /** Nothing is stored. History that this node lacks or cannot read may hold the outcome. */
+    UNAVAILABLE,
+
     /** The vote is yes on a rules version that this software does not implement. */
     UNSUPPORTED_RULES_VERSION
   }
