@@ -19,4 +19,4 @@ Taking the longer page was rejected: an honest filtered page can end at the node
 page that reaches it within 250 indexes is `unavailable`; before, the next page was.
 
 **Limits.** With only two URLs, a faulty node can hold a filtered search to 250 indexes a request, so `list` can [time out](list-ends-early.md). A node can still
-slow a download, for up to half of a call's timeout, and serve `getBlocks` one block at a time. Neither changes an answer.
+slow a download, for up to half of a call's timeout. That changes no answer.

@@ -333,7 +333,7 @@ public final class CirraneClient implements AutoCloseable {
       long fromHeight, Epoch epoch, long verifiedHeight, Duration timeout) {
     return requests.execute(
         new SegmentFetch(segmentVerifier, fromHeight, epoch)
-            .createQuery()
+            .createQuery(verifiedHeight)
             .withConfirmation(createRefusalCheck(fromHeight > 0 && fromHeight <= verifiedHeight)),
         timeout);
   }

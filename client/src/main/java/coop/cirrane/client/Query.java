@@ -7,6 +7,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param createRequest gets the part of {@code serverWait} that remains at the start of an attempt
  * @param serverWait how long a node may hold its answer
  * @param verifyBody runs on a verifier thread; any exception counts against the node
+ * @param demotesNode whether an answer is valid, but too short to keep its node preferred
  */
 record Query<T>(
     Function<Duration, HttpTransport.Request> createRequest,
     Duration serverWait,
     Function<byte[], T> verifyBody,
     Confirmation<T> confirmation,
-    PageCheck<T> pageCheck) {
+    PageCheck<T> pageCheck,
+    Predicate<T> demotesNode) {
   /** Continues the verification of a value with further pages from the node that sent it. */
   @FunctionalInterface
   interface PageCheck<T> {
@@ -39,7 +42,8 @@ record Query<T>(
         serverWait,
         verifyBody,
         confirmation,
-        (value, _) -> CompletableFuture.completedFuture(value));
+        (value, _) -> CompletableFuture.completedFuture(value),
+        _ -> false);
   }
 
   /** Creates a query that the first valid answer or a confirmed refusal ends. */
@@ -52,11 +56,18 @@ record Query<T>(
   }
 
   Query<T> withConfirmation(Confirmation<T> newConfirmation) {
-    return new Query<>(createRequest, serverWait, verifyBody, newConfirmation, pageCheck);
+    return new Query<>(
+        createRequest, serverWait, verifyBody, newConfirmation, pageCheck, demotesNode);
   }
 
   Query<T> withPageCheck(PageCheck<T> newPageCheck) {
-    return new Query<>(createRequest, serverWait, verifyBody, confirmation, newPageCheck);
+    return new Query<>(
+        createRequest, serverWait, verifyBody, confirmation, newPageCheck, demotesNode);
+  }
+
+  Query<T> withDemotion(Predicate<T> newDemotesNode) {
+    return new Query<>(
+        createRequest, serverWait, verifyBody, confirmation, pageCheck, newDemotesNode);
   }
 
   static Query<SubmissionResult> createSubmission(SignedProposal proposal) {

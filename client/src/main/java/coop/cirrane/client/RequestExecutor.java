@@ -288,6 +288,9 @@ final class RequestExecutor {
     }
 
     private void applyValue(URI node, T value) {
+      if (query.demotesNode().test(value)) {
+        nodeOrder.recordFailure(node);
+      }
       if (!query.confirmation().isRequired().test(value)) {
         reports.getNodes().stream()
             .filter(other -> !other.equals(node))

@@ -2,6 +2,7 @@ package coop.cirrane.client;
 
 import static coop.cirrane.core.receipt.VerificationException.check;
 
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SegmentVerifier;
@@ -16,12 +17,27 @@ import java.util.function.Function;
  * Fetches the segment at {@code fromHeight}, and the later ones that prove it if it is truncated.
  */
 record SegmentFetch(SegmentVerifier verifier, long fromHeight, Epoch epoch) {
-  Query<ChainSegment> createQuery() {
+  /** A segment ends at a stored head, so an honest node can send about half of its limits. */
+  private static final int MIN_FULL_BLOCK_COUNT = ChainSegment.MAX_BLOCK_COUNT / 2;
+
+  private static final int MIN_FULL_BYTES = 1 << 20;
+
+  /** {@code verifiedHeight} is that of a verified head, or 0. */
+  Query<ChainSegment> createQuery(long verifiedHeight) {
     return new Query<>(
             HttpTransport.Request.createGet(formatTarget(fromHeight)),
             Duration.ZERO,
             body -> AnswerVerifier.decodeBlocks(body, fromHeight))
-        .withPageCheck(this::verifyFinality);
+        .withPageCheck(this::verifyFinality)
+        .withDemotion(segment -> endsEarly(segment.blocks(), verifiedHeight));
+  }
+
+  private static boolean endsEarly(List<Block> blocks, long verifiedHeight) {
+    BlockHeader last = blocks.getLast().header();
+    return last.height() < verifiedHeight
+        && !last.closesEpoch()
+        && blocks.size() < MIN_FULL_BLOCK_COUNT
+        && blocks.stream().mapToLong(Block::getBodyByteCount).sum() < MIN_FULL_BYTES;
   }
 
   private static String formatTarget(long height) {

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Multiset;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.cli.CommandResult;
@@ -47,6 +49,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AuditFollowTest {
   private final TestNetwork network = TestNetwork.createNative(100, 100, 100, 100);
   private final List<HttpServer> servers = new ArrayList<>();
+  private final Multiset<Integer> blockRequestPorts = ConcurrentHashMultiset.create();
   @TempDir private Path directory;
   private int maxSegmentByteCount;
 
@@ -106,6 +109,7 @@ class AuditFollowTest {
     server.createContext(
         "/v1/blocks",
         exchange -> {
+          blockRequestPorts.add(exchange.getLocalAddress().getPort());
           Optional<ChainSegment> segment =
               current.get().store().readChain(parseParameter(exchange), maxSegmentByteCount);
           if (segment.isPresent()) {
@@ -172,6 +176,23 @@ class AuditFollowTest {
       throws IOException {
     assertForkAlarm(
         startNode(createBranch(2, changesEpoch), createBranch(decisionCount, changesEpoch)));
+  }
+
+  @Test
+  void asksAnotherNodeAfterASegmentOfOneBlock() throws IOException {
+    TestChain chain = createBranch(5, false);
+    List<URI> urls = List.of(URI.create(startNode(chain)), URI.create(startNode(chain)));
+    try (RemoteLedger remote =
+            new RemoteLedger(new ClientContext(network.genesis()), urls, Duration.ofSeconds(60));
+        Auditor auditor = Auditor.create(network.genesis(), network.scheme(), (_, _) -> {})) {
+      remote.auditThrough(auditor, chain.store().findLatestHead().orElseThrow(), urls.getFirst());
+      assertEquals(10, auditor.awaitChecks().blockCount());
+    }
+
+    // Each answer of the first node is followed by a request to the second.
+    TestSupport.waitUntil(
+        "5 requests at the second node",
+        () -> blockRequestPorts.count(urls.getLast().getPort()) >= 5);
   }
 
   @Test
