@@ -19,6 +19,8 @@ assumption that a node requests only what it needs. But the leader chooses what 
 | One budget for all leaders | Not built. A faulty leader could fill it with blocks of the next window or of past ones, and exclude an honest leader. |
 | **A budget per window, for blocks without a certificate** | Chosen. The node holds none of the 120 far blocks (before: all), and stays within the budget in the second attack. |
 
+`BlockMemoryTest.anHonestNodeHoldsAtMostOneWindowBudgetOfThem` runs both attacks. It replaces the original reproduction, which patched classes that no longer exist.
+
 ## The rule
 
 A block is certified if it or a descendant is notarized. Honest nodes have executed it, so a faulty leader cannot produce

@@ -1,5 +1,7 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
@@ -11,17 +13,24 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -87,6 +96,43 @@ class BlockMemoryTest extends ClusterTest {
         "the node holds " + returnedHashes.size() + " of " + offeredBlocks.size() + " blocks");
     cluster.getNetwork().setFilter((_, _, _) -> true);
     assertProposalPasses();
+  }
+
+  @Test
+  void aStallWithoutFinalizationsAddsOneEmptyBlockPerWindow() {
+    start(createOptions(1, 4));
+    NavigableMap<Long, Block> blocksByView = new TreeMap<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof BlockProposal proposal) {
+                blocksByView.put(proposal.block().block().view(), proposal.block().block());
+              }
+              return !carries(message, VoteKind.FINALIZE);
+            });
+
+    submitLargeProposals(40);
+
+    assertEquals(0, getCommittedHeight());
+    assertTrue(
+        blocksByView.values().stream().mapToLong(Block::getBodyByteCount).sum()
+            <= Limits.MAX_BODY_BYTES);
+    Collection<Block> lateBlocks = blocksByView.tailMap(Views.getFirstView(9)).values();
+    assertFalse(lateBlocks.isEmpty());
+    for (Block block : lateBlocks) {
+      assertTrue(
+          block.header().hasEmptyBody() && Views.isWindowStart(block.view()), block.toString());
+    }
+    cluster.getNetwork().heal();
+    assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofMinutes(2)));
+  }
+
+  private void submitLargeProposals(int seconds) {
+    for (int count = 0; count < 10 * seconds; count++) {
+      client.submit(ProposalType.DISPATCH_RULE, "key", "7".repeat(15_000), Duration.ofHours(1));
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
   }
 
   private Digest signFarChain() {

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timeout follows message delays of seconds, and nothing that only resembles them. */
 class SlowNetworkTest extends ClusterTest {
@@ -40,6 +41,22 @@ class SlowNetworkTest extends ClusterTest {
             - initial.nullifiedWindowCount()
             - downLeaderCount;
     assertTrue(windowCount <= 4, "nullified windows of running leaders: " + windowCount);
+  }
+
+  @ParameterizedTest(name = "roundTripMs={0}")
+  @ValueSource(ints = {8_200, 9_800})
+  void aNodeCatchesUpOverTheLongestSupportedRoundTrip(int roundTripMs) {
+    start(createOptions(1, 64));
+    SimulatedNode node = getFollowers().getFirst();
+    node.crash();
+    while (getCommittedHeight() < 150) {
+      assertProposalPasses();
+    }
+    cluster.getNetwork().setSendDelayMs(node, roundTripMs);
+    node.start();
+
+    cluster.runUntil(
+        "the node catches up", Duration.ofMinutes(2), () -> node.getHeadHeight() >= 150);
   }
 
   @Test

@@ -179,8 +179,11 @@ public final class Tuning {
   /** The least time after which catch-up turns from a silent peer to another. */
   public static final long MIN_SYNC_TIMEOUT_MS = 500;
 
-  /** The most time that one slow or faulty peer can hold up catch-up. */
-  public static final long MAX_SYNC_TIMEOUT_MS = 8_000;
+  /**
+   * The most time that one slow or faulty peer can hold up catch-up. It covers the round trip at
+   * the longest message delay with which blocks commit, 5 s, and a transfer.
+   */
+  public static final long MAX_SYNC_TIMEOUT_MS = 12_000;
 
   /** How often a node sends its head to a random peer, which sets how soon branches meet. */
   public static final long HEAD_ANNOUNCEMENT_INTERVAL_MS = 1_000;

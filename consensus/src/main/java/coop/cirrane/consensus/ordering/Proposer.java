@@ -275,11 +275,15 @@ public final class Proposer {
     return ballotPool.takeLateBallots(builder, parent) || hasContent;
   }
 
-  /** A notarized block that gets no finalization becomes final through a child. */
+  /**
+   * A notarized block that gets no finalization becomes final through a child. Nodes keep each
+   * child until then, so a long stall adds only one per window.
+   */
   private boolean isEmptyBlockDue(long parentView, long view) {
     boolean isFinalizationLate =
         view == certificates.getCurrentView()
             && parentView > certificates.getFinalizedView()
+            && (BlockBudget.allowsInputs(certificates) || Views.isWindowStart(view))
             && pacemaker.getIdleMs() >= pacemaker.getTimeoutMs() / 2;
     return isFinalizationLate
         || Views.getWindow(view) - Views.getWindow(parentView + 1)

@@ -129,6 +129,18 @@ class ReconnectionTest {
     assertEquals(1, dialer.getMetric("handshakes"));
   }
 
+  /**
+   * The rounds run in one task, so the pong arrives 9 rounds after the first ping at the earliest.
+   */
+  @Test
+  void knownIssueARoundTripOfNineSecondsClosesAnIdleConnection() throws IOException {
+    connectThroughProxy();
+
+    runRounds(dialerIndex, LivenessMonitor.PING_ROUND_COUNT + 9);
+
+    waitUntil("the redial", () -> endpoints.get(dialerIndex).getMetric("handshakes") > 1);
+  }
+
   @Test
   void dialsAgainAfterASocketCouldNotBeCreated() {
     int peerCount = 3;
