@@ -6,8 +6,8 @@ Found by an independent model-run test of answers.
 
 **Cause.** `scanBallotBlocks` skipped a block that it could not read.
 
-**Fix.** The late ballot reader reports unavailable history. The comparison of claims treats the block as one that open proposals need.
+**Fix.** The late ballot reader reports unavailable history. The comparison of claims [waits for the repair](damaged-block-stops-comparison.md).
 
 **Test.** `neverOmitsTheBallotsOfADamagedBlock` failed before the fix, for both callers.
 
-**Cost.** A node stops and rebuilds its index if a comparison of claims needs a damaged block.
+**Cost.** Such a tally is unavailable until the repair.

@@ -10,7 +10,7 @@ other holders, but nothing did here.
 **Fix.** While a node has a gap, it asks every 10 s who holds it. It is not ready until holders with over two-thirds of the weight have
 confirmed, or the backfill ends. A third, as in pruning, was rejected: the operator's next step removes another holder, and the rest
 could all be faulty. Waiting for every backfill was rejected too, since it would keep each replaced node out of service for days.
-A node with a retention period is exempt, because nobody counts on it as an archive.
+A node with a retention period was exempt, which [was wrong](retention-ready-before-backfill.md).
 
 **Test.** `StorageMaintenanceTest.aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds`, which failed with the condition removed.
 

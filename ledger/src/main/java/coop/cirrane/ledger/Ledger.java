@@ -75,7 +75,7 @@ public interface Ledger {
     return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
   }
 
-  /** Returns a final block, if this node holds it. Thread-safe. */
+  /** Returns a final block, like {@link LedgerStore#findHistoryBlock}. Thread-safe. */
   Optional<Block> findBlock(long height);
 
   /** See {@link LedgerStore#findBallotChecks}. Thread-safe. */

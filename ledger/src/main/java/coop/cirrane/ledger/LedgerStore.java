@@ -4,6 +4,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -29,14 +30,27 @@ public interface LedgerStore extends StateReader {
    */
   Optional<Block> findBlock(long height);
 
-  /** Like {@link #findBlock}, for a caller that can do without a damaged block. */
-  default Optional<Block> findIntactBlock(long height) {
+  /**
+   * Like {@link #findBlock}, for a block that the state does not need. Damage does not stop the
+   * node: it throws {@link HistoryUnavailableException} until the block is repaired.
+   */
+  default Optional<Block> findHistoryBlock(long height) {
     return findBlock(height);
+  }
+
+  /** Like {@link #findHistoryBlock}, but empty for a damaged block. */
+  default Optional<Block> findIntactBlock(long height) {
+    try {
+      return findHistoryBlock(height);
+    } catch (HistoryUnavailableException e) {
+      return Optional.empty();
+    }
   }
 
   /**
    * Passes on the held blocks from {@code fromHeight} on whose {@link ExecutedBlock#addedBallots}
    * intersect {@code filter}, and possibly others, in order, until {@code visitor} returns false.
+   * Throws like {@link #findHistoryBlock}.
    */
   void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
 

@@ -14,8 +14,13 @@ import java.util.OptionalLong;
 
 /** Selects the sheets and leaves of one signer with a ballot at some positions of one batch. */
 public record SignerBallots(Digest openingHash, int signerIndex, BitSet positions) {
-  /** The claims of some blocks, and the height at which the next page starts, if one follows. */
-  public record Page(List<SignedClaim.OfBallots> claims, OptionalLong nextHeight) {}
+  /**
+   * The claims of some blocks, and the height at which the next page starts, if one follows.
+   *
+   * @param awaitsRepair whether the page ends before a damaged block
+   */
+  public record Page(
+      List<SignedClaim.OfBallots> claims, OptionalLong nextHeight, boolean awaitsRepair) {}
 
   public List<SignedClaim.OfBallots> listClaims(BlockBody body) {
     List<SignedClaim.OfBallots> claims = new ArrayList<>();

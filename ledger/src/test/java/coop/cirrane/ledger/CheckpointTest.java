@@ -1,10 +1,13 @@
 package coop.cirrane.ledger;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -167,6 +170,25 @@ class CheckpointTest {
     extendChain(60);
     followChain(source.importInto(store));
     assertSameState(store);
+  }
+
+  /** A segment reaches a head, for which a store reads up to 8,192 further blocks. */
+  @Test
+  void exportReadsABlockWithoutItsChainSegment() {
+    extendChain(2);
+    LedgerStore guarded =
+        Reflection.newProxy(
+            LedgerStore.class,
+            (_, method, arguments) -> {
+              assertNotEquals("readChain", method.getName());
+              return method.invoke(chain.store(), arguments);
+            });
+
+    assertArrayEquals(
+        chain.store().findBlock(1).orElseThrow().encode(),
+        CheckpointExport.createCurrentReader(guarded)
+            .apply(new RowRequest(StateKeys.forImportedBlock(1), Digest.ZERO))
+            .orElseThrow());
   }
 
   @Test

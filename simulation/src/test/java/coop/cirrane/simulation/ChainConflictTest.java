@@ -20,13 +20,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The chain holds both ballots of node 0, and no honest node holds a claim or evidence. */
 class ChainConflictTest extends ClusterTest {
-  @ParameterizedTest(name = "isBatchClosed={0}")
-  @ValueSource(booleans = {false, true})
-  void theOffenseIsDerivedFromTheChainAfterAllNodesCrash(boolean isBatchClosed) {
+  @ParameterizedTest(name = "isBatchClosed={0}, isDamaged={1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void theOffenseIsDerivedFromTheChainAfterAllNodesCrash(boolean isBatchClosed, boolean isDamaged) {
     start(
         createOptions(1, 7)
             .setBehavior(0, SCRIPTED)
@@ -58,10 +59,15 @@ class ChainConflictTest extends ClusterTest {
       assertEquals(getCommittedHeight(), node.getHeadHeight());
       node.crash();
       node.getDisk().deleteClaims();
+      node.getDisk().setHistoryDamaged(isDamaged);
     }
     assertEquals(List.of(), cluster.getInvariants().getOffenses());
     cluster.getNetwork().heal();
     cluster.getHonestNodes().forEach(SimulatedNode::start);
+    if (isDamaged) {
+      advanceSeconds(2);
+      cluster.getHonestNodes().forEach(node -> node.getDisk().setHistoryDamaged(false));
+    }
     advanceSeconds(10);
     assertEquals(1, cluster.getInvariants().getOffenses().size());
   }

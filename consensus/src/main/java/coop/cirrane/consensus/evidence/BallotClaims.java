@@ -59,6 +59,9 @@ final class BallotClaims {
   /** The pause after a read, as a multiple of its time. A read can decode 32 blocks. */
   private static final int READ_PAUSE_FACTOR = 30;
 
+  /** The pause after a read that met a damaged block. */
+  static final long REPAIR_POLL_INTERVAL_MS = 100;
+
   /** The node from which ballots came. */
   enum Source {
     SIGNER_OR_RELAY,
@@ -386,12 +389,16 @@ final class BallotClaims {
           page.claims()
               .forEach(claim -> compareWithRecord(signerIndex, claim.sheet(), () -> claim));
           host.schedule(
-              computeReadPauseMs(context.getNowMs() - startMs),
+              computeReadPauseMs(page, context.getNowMs() - startMs),
               () -> {
                 isReading = false;
                 readNextPart();
               });
         });
+  }
+
+  static long computeReadPauseMs(SignerBallots.Page page, long readMs) {
+    return page.awaitsRepair() ? REPAIR_POLL_INTERVAL_MS : computeReadPauseMs(readMs);
   }
 
   static long computeReadPauseMs(long readMs) {

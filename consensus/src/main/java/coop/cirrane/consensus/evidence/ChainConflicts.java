@@ -9,11 +9,11 @@ import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BallotChecks.Target;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * cursor follows its evidence in the claim log, so a restart repeats work but skips none.
  */
 public final class ChainConflicts {
-  private record Comparison(Optional<Evidence> evidence, OptionalLong nextHeight) {}
+  private record Comparison(Optional<Evidence> evidence, SignerBallots.Page page) {}
 
   private final ReplicaContext replica;
   private final BallotChecks.Kind kind;
@@ -54,14 +54,20 @@ public final class ChainConflicts {
 
   private void readBlock(BallotChecks checks) {
     isRunning = true;
-    replica
-        .host()
-        .offload(
-            () -> replica.ledger().findBlock(checks.height()),
-            block ->
-                block.ifPresentOrElse(
-                    found -> checkNextTarget(found, new ArrayDeque<>(checks.targets())),
-                    () -> finishBlock(checks.height())));
+    replica.host().offload(() -> loadBlock(checks), Runnable::run);
+  }
+
+  /** Runs on the worker, and returns the next step of the replica thread. */
+  private Runnable loadBlock(BallotChecks checks) {
+    try {
+      Optional<Block> block = replica.ledger().findBlock(checks.height());
+      return block.isPresent()
+          ? () -> checkNextTarget(block.get(), new ArrayDeque<>(checks.targets()))
+          : () -> finishBlock(checks.height());
+    } catch (HistoryUnavailableException e) {
+      return () ->
+          replica.host().schedule(BallotClaims.REPAIR_POLL_INTERVAL_MS, () -> readBlock(checks));
+    }
   }
 
   private void finishBlock(long height) {
@@ -103,10 +109,13 @@ public final class ChainConflicts {
               replica
                   .host()
                   .schedule(
-                      BallotClaims.computeReadPauseMs(replica.getNowMs() - startMs),
+                      BallotClaims.computeReadPauseMs(result.page, replica.getNowMs() - startMs),
                       () ->
-                          result.nextHeight.ifPresentOrElse(
-                              height -> checkTarget(block, target, height, onDone), onDone));
+                          result
+                              .page
+                              .nextHeight()
+                              .ifPresentOrElse(
+                                  height -> checkTarget(block, target, height, onDone), onDone));
             });
   }
 
@@ -140,6 +149,6 @@ public final class ChainConflicts {
                         .filter(rival -> claim.findOffense(rival).isPresent())
                         .<Evidence>map(rival -> Evidence.create(epochNumber, claim, rival)))
             .findFirst();
-    return new Comparison(evidence, page.nextHeight());
+    return new Comparison(evidence, page);
   }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.checkpoint;
 
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -72,9 +73,7 @@ public final class CheckpointExport implements AutoCloseable {
     byte[] key = request.key();
     byte[] value = table.getState(key);
     if (value == null && StateKeys.isImportedBlock(key)) {
-      return store
-          .readChain(StateKeys.readHeight(key), 0)
-          .map(segment -> segment.blocks().getFirst().encode());
+      return store.findIntactBlock(StateKeys.readHeight(key)).map(Block::encode);
     }
     return Optional.ofNullable(value)
         .filter(row -> request.hash().isZero() || Digest.hash(row).equals(request.hash()));

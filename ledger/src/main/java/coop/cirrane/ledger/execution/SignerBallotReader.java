@@ -4,6 +4,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,20 +19,26 @@ record SignerBallotReader(LedgerStore store, SignerBallots selection) {
     signers.set(selection.signerIndex());
     List<SignedClaim.OfBallots> claims = new ArrayList<>();
     List<Long> heights = new ArrayList<>();
-    store.scanBallotBlocks(
-        new AddedBallots(selection.openingHash(), selection.positions(), signers),
-        Math.max(fromHeight, store.getFirstHeight(epochNumber)),
-        block -> {
-          if (block.header().epoch() == epochNumber) {
-            claims.addAll(selection.listClaims(block.getBody()));
-            heights.add(block.header().height());
-          }
-          return block.header().epoch() <= epochNumber && heights.size() < MAX_BLOCK_COUNT;
-        });
+    try {
+      store.scanBallotBlocks(
+          new AddedBallots(selection.openingHash(), selection.positions(), signers),
+          Math.max(fromHeight, store.getFirstHeight(epochNumber)),
+          block -> {
+            if (block.header().epoch() == epochNumber) {
+              claims.addAll(selection.listClaims(block.getBody()));
+              heights.add(block.header().height());
+            }
+            return block.header().epoch() <= epochNumber && heights.size() < MAX_BLOCK_COUNT;
+          });
+    } catch (HistoryUnavailableException e) {
+      return new SignerBallots.Page(
+          claims, OptionalLong.of(heights.isEmpty() ? fromHeight : heights.getLast() + 1), true);
+    }
     return new SignerBallots.Page(
         claims,
         heights.size() < MAX_BLOCK_COUNT
             ? OptionalLong.empty()
-            : OptionalLong.of(heights.getLast() + 1));
+            : OptionalLong.of(heights.getLast() + 1),
+        false);
   }
 }

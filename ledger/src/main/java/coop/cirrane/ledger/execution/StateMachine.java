@@ -274,7 +274,7 @@ public final class StateMachine implements Ledger {
 
   @Override
   public Optional<Block> findBlock(long height) {
-    return getContext().store.findBlock(height);
+    return getContext().store.findHistoryBlock(height);
   }
 
   @Override

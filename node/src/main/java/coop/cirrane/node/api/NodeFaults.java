@@ -35,7 +35,7 @@ final class NodeFaults {
     if (node.isBackfillUrgent().getAsBoolean()) {
       faults.add(
           subject
-              + " is backfilling history that at most two-thirds of the weight have confirmed. Replace no other node or disk"
+              + " is backfilling history that too few nodes without retention_days have confirmed. Replace no other node or disk"
               + " until it is ready.");
     }
     return faults;

@@ -18,6 +18,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -102,6 +103,15 @@ public final class DiskLedgerStore implements LedgerStore {
             Long.MAX_VALUE,
             Long.MAX_VALUE);
     recoveredHeight = tipAppender.getNextHeight() - 1;
+    if (manifest.gap().isPresent()) {
+      markGapEnd();
+    }
+  }
+
+  /** A reader without the index, such as a backup, detects a gap only by the file after it. */
+  private void markGapEnd() throws IOException {
+    tipAppender.openFile();
+    log.sync();
   }
 
   /** Returns the height of the log's last block at the start, when the index can be behind it. */
@@ -214,6 +224,7 @@ public final class DiskLedgerStore implements LedgerStore {
     }
     // The blocks after an earlier checkpoint are now inside the gap, which a backfill rewrites.
     writeLog(() -> log.deleteFiles(contiguous.height() + 1, header.height() + 1));
+    writeLog(this::markGapEnd);
   }
 
   @Override
@@ -297,8 +308,12 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
-  public Optional<Block> findIntactBlock(long height) {
-    return findArchivedBlock(height).map(ArchivedBlock::block);
+  public Optional<Block> findHistoryBlock(long height) {
+    Optional<ArchivedBlock> archived = findArchivedBlock(height);
+    if (archived.isEmpty() && manifest.holdsBlock(height)) {
+      throw new HistoryUnavailableException("block " + height + " is damaged");
+    }
+    return archived.map(ArchivedBlock::block);
   }
 
   @Override
@@ -308,7 +323,7 @@ public final class DiskLedgerStore implements LedgerStore {
         filter,
         fromHeight,
         manifest.tip().height() + 1,
-        height -> findBlock(height).map(visitor::test).orElse(true));
+        height -> findHistoryBlock(height).map(visitor::test).orElse(true));
   }
 
   @Override

@@ -78,6 +78,7 @@ public final class StorageMaintenance implements AutoCloseable {
 
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
   private volatile boolean isGapHeldByPeers;
+  private long gapQueryEpochNumber;
   private long nextScrubHeight;
 
   /** The tip at the start of the current pass, so that a growing ledger cannot prolong it. */
@@ -146,20 +147,25 @@ public final class StorageMaintenance implements AutoCloseable {
 
   /**
    * Returns whether the history that this node has yet to backfill could be lost with one more
-   * node's disk. A node with a retention period is no archive, so nothing waits for it.
-   * Thread-safe.
+   * node's disk. Thread-safe.
    */
   public boolean isBackfillUrgent() {
-    return retention.isEmpty()
-        && !isGapHeldByPeers
-        && storage.getStore().getManifest().gap().isPresent();
+    return !isGapHeldByPeers && storage.getStore().getManifest().gap().isPresent();
   }
 
-  /** Holders with over two-thirds include an honest one after the loss of any third. */
+  /**
+   * Holders with over two-thirds include an honest one after the loss of any third. A node with a
+   * retention period needs only the third that would allow it to prune the gap. A confirmation
+   * holds for one epoch, since the next can remove the holders.
+   */
   void queryGapHolders() {
-    long lastHeight = storage.getStore().getManifest().getLastMissing().height();
-    if (isBackfillUrgent()) {
-      isGapHeldByPeers = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight;
+    Manifest manifest = storage.getStore().getManifest();
+    long epochNumber = storage.getLatestEpoch().number();
+    if (manifest.gap().isPresent() && (!isGapHeldByPeers || epochNumber != gapQueryEpochNumber)) {
+      long lastHeight = manifest.getLastMissing().height();
+      gapQueryEpochNumber = epochNumber;
+      isGapHeldByPeers =
+          holders.queryConfirmedHeight(lastHeight, retention.isPresent() ? 1 : 2) >= lastHeight;
     }
   }
 

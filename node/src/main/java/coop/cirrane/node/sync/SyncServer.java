@@ -140,7 +140,7 @@ final class SyncServer implements AutoCloseable {
                 new SyncMessage.Status(
                     head.header().height(),
                     head.header().ledgerSize(),
-                    store.readChain(peerHeight + 1, 0).isPresent()))
+                    store.findIntactBlock(peerHeight + 1).isPresent()))
         .orElseGet(() -> new SyncMessage.Status(0, 0, false));
   }
 

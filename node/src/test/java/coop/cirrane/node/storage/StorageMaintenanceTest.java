@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
@@ -28,6 +29,7 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.Auditor;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -62,6 +64,7 @@ class StorageMaintenanceTest {
   private LedgerStorage peerStorage;
   private LedgerStorage storage;
   private StorageMaintenance maintenance;
+  private Optional<Duration> retention = Optional.empty();
   private Predicate<String> hasRetention = _ -> false;
   private UnaryOperator<StorageMessage.Body> editResponse = UnaryOperator.identity();
 
@@ -80,7 +83,7 @@ class StorageMaintenanceTest {
             storage,
             sample.scheme(),
             NODE_ID,
-            Optional.empty(),
+            retention,
             (peerId, message) -> {
               StorageMessage request = ByteReader.decode(message.encode(), StorageMessage::read);
               StorageMessage.Body response =
@@ -449,6 +452,85 @@ class StorageMaintenanceTest {
 
     assertEquals(
         Optional.empty(), storage.getStore().getBlocks().readFromDisk(1).map(ArchivedBlock::block));
+  }
+
+  @Test
+  void aBackfillWithRetentionIsUrgentUntilTheArchivesAllowPruning() throws Exception {
+    retention = Optional.of(Duration.ofDays(3_650));
+    var _ = startBackfillingNode();
+    // The total weight is 115. These hold 25 + 12 = 37, and with node 4 they hold 45.
+    Set<String> archivalNodeIds =
+        new HashSet<>(Set.of(TestNetwork.getNodeId(1), TestNetwork.getNodeId(2)));
+    hasRetention = peerId -> !archivalNodeIds.contains(peerId);
+    maintenance.queryGapHolders();
+    assertTrue(maintenance.isBackfillUrgent());
+
+    archivalNodeIds.add(TestNetwork.getNodeId(4));
+    maintenance.queryGapHolders();
+    assertFalse(maintenance.isBackfillUrgent());
+  }
+
+  @Test
+  void theHoldersOfAGapMustConfirmItInEachEpoch() throws Exception {
+    var _ = startBackfillingNode();
+    maintenance.queryGapHolders();
+    assertFalse(maintenance.isBackfillUrgent());
+
+    TestChain chain = sample.chain();
+    long epochNumber = storage.getLatestEpoch().number();
+    chain.approveProposals(
+        chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(4), "9"));
+    chain.advanceTime(10_000);
+    chain.commitEmptyBlock();
+    sample.copyTo(storage.getLedger(), sample.getHeight());
+    assertEquals(epochNumber + 1, storage.getLatestEpoch().number());
+    hasRetention = _ -> true;
+    maintenance.queryGapHolders();
+    assertTrue(maintenance.isBackfillUrgent());
+  }
+
+  @ParameterizedTest(name = "backfilledHeight={0}")
+  @ValueSource(ints = {0, 10})
+  void aBackupAndAnAuditDetectTheGapBeforeACheckpointAtTheTip(int backfilledHeight)
+      throws Exception {
+    LedgerStorage.deleteDirectory(data);
+    try (LedgerStorage wiped = sample.openStorage(data)) {
+      sample.importCheckpoint(wiped);
+      sample.backfillTo(
+          HistoryBackfill.open(wiped.getLedger(), wiped.getStore()::backfill).orElseThrow(),
+          backfilledHeight);
+      wiped.getStore().sealSegments();
+      assertGapIsDetected();
+    } finally {
+      startNode();
+    }
+
+    // An earlier release created no file after the checkpoint.
+    stopNode();
+    Files.delete(TestFiles.listSegments(data).getLast());
+    startNode();
+    assertGapIsDetected();
+
+    sample.backfillTo(
+        HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow(),
+        sample.getHeight());
+    assertRepaired();
+    storage.getStore().sealSegments();
+    sample.addRandomBatches(new Random(2), 2, 5);
+    sample.copyTo(storage.getLedger(), sample.getHeight());
+    assertRepaired();
+  }
+
+  private void assertGapIsDetected() throws IOException {
+    try (Auditor auditor = Auditor.create(sample.genesis(), sample.scheme(), (_, _) -> {});
+        ArchiveWriter backup =
+            new ArchiveWriter(directory.resolve("backup"), sample.genesis().ledgerId())) {
+      for (Executable read :
+          List.<Executable>of(() -> auditor.addDirectory(data), () -> backup.copyFrom(data))) {
+        String message = assertThrows(VerificationException.class, read).getMessage();
+        assertTrue(message.contains("to " + sample.getHeight() + " are missing"), message);
+      }
+    }
   }
 
   @Test

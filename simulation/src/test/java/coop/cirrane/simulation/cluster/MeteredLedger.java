@@ -18,6 +18,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -113,6 +114,9 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
 
   @Override
   public Optional<Block> findBlock(long height) {
+    if (disk.isHistoryDamaged()) {
+      throw new HistoryUnavailableException("block " + height + " is damaged");
+    }
     return ledger.findBlock(height);
   }
 

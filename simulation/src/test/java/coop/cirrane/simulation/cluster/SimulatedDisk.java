@@ -24,6 +24,7 @@ public final class SimulatedDisk implements SigningJournal {
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
   private final List<byte[]> claimChunks = new ArrayList<>();
   private int previousClaimChunkCount;
+  private boolean isHistoryDamaged;
   private final List<byte[]> pendingClaimChunks = new ArrayList<>();
   private int syncedRecordCount;
   private long writeCount;
@@ -50,6 +51,15 @@ public final class SimulatedDisk implements SigningJournal {
 
   public boolean hasBlock(Digest blockHash) {
     return blocks.containsKey(blockHash);
+  }
+
+  /** Makes the blocks unavailable to {@code Ledger.findBlock}, as before a repair. */
+  public void setHistoryDamaged(boolean isDamaged) {
+    isHistoryDamaged = isDamaged;
+  }
+
+  boolean isHistoryDamaged() {
+    return isHistoryDamaged;
   }
 
   public long countStoredInputs() {

@@ -353,9 +353,7 @@ public final class SegmentLog implements Closeable {
         if (isFull()) {
           seal();
         }
-        if (file == null) {
-          reopen(height, new SegmentFile.Scan(new int[0], new int[0]), 0);
-        }
+        openFile();
         requireNonNull(file).write(frame.array(), 0, frame.limit());
         if (count == offsets.length) {
           offsets = Arrays.copyOf(offsets, Math.max(256, 2 * count));
@@ -372,6 +370,15 @@ public final class SegmentLog implements Closeable {
      */
     public void enqueue(long height, Encodable payload) throws IOException {
       writeQueue.addRecord(this, height, payload);
+    }
+
+    /** Creates the file of the next record, unless a file is open. */
+    public void openFile() throws IOException {
+      synchronized (SegmentLog.this) {
+        if (file == null) {
+          reopen(firstHeight, new SegmentFile.Scan(new int[0], new int[0]), 0);
+        }
+      }
     }
 
     /** Returns whether the next record starts a new file. */

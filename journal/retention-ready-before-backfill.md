@@ -1,0 +1,16 @@
+# With retention, replacing disks one at a time destroyed the history
+
+**Found by** an independent model-run test of the operator's tools, on real processes.
+
+**Symptom.** Four nodes with `retention_days` were wiped in turn, each after all were ready. Afterwards no node held most blocks.
+
+**Cause.** The [wait for a backfill](ready-before-backfill.md) exempted such nodes, and nothing checked that an archive existed. A confirmation also outlived the removal of its nodes.
+
+**Fix.** Such a node waits for its backfill, or for the third of the weight that would allow it to prune those blocks. Every node asks again in each epoch.
+Asking every 10 s was rejected: a backfill can take days, and each lost answer would end the node's readiness.
+
+**Tests.** In `StorageMaintenanceTest`, `aBackfillWithRetentionIsUrgentUntilTheArchivesAllowPruning` and `theHoldersOfAGapMustConfirmItInEachEpoch` failed without the fix.
+
+**Real processes**, one run with 400,001 decisions. No node lacked a block when it became ready.
+
+**Cost.** Without such archives, a replaced node is not ready during its backfill. It votes meanwhile.
