@@ -325,6 +325,24 @@ class CheckpointTest {
   }
 
   @Test
+  void continuesABackfillOfAnEarlierReleasePastItsHighestRegularAnchor() throws Exception {
+    chain.commitLongRunWithoutHeads();
+    StateMachine ledger = new DirectSource().importInto(store);
+    StateTable table = new StateTable(store, Namespaces.read(store).backfill());
+    store.writeState(
+        List.of(table.createDelete(StateKeys.forBackfillAnchor(chain.getState().height()))));
+
+    HistoryBackfill backfill = HistoryBackfill.open(ledger, store::append).orElseThrow();
+    while (!backfill.isComplete()) {
+      chain.supplyHeaders(backfill);
+      long height = backfill.getHeight() + 1;
+      assertTrue(
+          backfill.applySegment(chain.store().readChain(height, 1 << 20).orElseThrow()),
+          "height=" + height);
+    }
+  }
+
+  @Test
   void backfillResumesItsHeadersAtTheLowestAnchor() throws Exception {
     chain.commitLongRunWithoutHeads();
     chain.supplyHeaders(

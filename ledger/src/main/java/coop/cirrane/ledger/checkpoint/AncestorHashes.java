@@ -37,6 +37,9 @@ final class AncestorHashes {
     this.table = table;
     hashesByHeight.put(finalizedState.height(), finalizedState.blockHash());
     loadAnchorAbove(restoredHeight);
+    // Memory drops this hash at the next lower anchor, and the blocks above that one need it.
+    Map.Entry<Long, Digest> start = hashesByHeight.firstEntry();
+    store.writeState(List.of(createAnchor(table, start.getKey(), start.getValue())));
   }
 
   /** Returns the changes that make {@code checkpoint} the only anchor in {@code table}. */
