@@ -10,4 +10,6 @@
 
 **Test.** `CheckpointTest.continuesABackfillOfAnEarlierReleasePastItsHighestRegularAnchor` failed without the fix.
 
+**Real processes**, one run. The upgraded node completed its 17,103 blocks, and their audit succeeded.
+
 **Cost.** One row is written at each start with a gap.
