@@ -7,5 +7,6 @@
 **Fix.** Every promise lapses after 60 s, and its proposal is then sent again at once.
 
 **Test.** Seen failing without the fix: `WebhookTest.decidedProposalIsRepeatedWhenItsPromiseLapses`.
+One rerun with real processes passed.
 
 **Cost.** A webhook gets each unanswered proposal once a minute, until its deadline. An answer that is lost within 60 s of the deadline stays lost.

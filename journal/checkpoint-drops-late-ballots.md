@@ -11,5 +11,6 @@ may have known are left out.
 
 **Tests.** Seen failing without the fix: `PolicyEngineTest.theJournalsBatchesGetBallotsIfACheckpointSkipsTheirClosing`.
 `LedgerSyncTest.reportsACheckpointBeforeItReplacesTheState` checks the order.
+One rerun with real processes passed.
 
 **Cost.** Before a checkpoint, one tally read per batch of the journal. Not measured. No format changed. The ballots wait for the backfill, and miss a deadline that comes sooner.

@@ -8,5 +8,6 @@ It can sign neither.
 **Fix.** A new vote on a node outside the current snapshot is `not_awaiting`.
 
 **Test.** Seen failing without the fix: `PolicyEngineTest.aRemovedNodeAcknowledgesNoVote`.
+One rerun with real processes passed.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ That serves sets, late records and all submissions. Such a node bypasses its rel
 Ballots that miss two consecutive windows start a measurement. Forwarding by past leaders was not tried: they would answer for the signatures and bytes of others.
 
 **Test.** `SlowLinkTest`; each case was seen failing without its part of the fix. With 49 nodes, 2 of 12 proposals passed before it.
-In one rerun with real processes all 16 proposals passed, the slowest after 13 s. That machine was overloaded, and reached only about 230 entries.
+In each of two reruns with real processes all 16 proposals passed. The slowest receipts took 13 s and 9.5 s. The machine was overloaded, and each run reached under 300 entries.
 
 **Cost.** Such a node sends each input to up to four leaders. Nodes with a round trip under 0.8 s send as before. No protocol changed.
 

@@ -16,6 +16,8 @@ got no ballot. The 24 that were examined were never sent again, so the mock webh
 **Tests.** Seen failing without the fixes: all of `DeferredChoiceRestartTest`, and in `WebhookTest`, `aQuestionOnAnOldBatchIsStoredAtOnce`, `aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState`
 and the second case of `aBatchThatClosesDuringTheReplayGoesToTheWebhook`.
 
+**Reruns**, one each. With ten restarts, 0 of 1,227 were unrecorded. In the test of histories, with three restarts of that node, 0 of 2,163 were.
+
 **Cost.** A node that defers sends its signer one request per batch, where it sent two a second. No format or protocol changed.
 
 **Limits**, by reading. A crash between the replay of a batch's closing and the write of `policy-questions` loses its questions. A signed, unrecorded yes
