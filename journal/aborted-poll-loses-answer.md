@@ -4,9 +4,10 @@
 
 **Cause.** The webhook still held the aborted poll, and wrote the answer to it. The node renewed the promise of a decided proposal until the deadline, and never asked again.
 
-**Fix.** Every promise lapses after 60 s, and its proposal is then sent again at once.
+**Fix.** Every promise lapses after 60 s, and its proposal is then sent again at once. That alone came too late for a nearer deadline,
+so a promise that is made while an aborted poll can still be held lapses when that poll ends.
 
-**Test.** Seen failing without the fix: `WebhookTest.decidedProposalIsRepeatedWhenItsPromiseLapses`.
+**Test.** Seen failing without the fix: `WebhookTest.decidedProposalIsRepeatedWhenItsPromiseLapses` and `aPromiseLapsesWhenThePollOfAnEarlierProcessHasEnded`.
 One rerun with real processes passed.
 
-**Cost.** A webhook gets each unanswered proposal once a minute, until its deadline. An answer that is lost within 60 s of the deadline stays lost.
+**Cost.** A webhook gets each unanswered proposal once a minute, until its deadline, and once more after a start, a reload or a failed poll.

@@ -31,6 +31,9 @@ final class PendingAnswers {
 
   private List<DeferredChoice> choices = new ArrayList<>();
 
+  /** Until when the webhook may write answers to a poll that this node no longer reads. */
+  private long abortedPollEndMs;
+
   PendingAnswers(PolicyThread thread, AwaitingIndex index) {
     this.thread = thread;
     this.index = index;
@@ -78,9 +81,16 @@ final class PendingAnswers {
         return false;
       }
     }
-    question.laterTimeoutMs = thread.getElapsedMs() + LATER_TIMEOUT_MS;
+    long nowMs = thread.getElapsedMs();
+    question.laterTimeoutMs =
+        nowMs < abortedPollEndMs ? abortedPollEndMs : nowMs + LATER_TIMEOUT_MS;
     promisedQuestions.add(question);
     return true;
+  }
+
+  /** Requires that no promise is held. Those of the next {@code waitMs} lapse after that time. */
+  void onPollAborted(long waitMs) {
+    abortedPollEndMs = thread.getElapsedMs() + waitMs;
   }
 
   boolean hasPromises() {

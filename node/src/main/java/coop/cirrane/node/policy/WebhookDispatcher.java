@@ -96,6 +96,7 @@ final class WebhookDispatcher {
     writer = new WebhookRequestWriter(origin, ledger, rules);
     window = new WebhookWindow(endpoint.maxRequestsInFlight());
     pending = new PendingAnswers(thread, index);
+    pending.onPollAborted(getPollWaitMs()); // That of an earlier policy or process.
   }
 
   /** Takes a batch that this node has just committed. */
@@ -291,10 +292,13 @@ final class WebhookDispatcher {
   /** Sends a request without proposals, which the webhook holds until it has promised answers. */
   private void sendPoll() {
     isPolling = true;
-    int waitMs = Math.ceilDiv(endpoint.timeoutMs(), 2);
-    writer.startRequest(
-        endpoint.maxRequestsInFlight() > 1 ? waitMs : Math.min(waitMs, EXCLUSIVE_POLL_WAIT_MS));
+    writer.startRequest(getPollWaitMs());
     sendRequest(Kind.POLL, null);
+  }
+
+  private int getPollWaitMs() {
+    int waitMs = Math.ceilDiv(endpoint.timeoutMs(), 2);
+    return endpoint.maxRequestsInFlight() > 1 ? waitMs : Math.min(waitMs, EXCLUSIVE_POLL_WAIT_MS);
   }
 
   private void sendRequest(Kind kind, @Nullable Group group) {
@@ -409,6 +413,7 @@ final class WebhookDispatcher {
     if (call.request.questions().isEmpty()) { // The lost response may have held any of the answers.
       pending.dropPromises(
           question -> repeatPromisedQuestion(question, WebhookWindow.MIN_DELAY_MS));
+      pending.onPollAborted(getPollWaitMs());
     }
     if (window.isDown()) {
       queue.demoteNewBatches(nowMs);

@@ -267,6 +267,17 @@ class WebhookTest {
   }
 
   @Test
+  void aPromiseLapsesWhenThePollOfAnEarlierProcessHasEnded() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    assertEquals(List.of(), takeRequest().listIds());
+    fixture.advanceTime(45_000);
+    assertEquals(2, fixture.engine.countWebhookRequests());
+    answerAll(takeRequest(), "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
   void failedPollRepeatsThePromisedProposals() throws Exception {
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");
