@@ -6,8 +6,12 @@
 
 **Cause.** That is valid CSV: one note of three lines. The [check for ditto marks](ditto-marks.md) saw only a quote without text after it.
 
-**Fix.** A record is refused if two of its lines each fill every required column, with one word in the first of them.
+**Fix.** A record is refused if two of its lines each have a type among their cells, or a name and a number in the required columns.
+The first attempt asked only for filled columns. An independent model-run test showed that it refused prose with two commas, and pretty-printed JSON.
 
 **Test.** Four rows of `ProposalFileTest.refusesATableThatCanBeMisread`, which were signed without the fix.
+`readsACellOfSeveralLinesWithDelimiters` failed with the first attempt.
 
-**Cost.** A real note with a further line such as `first, second, third` must be written on one line.
+**Cost.** A real note with a further line such as `north, peak, 15` must be written on one line.
+
+**Limit.** Both readings are valid CSV, so the check is a heuristic. It misses a row with a text value and another type that has no underscore.

@@ -16,7 +16,7 @@ and their intersection, which is empty under load.
 
 **Tests.** In `ConfirmedListsTest`, all eleven cases of `listsLikeAnHonestNode` and `failsIfOnlyTwoNodesAnswerAndContradictEachOther` failed without the fix.
 Three further tests commit a change between all answers. The first version of the fix returned the second node's whole page if the merged page equaled neither;
-`ReportsTest` failed with it.
+`ReportsTest` failed with it. It also took a `next_cursor` of 2^53, so that `list --open` exited with 2; an independent model-run test found that, and a twelfth case failed with it.
 
 **Cost.** With several URLs, each page takes a second request, and under load also heads and the new entries. `propose` reads schedules for its warning, so it
-waits up to 3.75 s if its only other node is paused. With two URLs, a faulty node can make these lists `unavailable`. Not measured.
+waits up to 5 s if its only other node is paused. With two URLs, a faulty node can make these lists `unavailable`. Not measured.

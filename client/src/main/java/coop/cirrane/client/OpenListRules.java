@@ -41,6 +41,11 @@ record OpenListRules(EntryQuery query, AnswerVerifier answers, MemberKeys member
     long firstPosition = toBoundary(query.fromIndex());
     long nextPosition = toBoundary(page.nextCursor());
     check(firstPosition < nextPosition, "next_cursor %s does not advance", page.nextCursor());
+    check(
+        page.nextCursor() == null
+            || (page.nextCursor() >= 0 && page.nextCursor() <= Limits.MAX_JSON_INTEGER),
+        "next_cursor %s is out of range",
+        page.nextCursor());
     for (Item item : page.proposals().reversed()) {
       if (item.cursor() != null) {
         long position = toPosition(item.cursor());

@@ -52,6 +52,12 @@ final class RequestExecutor {
   private final Map<URI, Long> answerCountsByNode = new HashMap<>();
   private boolean isClosed;
 
+  /**
+   * The longest timeout of a call so far. A shorter one can be the remainder that a slow node has
+   * left.
+   */
+  private long maxTimeoutNs;
+
   RequestExecutor(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
     this.context = context;
     this.eventLoop = eventLoop;
@@ -141,6 +147,7 @@ final class RequestExecutor {
         return;
       }
       calls.add(this);
+      maxTimeoutNs = Math.max(maxTimeoutNs, TimeUnit.NANOSECONDS.convert(timeout));
       nodes = nodeOrder.listNodes();
       Future<?> timer =
           eventLoop.schedule(
@@ -299,12 +306,12 @@ final class RequestExecutor {
         return;
       }
       if (confirmationTimer == null) {
-        startConfirmationTimer();
+        startConfirmationTimer(maxTimeoutNs);
       }
       applyReport(new Reports.Value<>(node, value));
     }
 
-    private void startConfirmationTimer() {
+    private void startConfirmationTimer(long availableNs) {
       if (confirmationTimer != null) {
         confirmationTimer.cancel(false);
       }
@@ -313,7 +320,7 @@ final class RequestExecutor {
               this::acceptUnconfirmedValue,
               Math.min(
                   getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
-                  getRemainingNs(timeout) / 4 * 3),
+                  availableNs / 4 * 3),
               TimeUnit.NANOSECONDS);
     }
 
@@ -392,7 +399,7 @@ final class RequestExecutor {
     private void askRemainingNodes(Reports.Report<T> confirmed) {
       if (provisionalResult == null) {
         provisionalResult = confirmed;
-        startConfirmationTimer();
+        startConfirmationTimer(getRemainingNs(timeout));
         listAwaitedNodes().stream()
             .filter(node -> !attemptsByNode.containsKey(node))
             .forEach(this::sendRequest);

@@ -21,6 +21,9 @@ record TableChecks(Path file, TableSchema schema, Header header) {
   private static final Pattern OPTIONAL_NUMBER =
       Pattern.compile("(?i)current|-?[0-9.,'\u2019e+\\h]*");
 
+  private static final Pattern NAME = Pattern.compile("[\\w.-]+");
+  private static final Pattern TYPE_NAME = Pattern.compile("\\p{Alnum}++_\\w++");
+
   void checkHeader() {
     List<String> keys = header.listKeys();
     for (String column : schema.listColumns()) {
@@ -75,19 +78,42 @@ record TableChecks(Path file, TableSchema schema, Header header) {
     untrimmedCells.forEach(cell -> checkNoLoneQuote(lineNumber, cell));
     List<String> lines =
         String.join(String.valueOf(header.delimiter()), untrimmedCells).lines().toList();
-    if (lines.size() > 1 && lines.stream().filter(this::resemblesRow).limit(2).count() == 2) {
+    String name = getName(new Row<>(lineNumber, untrimmedCells)).strip();
+    if (lines.size() > 1
+        && lines.stream().filter(line -> resemblesRow(line, name)).limit(2).count() == 2) {
       throw createError(
           lineNumber,
           "a double quote on an earlier line joins lines that resemble rows; close or remove it, or write the cell's text on one line");
     }
   }
 
-  /** The first required column holds a type or an ID, which is one word. */
-  private boolean resemblesRow(String line) {
-    Row<List<String>> row =
-        new Row<>(0, Splitter.on(header.delimiter()).trimResults().splitToList(line));
-    return fillsRequiredColumns(row)
-        && !getCell(row, header.indexOf(schema.requiredColumns().getFirst())).contains(" ");
+  /** Returns the cell of the first required column, which holds a type or an ID. */
+  private String getName(Row<List<String>> row) {
+    return getCell(row, header.indexOf(schema.requiredColumns().getFirst()));
+  }
+
+  /**
+   * Unlike prose or JSON, a row has a cell with a type, or a name and a number in their columns.
+   */
+  private boolean resemblesRow(String line, String recordName) {
+    List<String> cells = Splitter.on(header.delimiter()).trimResults().splitToList(line);
+    Row<List<String>> row = new Row<>(0, cells);
+    boolean hasType =
+        cells.stream()
+            .anyMatch(
+                cell ->
+                    !cell.isEmpty()
+                        && (cell.equalsIgnoreCase(recordName)
+                            || TYPE_NAME.matcher(cell).matches()));
+    boolean hasName =
+        NAME.matcher(getName(row)).matches()
+            && (!CsvLines.isJsonNumber(getName(row)) || CsvLines.isJsonNumber(recordName));
+    boolean hasNumbers =
+        schema.numberColumns().stream()
+            .filter(schema.requiredColumns()::contains)
+            .allMatch(
+                column -> INTEGER_PART.matcher(getCell(row, header.indexOf(column))).lookingAt());
+    return cells.size() >= schema.requiredColumns().size() && (hasType || (hasName && hasNumbers));
   }
 
   /** Two ditto marks quote everything between them, which would hide a row. */

@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -146,6 +149,7 @@ class ConfirmedListsTest {
             page -> page.withObject("/schedules/0/versions/0").put("value", "666")),
         new Forgery(
             KEYS_QUERY, SCHEDULES_PATH, page -> page.withArray("/schedules/0/versions").remove(0)),
+        new Forgery(OPEN_QUERY, OPEN_PATH, page -> page.put("next_cursor", 1L << 53)),
         new Forgery(OPEN_QUERY, OPEN_PATH, page -> page.putArray("proposals")),
         new Forgery(
             OPEN_QUERY + " --limit=2", OPEN_PATH, page -> page.withArray("/proposals").remove(1)),
@@ -179,6 +183,15 @@ class ConfirmedListsTest {
     secondProxy.editAnswers(KEYS_PATH, _ -> honestAnswer.complete(true));
     firstProxy.runBeforeEachRequest(honestAnswer::join);
     runCommand(joinProxyUrls(), KEYS_QUERY, Duration.ofSeconds(8)).assertExitCode(3);
+  }
+
+  @Test
+  void acceptsNoUnconfirmedPageAtTheEndOfATimeout() {
+    secondProxy.setFault(FaultyNode.Fault.STALL);
+    CirraneClient client = cluster.createClient(firstProxy.getUrl(), secondProxy.getUrl());
+    var _ = client.getReceipt(withdrawn.id(), TIMEOUT).join();
+    var page = client.listKeys(null, "price", null, 10, Duration.ofSeconds(2));
+    assertThrows(CompletionException.class, page::join);
   }
 
   /** Commits a change after each answer of {@code path}, so that no two answers are equal. */
@@ -243,7 +256,9 @@ class ConfirmedListsTest {
     CommandResult result = runCommand(joinProxyUrls(), "list --key=last", Duration.ofSeconds(10));
     // The honest page stands, and the list is complete, if the other node counts as silent.
     assertEquals(
-        result.getJson().findValuesAsText("key").equals(List.of("last")) ? 0 : 3,
+        Json.parse(result.stdout(), JsonNode.class).findValuesAsText("key").equals(List.of("last"))
+            ? 0
+            : 3,
         result.exitCode(),
         result.stdout());
   }

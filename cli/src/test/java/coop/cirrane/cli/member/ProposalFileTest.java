@@ -96,6 +96,8 @@ class ProposalFileTest {
           type,key,value,expected_version,notes/T,a,2,1,3 => line 2: value "2" and the next cell "1"
           type,key,value,expected_version/T,a,2,1,/T,b,30, => line 2: the row has 5 cells
           type,key,value,notes/T,a,north,south, => line 2: the row has 5 cells
+          notes,type,key,value/T,dispatch_rule,x,"1,5,dispatch_rule,a,1.5/T,b,2" => resemble rows
+          type,key,value,notes/T,a,1.5,"old/T,b,,pipe 5" => resemble rows
           type,key,value/T,a,- => line 2: value "-"
           """)
   void refusesATableThatCanBeMisread(String table, String expectedMessage) throws IOException {
@@ -210,6 +212,20 @@ class ProposalFileTest {
     JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
     assertEquals("40", proposal.get("value").asText());
     assertEquals(3, proposal.get("expected_version").longValue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.5,,,\"Prices rose.\nHowever, demand fell, so we ask for less.\"",
+        "1.5,,,\"Applies to:\nNorth, South, East\"",
+        "\"{\n\"\"max\"\": 5\n}\",14d,3,",
+        "\"[\n[1, 2, 3],\n4, 5, 6\n]\",,,"
+      })
+  void readsACellOfSeveralLinesWithDelimiters(String cells) throws IOException {
+    signFile(
+            "a.csv", "type,key,value,deadline,expected_version,rationale\ndispatch_rule,a," + cells)
+        .assertExitCode(0);
   }
 
   @Test
