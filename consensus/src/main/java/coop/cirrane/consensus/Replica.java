@@ -19,6 +19,7 @@ import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
@@ -29,6 +30,7 @@ import coop.cirrane.ledger.Rejection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,11 @@ public final class Replica {
   /** Returns this node's choice on the proposal of {@code choice}, or a blank if it holds none. */
   public Choice getKnownChoice(DeferredChoice choice) {
     return getLoop().getShared().ownBallots.getKnownChoice(choice);
+  }
+
+  /** Returns those of {@code openingHashes} on which no deferred choice awaits a block. */
+  public Set<Digest> selectRecordedBatches(Set<Digest> openingHashes) {
+    return getLoop().getShared().ownBallots.selectRecordedBatches(openingHashes);
   }
 
   /** Returns whether the policy has yet to see a final batch, after a start or an epoch change. */

@@ -298,6 +298,8 @@ public final class CirraneNode implements AutoCloseable {
             choices -> runOnReplica(running -> running.castBallots(choices)),
             choice -> callReplica(running -> running.hasChoice(choice)),
             choice -> callReplica(running -> running.getKnownChoice(choice)),
+            (hashes, onResult) ->
+                runOnReplica(running -> onResult.accept(running.selectRecordedBatches(hashes))),
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
   }

@@ -149,6 +149,14 @@ public final class OwnBallots {
         || getKnownChoice(choice) != Choice.BLANK;
   }
 
+  public Set<Digest> selectRecordedBatches(Set<Digest> openingHashes) {
+    Set<Digest> selected = new HashSet<>(openingHashes);
+    selected.removeIf(
+        hash -> batches.containsKey(hash) && !batches.get(hash).unrecordedChoices.isEmpty());
+    lateChoices.values().forEach(choice -> selected.remove(choice.openingHash()));
+    return selected;
+  }
+
   public Choice getKnownChoice(DeferredChoice choice) {
     OwnBatch own = batches.get(choice.openingHash());
     return own != null && choice.position() < own.header.batchSize()

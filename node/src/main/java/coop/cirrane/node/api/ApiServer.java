@@ -28,6 +28,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +49,18 @@ public final class ApiServer implements AutoCloseable {
   private final ConnectionGuard.Totals connectionTotals;
   private final ExecutorService requestThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("api-request").factory());
+
+  /** Discards the tasks of the commits between {@link #close} and the end of the replica. */
   private final ExecutorService receiptThread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("api-receipts").daemon().factory());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("api-receipts").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api-io", true), NioIoHandler.newFactory());

@@ -37,6 +37,12 @@ final class QuestionFile {
       int batchSize,
       BitSet positions)
       implements Encodable {
+    Row addPositions(Row other) {
+      BitSet merged = (BitSet) positions.clone();
+      merged.or(other.positions);
+      return new Row(height, openingHash, openedMs, openingEpoch, batchSize, merged);
+    }
+
     static Row read(ByteReader reader) {
       return new Row(
           reader.readLong(),

@@ -2,6 +2,7 @@ package coop.cirrane.node.policy;
 
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
@@ -13,6 +14,8 @@ import coop.cirrane.ledger.table.BatchProposals;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +37,8 @@ import java.util.function.Supplier;
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
  *     of {@code castBallots}; waits for the replica thread
  * @param getKnownChoice like {@code hasChoice}, and returns that choice or a blank
+ * @param selectRecordedBatches calls back, on the replica thread, with those opening hashes on
+ *     which no choice of {@code castBallots} awaits a block
  * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
@@ -46,6 +51,7 @@ public record ReplicaAccess(
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
     Function<DeferredChoice, Choice> getKnownChoice,
+    BiConsumer<Set<Digest>, Consumer<Set<Digest>>> selectRecordedBatches,
     Consumer<Throwable> onFailure) {
 
   public static ReplicaAccess create(
@@ -55,6 +61,7 @@ public record ReplicaAccess(
       Consumer<List<DeferredChoice>> castBallots,
       Predicate<DeferredChoice> hasChoice,
       Function<DeferredChoice, Choice> getKnownChoice,
+      BiConsumer<Set<Digest>, Consumer<Set<Digest>>> selectRecordedBatches,
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
@@ -81,6 +88,7 @@ public record ReplicaAccess(
         castBallots,
         hasChoice,
         getKnownChoice,
+        selectRecordedBatches,
         onFailure);
   }
 }

@@ -3,6 +3,7 @@ package coop.cirrane.node.policy;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.QuestionFile.Row;
@@ -11,8 +12,10 @@ import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -81,9 +84,35 @@ final class StoredQuestions {
     }
   }
 
-  /** Makes the file match the index. */
+  /**
+   * Adds the index's questions to the file. A row stays until the chain holds its answers, since
+   * the process can end before the replica has journaled them.
+   */
   void storeQuestions() {
     isStoreScheduled = false;
+    Set<Digest> answeredHashes = updateFile(Set.of());
+    if (!answeredHashes.isEmpty()) {
+      replica
+          .selectRecordedBatches()
+          .accept(answeredHashes, recorded -> thread.execute(() -> updateFile(recorded)));
+    }
+  }
+
+  /** Returns the opening hashes of the remaining rows that have no open question. */
+  private Set<Digest> updateFile(Set<Digest> recordedHashes) {
+    Map<Digest, Row> rows = new HashMap<>();
+    file.getRows().forEach(row -> rows.merge(row.openingHash(), row, Row::addPositions));
+    rows.keySet().removeAll(recordedHashes);
+    Set<Digest> answeredHashes = new HashSet<>(rows.keySet());
+    for (Row row : listOpenRows()) {
+      rows.merge(row.openingHash(), row, Row::addPositions);
+      answeredHashes.remove(row.openingHash());
+    }
+    file.replaceRows(Set.copyOf(rows.values()));
+    return answeredHashes;
+  }
+
+  private Set<Row> listOpenRows() {
     Set<Row> rows = new HashSet<>(inheritedRows);
     for (AwaitingBatch batch : deferred.index.listClosedBatches()) {
       BitSet positions = deferred.findAutomaticPositions(batch);
@@ -101,7 +130,7 @@ final class StoredQuestions {
                 positions));
       }
     }
-    file.replaceRows(rows);
+    return rows;
   }
 
   /**

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -76,6 +77,7 @@ final class PolicyFixture implements AutoCloseable {
   int blockReadCount;
   int proposalReadCount;
   boolean isHistoryMissing;
+  boolean areBallotsRecorded = true;
 
   /** How far the node's clock is ahead of the block time, as it is during a catch-up. */
   long clockOffsetMs;
@@ -131,6 +133,7 @@ final class PolicyFixture implements AutoCloseable {
                 ballots.containsKey(choice.proposalId())
                     || signedChoices.containsKey(choice.proposalId()),
             choice -> signedChoices.getOrDefault(choice.proposalId(), Choice.BLANK),
+            (hashes, onResult) -> onResult.accept(areBallotsRecorded ? hashes : Set.of()),
             failures::add);
     engine =
         new PolicyEngine(
@@ -154,6 +157,7 @@ final class PolicyFixture implements AutoCloseable {
                 real.castBallots(),
                 real.hasChoice(),
                 real.getKnownChoice(),
+                real.selectRecordedBatches(),
                 real.onFailure()),
             id -> Optional.ofNullable(decisions.get(id)));
     engine.onEpochStarted(chain.getState().epoch());

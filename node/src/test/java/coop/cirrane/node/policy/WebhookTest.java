@@ -780,6 +780,22 @@ class WebhookTest {
   }
 
   @Test
+  void aStoredQuestionIsAskedAgainIfItsAnswerReachedNoBlock() throws Exception {
+    SignedProposal proposal = passUnansweredProposals(1).getFirst();
+    fixture.chain.commitEmptyBlock();
+    fixture.areBallotsRecorded = false;
+    serveRequests(35_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+    fixture.restart();
+    serveRequests(5_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+
+    fixture.areBallotsRecorded = true;
+    serveRequests(2_000);
+    assertEquals(Set.of(), new QuestionFile(directory).getRows());
+  }
+
+  @Test
   void aStoredQuestionStaysInTheFileWhileItsBatchIsInTheState() throws Exception {
     SignedProposal proposal = passUnansweredProposals(1).getFirst();
     fixture.restartEngine();

@@ -288,6 +288,7 @@ class BallotArchiveTest {
               _ -> {},
               _ -> false,
               _ -> Choice.BLANK,
+              (_, _) -> {},
               _ -> {});
       assertThrows(HistoryUnavailableException.class, () -> access.readProposals().apply(height));
     }
