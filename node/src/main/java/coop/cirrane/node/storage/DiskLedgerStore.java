@@ -56,7 +56,6 @@ public final class DiskLedgerStore implements LedgerStore {
   private SegmentLog.@Nullable Appender backfillAppender;
   private volatile Manifest manifest;
   private volatile long oldestReferencedHeight;
-  private volatile boolean hasUnsyncedBackfill;
   private final LongAdder ballotBlockReadCount = new LongAdder();
   private final Runnable requestRebuild;
   private final Executor logWriter;
@@ -162,7 +161,6 @@ public final class DiskLedgerStore implements LedgerStore {
       writeLog(appender::seal);
       backfillAppender = null;
     }
-    hasUnsyncedBackfill = true;
     write(executed.stateChanges(), backfillIndexer.createRows(archived, executed), next);
     recordReferences(executed.state());
   }
@@ -182,11 +180,6 @@ public final class DiskLedgerStore implements LedgerStore {
     Manifest current = manifest;
     if (current.getLastMissing().height() > 0) {
       return 0;
-    }
-    // A start executes the tip's blocks that the index lacks, but it drops such backfilled blocks.
-    if (hasUnsyncedBackfill) {
-      database.flush(true);
-      hasUnsyncedBackfill = false;
     }
     database.syncLog();
     return current.tip().height();
@@ -249,6 +242,10 @@ public final class DiskLedgerStore implements LedgerStore {
   private void write(List<StateChange> stateChanges, List<StateChange> rows, Manifest next) {
     rows.add(new StateChange.Put(IndexKeys.MANIFEST, next.encode()));
     database.write(stateChanges, rows);
+    // A start drops the backfilled blocks that the index lacks, so no reader may count on them yet.
+    if (manifest.gap().isPresent() && next.gap().isEmpty()) {
+      database.flush(true);
+    }
     manifest = next;
   }
 

@@ -575,6 +575,17 @@ class StorageMaintenanceTest {
   }
 
   @Test
+  void keepsAFinishedBackfillInACrash() throws Exception {
+    sample.backfillTo(startBackfillingNode(), sample.getHeight());
+    assertFalse(maintenance.isBackfillUrgent());
+
+    TestFiles.copyDirectory(data, directory.resolve("crashed"));
+    try (LedgerStorage crashed = sample.openStorage(directory.resolve("crashed"))) {
+      assertEquals(sample.getHeight(), crashed.getStore().getContiguousHeight());
+    }
+  }
+
+  @Test
   void prunesBehindARunningBackfill() throws Exception {
     HistoryBackfill backfill = startBackfillingNode();
     long endHeight = sample.getHeight();
