@@ -25,7 +25,9 @@ import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +38,7 @@ class ChangedChoiceTest extends ClusterTest {
   private Message scriptedRejoin;
   private boolean dropsEvidence;
   private int droppedMessageCount;
+  private int lateRecordCount;
 
   @BeforeEach
   void startCluster() {
@@ -99,10 +102,11 @@ class ChangedChoiceTest extends ClusterTest {
 
   private Message signLateNo(SignedProposal proposal) {
     List<LateBallots.Item> items = List.of(new LateBallots.Item(proposal.id(), Choice.NO));
-    byte[] message = LateBallots.toSignedBytes(getEpoch().id(), 0, items);
+    int sequence = lateRecordCount++;
+    byte[] message = LateBallots.toSignedBytes(getEpoch().id(), sequence, items);
     return new Message.LateVote(
         getEpoch().number(),
-        new LateBallots(0, 0, items, adversary.process().getKeys().ed25519().sign(message)));
+        new LateBallots(0, sequence, items, adversary.process().getKeys().ed25519().sign(message)));
   }
 
   private SignedProposal passProposal(String type, String key, String value) {
@@ -134,6 +138,28 @@ class ChangedChoiceTest extends ClusterTest {
     assertEquals(
         List.of(cluster.getNode(0).getId()),
         cluster.getInvariants().getOffenses().stream().map(Entry.Offense::nodeId).toList());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAnOffenseEntryWaitsForTheSearchesOfEarlierRecords() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    recordMessage(signBallot(proposal, Choice.YES));
+    List<SignedProposal> others =
+        IntStream.range(0, 8)
+            .mapToObj(index -> passProposal(ProposalType.DISPATCH_RULE, "other" + index, "1"))
+            .toList();
+    cluster.getHonestNodes().forEach(node -> node.getProcess().setSearchDelayMs(2_000));
+    others.forEach(other -> recordMessage(signLateNo(other)));
+    recordMessage(signLateNo(proposal));
+
+    advanceSeconds(10);
+    assertEquals(
+        List.of(),
+        cluster.getInvariants().getOffenses(),
+        "once this bug is fixed, expect the offense");
+    advanceSeconds(20);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
   private SignedClaim.OfLeaf signClaim(SignedProposal proposal, Choice choice) {

@@ -62,6 +62,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final Set<Digest> droppedProposalIds = new HashSet<>();
   private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
   private boolean isSignerBusy;
+  private int searchDelayMs;
 
   /** The first copy of a block for each node is no peer's doing. */
   private long firstCopyByteCount;
@@ -260,6 +261,20 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   @Override
   public boolean isConnected(String peerId) {
     return cluster.getNetwork().isConnected(peerId);
+  }
+
+  /** Makes each later search of the history take that much longer. */
+  public void setSearchDelayMs(int searchDelayMs) {
+    this.searchDelayMs = searchDelayMs;
+  }
+
+  @Override
+  public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
+    offload(
+        work,
+        searchDelayMs == 0
+            ? onResult
+            : result -> processor.schedule(searchDelayMs * 1_000L, () -> onResult.accept(result)));
   }
 
   @Override
