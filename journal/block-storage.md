@@ -129,7 +129,7 @@ its promises, before those runs, found these. A test reproduced each of the firs
 | A sync that waited for a failing one reported success, and a start trusted pages that a failed sync had marked clean | The failure is final; a start rewrites the unindexed tail |
 | `restore` took no lock against a starting node | It locks the data directory |
 
-The backup's power loss and the failed sync have no test.
+The backup's power loss and the failed sync were [checked later](backup-power-loss.md).
 
 ## Rows and retention under late ballots
 

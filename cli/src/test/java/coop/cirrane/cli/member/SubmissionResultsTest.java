@@ -10,6 +10,7 @@ import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.api.ApiCluster;
+import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,8 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -206,18 +205,18 @@ class SubmissionResultsTest {
   void syncsASavedReceiptAndItsDirectory() throws IOException {
     Path file = signTable("type,key,value\ndispatch_rule,synced,1\n");
     Path receiptFile = directory.toRealPath().resolve("receipt.json");
-    Path eventFile = directory.resolve("events.jfr");
-    try (Recording recording = new Recording()) {
-      recording.enable("jdk.FileForce").withoutThreshold();
-      recording.start();
-      runCommand(cluster.getUrl(0), "submit", file, "--timeout=90s", "--receipt", receiptFile)
-          .assertExitCode(0);
-      recording.dump(eventFile);
-    }
     assertTrue(
-        RecordingFile.readAllEvents(eventFile).stream()
-            .map(event -> event.getString("path"))
-            .toList()
+        TestFiles.recordSyncedPaths(
+                directory.resolve("events.jfr"),
+                () ->
+                    runCommand(
+                            cluster.getUrl(0),
+                            "submit",
+                            file,
+                            "--timeout=90s",
+                            "--receipt",
+                            receiptFile)
+                        .assertExitCode(0))
             .containsAll(List.of(receiptFile.toString(), directory.toRealPath().toString())));
   }
 

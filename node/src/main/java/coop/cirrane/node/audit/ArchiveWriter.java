@@ -50,11 +50,10 @@ public final class ArchiveWriter implements Closeable {
                 directory.resolveSibling(LedgerStorage.INDEX_DIRECTORY).resolve("CURRENT")),
         "%s belongs to a node's data directory",
         directory);
+    DurableFiles.createDirectories(directory);
     lockFile =
         FileChannel.open(
-            Files.createDirectories(directory).resolve("lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       checkArgument(lockFile.tryLock() != null, "another process is writing to %s", directory);
       Path staging = directory.resolve(STAGING_DIRECTORY);

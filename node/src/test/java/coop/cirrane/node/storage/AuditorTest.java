@@ -162,6 +162,22 @@ class AuditorTest {
   }
 
   @Test
+  void aBackupSyncsEveryDirectoryThatItCreates() throws IOException {
+    Path backup = directory.resolve("backups/north/monday");
+    List<String> syncedPaths =
+        TestFiles.recordSyncedPaths(
+            directory.resolve("events.jfr"),
+            () -> {
+              try (ArchiveWriter writer = new ArchiveWriter(backup, network.genesis().ledgerId())) {
+                writer.append(openProposal(createProposal()));
+              }
+            });
+    for (Path path = backup; path.startsWith(directory); path = path.getParent()) {
+      assertTrue(syncedPaths.contains(path.toString()), path + " was not synced");
+    }
+  }
+
+  @Test
   void auditsALongRunWithoutHeadsIfAHeadFollows() throws IOException {
     List<ArchivedBlock> records = new ArrayList<>();
     chain.setCommitListener(executed -> records.add(createRecord(executed)));

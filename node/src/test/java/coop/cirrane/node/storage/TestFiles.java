@@ -1,5 +1,7 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,8 +10,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.function.Executable;
 
-/** Damages and copies stored files. */
+/** Damages, copies and inspects stored files. */
 public final class TestFiles {
   private TestFiles() {}
 
@@ -39,6 +44,20 @@ public final class TestFiles {
         Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
+  }
+
+  /** Returns the path of each {@link FileChannel#force} in this JVM while {@code action} runs. */
+  public static List<String> recordSyncedPaths(Path eventFile, Executable action)
+      throws IOException {
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      assertDoesNotThrow(action);
+      recording.dump(eventFile);
+    }
+    return RecordingFile.readAllEvents(eventFile).stream()
+        .map(event -> event.getString("path"))
+        .toList();
   }
 
   static long countBytes(Path directory) throws IOException {
