@@ -34,3 +34,16 @@ Running ledgers keep version 2, so `RandomScenarioTest` also runs 40 seeds under
 
 One run ended with `OutOfMemoryError`: 16 simulations share the tests' heap on 32 cores, and those with hundreds of nodes overlapped on a loaded machine.
 That heap is now 4 GB in place of 2.
+
+### Second review
+
+A model-run review by another author compared these with the forms that they replaced.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| `SlowNodeTest`, a leader whose connections close | Weaker in one way. Both cases also marked the leader as disconnected, so none showed that the event alone ends its window. | That case is back, with the same 400 ms. |
+| `EvidenceTest` | As strict. The rotation submits nothing, so no conflict precedes the 10 s. | None |
+| `StreamingTest` | Stricter: the same assertions, for two schedules. | None |
+| `InboundLimitsTest` | Stricter. The exact limit is checked for two sizes, an expected failure became a requirement, and a counter replaces sleeps. | None |
+| `PlantedFaultTest.aMissingJournalSyncIsCaught` | Weaker. Nothing showed that the random power losses expose a missing sync. | It also runs the old seeds under version 2, with the old assertion. The test took 187 s on a loaded machine. |
+| [The simulated journal of 0.1.0](simulated-old-journal.md) | As strict. It removes only a kind of record that 0.1.0 lacks, the node then knows less, and no invariant changed. Its seed is in no test. | None |

@@ -1,7 +1,6 @@
 # Suspicions that follow from a rule, an operator's error or the fault bound
 
-**Found by** independent model-run reviews of the journal and the manual. Each result is an argument, unless it names a run or a test. No product code changed,
-and the arguments have had no second review.
+**Found by** independent model-run reviews of the journal and the manual. Each result is an argument, unless it names a run or a test. No product code changed.
 
 ## Suspected wrong answers
 
@@ -24,7 +23,7 @@ It has no faulty leader. A node that voted and is down after the boundary does n
 | Two processes use one key, and the first was paused | Peers cannot tell a paused process from a dead one. They must accept a restart, and the first can sign when it resumes, before any message reaches it. |
 | `recover --new-ledger` after a lost volume | A node that reaches no holder of its signatures sees exactly what it sees in a new ledger. |
 | A fork of different views names no offender | It needs over a third of faulty weight. A proof would need the nullifications of all past views. Storing them is possible, and was not built. |
-| A torn sector damages synced journal lines | That breaks the assumption on disks. A node that finds its journal corrupt rejoins. One sector per append would avoid it, and was not built. |
+| A torn sector damages synced journal lines | That breaks the assumption on disks. It is [reproduced, and open](torn-journal-sector.md). |
 
 ## Statements that stay weaker
 
@@ -40,3 +39,16 @@ It has no faulty leader. A node that voted and is down after the boundary does n
 ## A fix without a test
 
 `StreamSocketTest` now checks that a ping between the fragments of a WebSocket message keeps their bytes charged. It failed with that fix removed.
+
+## Second review
+
+A model-run review by another author read the arguments, and ran only the first case below. The others hold as reasoning, and four needed a correction.
+
+| Argument | Correction |
+| --- | --- |
+| A torn sector | It said that the node rejoins, and that one sector per append would avoid the damage. A zeroed sector can drop synced lines unnoticed, and a scrambled sector of its own would still read as corruption. |
+| A false claim of a rules version | It covers safety only. Members who count that claim can activate a version that too little honest weight implements. The ledger can then stop until those nodes are upgraded. |
+| A boundary before a deadline | The test has four nodes and one small proposal. It does not refute the suspicion for a backlog, whose ballots all need new signatures. |
+| An offense entry within 10 s | Faulty leaders are not the only exception: the README lists double votes that get no entry. |
+
+The rows that say "was not built" describe missing work, and no impossibility.

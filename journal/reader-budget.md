@@ -21,7 +21,7 @@ nothing reads no block. Waiters share a latch and wake one another, so a commit 
 ## Result
 
 One run on a loaded machine, four nodes, 4,000 entries of 16 KiB: the node served 400 page readers and 800 event streams,
-with 0.8 to 1.0 GB resident. That is far above two pages, and the cause is not profiled. The effect on commit latency is not
+with 0.8 to 1.0 GB resident. That is far above two pages, and a [later run](memory-under-readers.md) shows why. The effect on commit latency is not
 measured.
 
 ## Clients that disconnect

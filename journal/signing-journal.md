@@ -34,7 +34,7 @@ repeat that signature without writing again.
 
 A disk that zeroes or truncates the last synced line is indistinguishable from a torn write. That is
 a rollback, which the recovery protocol handles. The format assumes that rewriting a sector cannot
-damage the bytes in it that do not change.
+damage the bytes in it that do not change; [torn-journal-sector.md](torn-journal-sector.md) shows what happens otherwise.
 
 ## Block log
 

@@ -140,6 +140,22 @@ class ResendBudgetTest {
     assertEquals(4_000, drainBacklog(500, false));
   }
 
+  /** A client with a steady load retries a tenth of that load at this latency. */
+  @Test
+  void knownIssueAClientWithOnlyABacklogDoesNotYieldWhenReceiptsAreSlow() {
+    long slowLatencyNs = 1_500_000_000L;
+    budget.recordReceipt(60_000_000L, false, true);
+    int retryCount = 0;
+    for (int index = 0; index < 10_000; index++) {
+      nowNs += 1_000_000;
+      budget.advanceTime(nowNs);
+      budget.recordRetriedReceipt(slowLatencyNs, true);
+      budget.recordReceipt(slowLatencyNs, false, true);
+      retryCount += spendAll(Cause.RETRY);
+    }
+    assertTrue(retryCount > 15_000, "a backlog now yields; expect fewer retries than receipts");
+  }
+
   @Test
   void theReceiptsOfAnEarlierOverloadDoNotPayForAnotherOne() {
     int retryCount = 0;

@@ -14,6 +14,7 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
@@ -94,6 +95,11 @@ public class PlantedFaultTest {
   void aMissingJournalSyncIsCaught() {
     patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
     assertScenarioViolates("CONFLICTING_SIGNATURES", RecoveryTest.class, "losePowerAfterProposing");
+    assertCaught(
+        "CONFLICTING_SIGNATURES|FORK|STALE_READ",
+        Optional.empty(),
+        NODE_COUNT,
+        RulesVersion.SECOND);
   }
 
   @Test
@@ -350,6 +356,11 @@ public class PlantedFaultTest {
   }
 
   private void assertCaught(String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount) {
+    assertCaught(expectedKinds, behavior, nodeCount, RulesVersion.LATEST);
+  }
+
+  private void assertCaught(
+      String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount, int rulesVersion) {
     String violation =
         (String)
             classLoader.invokeStatic(
@@ -357,17 +368,22 @@ public class PlantedFaultTest {
                 "findViolation",
                 behavior.map(BehaviorKind::name),
                 nodeCount,
+                rulesVersion,
                 expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
   }
 
   static String findViolation(
-      Optional<String> behaviorName, Integer nodeCount, Boolean needsTimelyRun) {
+      Optional<String> behaviorName,
+      Integer nodeCount,
+      Integer rulesVersion,
+      Boolean needsTimelyRun) {
     for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
       RandomScenario scenario =
           behaviorName.isPresent()
               ? new RandomScenario(seed, nodeCount, BehaviorKind.valueOf(behaviorName.get()))
               : new RandomScenario(seed);
+      scenario.setRulesVersion(rulesVersion);
       if (needsTimelyRun && !scenario.isTimely()) {
         continue;
       }

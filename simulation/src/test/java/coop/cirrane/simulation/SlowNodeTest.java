@@ -24,8 +24,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An honest node that is slow leaves its windows to others, unless every node is slow. */
 class SlowNodeTest extends ClusterTest {
@@ -138,15 +138,18 @@ class SlowNodeTest extends ClusterTest {
     assertTrue(maxLatencyMs < 700, "a decision took " + maxLatencyMs + " ms");
   }
 
-  @ParameterizedTest(name = "leadsNextWindow={0}")
-  @ValueSource(booleans = {false, true})
-  void aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout(boolean leadsNextWindow) {
+  @ParameterizedTest(name = "leadsNextWindow={0}, staysDisconnected={1}")
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void aLeaderWhoseConnectionsCloseIsReplacedWithoutATimeout(
+      boolean leadsNextWindow, boolean staysDisconnected) {
     start(createOptions(1, 7));
     rotateLeaderUntil(leader -> isNextLeader(leader) == leadsNextWindow);
     SimulatedNode leader = cluster.getLeader();
     SimulatedNode node = getFollowers().getFirst();
     leader.crash();
-    cluster.getNetwork().closeConnections(leader);
+    if (staysDisconnected) {
+      cluster.getNetwork().closeConnections(leader);
+    }
     cluster
         .getNodes()
         .forEach(peer -> peer.execute(replica -> replica.onPeerDisconnected(leader.getId())));

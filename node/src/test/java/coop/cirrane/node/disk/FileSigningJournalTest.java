@@ -107,6 +107,32 @@ class FileSigningJournalTest {
         JournalFormat.decodeFile(Bytes.concat(SYNCED_BYTES, torn, new byte[random.nextInt(100)])));
   }
 
+  /** Zeroes the sectors that an append changes, as a disk without atomic sector writes can. */
+  @Test
+  void knownIssueATornSectorDropsSyncedRecords(@TempDir Path directory) throws IOException {
+    int sectorBytes = 512;
+    Path file = directory.resolve("journal");
+    List<JournalRecord> earlier = concat(SYNCED, Collections.nCopies(10, createVote(2)));
+    byte[] synced;
+    try (FileSigningJournal journal = new FileSigningJournal(file)) {
+      journal.replace(SYNCED);
+      journal.append(earlier.subList(SYNCED.size(), earlier.size()));
+      synced = Files.readAllBytes(file);
+      journal.append(LAST);
+    }
+    assertEquals(earlier, JournalFormat.decodeFile(synced));
+    byte[] torn = Files.readAllBytes(file);
+    for (int start = 0; start + sectorBytes <= synced.length; start += sectorBytes) {
+      if (!Arrays.equals(synced, start, start + sectorBytes, torn, start, start + sectorBytes)) {
+        Arrays.fill(torn, start, start + sectorBytes, (byte) 0);
+      }
+    }
+    assertEquals(
+        SYNCED,
+        load(Files.write(file, torn)),
+        "a torn sector no longer drops a synced line; expect all earlier records");
+  }
+
   @Test
   void everyBitFlipInSyncedBytesIsCorruption() {
     byte[] written = Bytes.concat(SYNCED_BYTES, LAST_BYTES);
