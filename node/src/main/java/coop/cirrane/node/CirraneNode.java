@@ -300,6 +300,7 @@ public final class CirraneNode implements AutoCloseable {
             choice -> callReplica(running -> running.getKnownChoice(choice)),
             (hashes, onResult) ->
                 runOnReplica(running -> onResult.accept(running.selectRecordedBatches(hashes))),
+            () -> identity.findIndex(getLedger().getFinalizedState().epoch().snapshot()) >= 0,
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
   }

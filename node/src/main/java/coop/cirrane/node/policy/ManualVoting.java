@@ -253,6 +253,9 @@ public final class ManualVoting {
     if (replica.finalizedState().get().epoch().snapshot().indexOf(nodeId) < 0) {
       return Result.NOT_AWAITING;
     }
+    if (!replica.hasCurrentKeys().getAsBoolean()) {
+      return Result.UNAVAILABLE;
+    }
     Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
     boolean isAwaiting =
         batch.filter(held -> held.getState(choice.position()) != State.NONE).isPresent();

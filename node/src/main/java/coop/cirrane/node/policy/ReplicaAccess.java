@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -39,6 +40,7 @@ import java.util.function.Supplier;
  * @param getKnownChoice like {@code hasChoice}, and returns that choice or a blank
  * @param selectRecordedBatches calls back, on the replica thread, with those opening hashes on
  *     which no choice of {@code castBallots} awaits a block
+ * @param hasCurrentKeys whether the finalized snapshot holds this node's keys; thread-safe
  * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
@@ -52,6 +54,7 @@ public record ReplicaAccess(
     Predicate<DeferredChoice> hasChoice,
     Function<DeferredChoice, Choice> getKnownChoice,
     BiConsumer<Set<Digest>, Consumer<Set<Digest>>> selectRecordedBatches,
+    BooleanSupplier hasCurrentKeys,
     Consumer<Throwable> onFailure) {
 
   public static ReplicaAccess create(
@@ -62,6 +65,7 @@ public record ReplicaAccess(
       Predicate<DeferredChoice> hasChoice,
       Function<DeferredChoice, Choice> getKnownChoice,
       BiConsumer<Set<Digest>, Consumer<Set<Digest>>> selectRecordedBatches,
+      BooleanSupplier hasCurrentKeys,
       Consumer<Throwable> onFailure) {
     return new ReplicaAccess(
         ledger::getFinalizedState,
@@ -89,6 +93,7 @@ public record ReplicaAccess(
         hasChoice,
         getKnownChoice,
         selectRecordedBatches,
+        hasCurrentKeys,
         onFailure);
   }
 }

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
@@ -72,7 +73,9 @@ final class StoredQuestions {
 
   /** Returns when {@code rows} are durable. Must precede {@link #restoreQuestions}. */
   void addRows(List<Row> rows) {
-    inheritedRows.addAll(rows);
+    Map<Digest, Row> merged = mergeRows(Iterables.concat(inheritedRows, rows));
+    inheritedRows.clear();
+    inheritedRows.addAll(merged.values());
     file.replaceRows(Set.copyOf(inheritedRows));
   }
 
@@ -100,8 +103,7 @@ final class StoredQuestions {
 
   /** Returns the opening hashes of the remaining rows that have no open question. */
   private Set<Digest> updateFile(Set<Digest> recordedHashes) {
-    Map<Digest, Row> rows = new HashMap<>();
-    file.getRows().forEach(row -> rows.merge(row.openingHash(), row, Row::addPositions));
+    Map<Digest, Row> rows = mergeRows(file.getRows());
     rows.keySet().removeAll(recordedHashes);
     Set<Digest> answeredHashes = new HashSet<>(rows.keySet());
     for (Row row : listOpenRows()) {
@@ -110,6 +112,12 @@ final class StoredQuestions {
     }
     file.replaceRows(Set.copyOf(rows.values()));
     return answeredHashes;
+  }
+
+  private static Map<Digest, Row> mergeRows(Iterable<Row> rows) {
+    Map<Digest, Row> rowsByBatch = new HashMap<>();
+    rows.forEach(row -> rowsByBatch.merge(row.openingHash(), row, Row::addPositions));
+    return rowsByBatch;
   }
 
   private Set<Row> listOpenRows() {

@@ -29,6 +29,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -454,6 +456,50 @@ class PolicyEngineTest {
     assertEquals(
         List.of(Result.NOT_AWAITING, Result.NOT_AWAITING),
         List.of(fixture.castVote(open, Choice.NO), fixture.castVote(decided, Choice.NO)));
+  }
+
+  @Test
+  void aNodeWhoseIdHasOtherKeysAcknowledgesNoVote() {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.hasCurrentKeys = false;
+    assertEquals(Result.UNAVAILABLE, fixture.castVote(proposal, Choice.NO));
+    fixture.hasCurrentKeys = true;
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  @Test
+  void aCheckpointKeepsTheSignedChoicesOfBatchesWithAStoredQuestion() throws IOException {
+    List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
+    Set<QuestionFile.Row> rows = new HashSet<>();
+    List<SignedProposal> signed = new ArrayList<>();
+    for (int index = 0; index < 24; index++) {
+      List<SignedProposal> proposals = fixture.createProposals(2);
+      ExecutedBlock block = fixture.receiveBlock(proposals);
+      fixture.chain.commit(block);
+      fixture.passWithoutThisNode(proposals.getFirst());
+      fixture.decisions.put(
+          proposals.getLast().id(), fixture.decisions.get(proposals.getFirst().id()));
+      fixture.signedChoices.put(proposals.getLast().id(), Choice.NO);
+      signed.add(proposals.getLast());
+      BlockHeader header = block.block().header();
+      journal.add(createReservation(header));
+      rows.add(
+          new QuestionFile.Row(
+              header.height(),
+              header.computeHash(),
+              header.timestampMs(),
+              0,
+              2,
+              BitSet.valueOf(new long[] {1})));
+    }
+    new QuestionFile(directory).replaceRows(rows);
+    fixture.restartEngine();
+    fixture.engine.storeUnrecordedBatches(new SigningHistory(journal), List.of());
+    fixture.chain.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.advanceTime(6_000);
+
+    signed.forEach(proposal -> assertEquals(Choice.NO, fixture.getBallot(proposal)));
   }
 
   private static JournalRecord createReservation(BlockHeader header) {

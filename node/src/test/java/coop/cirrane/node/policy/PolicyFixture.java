@@ -77,6 +77,7 @@ final class PolicyFixture implements AutoCloseable {
   int blockReadCount;
   int proposalReadCount;
   boolean isHistoryMissing;
+  boolean hasCurrentKeys = true;
   boolean areBallotsRecorded = true;
 
   /** How far the node's clock is ahead of the block time, as it is during a catch-up. */
@@ -134,6 +135,7 @@ final class PolicyFixture implements AutoCloseable {
                     || signedChoices.containsKey(choice.proposalId()),
             choice -> signedChoices.getOrDefault(choice.proposalId(), Choice.BLANK),
             (hashes, onResult) -> onResult.accept(areBallotsRecorded ? hashes : Set.of()),
+            () -> hasCurrentKeys,
             failures::add);
     engine =
         new PolicyEngine(
@@ -158,6 +160,7 @@ final class PolicyFixture implements AutoCloseable {
                 real.hasChoice(),
                 real.getKnownChoice(),
                 real.selectRecordedBatches(),
+                real.hasCurrentKeys(),
                 real.onFailure()),
             id -> Optional.ofNullable(decisions.get(id)));
     engine.onEpochStarted(chain.getState().epoch());

@@ -289,6 +289,7 @@ class BallotArchiveTest {
               _ -> false,
               _ -> Choice.BLANK,
               (_, _) -> {},
+              () -> true,
               _ -> {});
       assertThrows(HistoryUnavailableException.class, () -> access.readProposals().apply(height));
     }
