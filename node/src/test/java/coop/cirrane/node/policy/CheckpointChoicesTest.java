@@ -1,0 +1,116 @@
+package coop.cirrane.node.policy;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.SigningHistory;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.policy.ManualVoting.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node starts from a checkpoint with a data directory that is older than its last choices. */
+class CheckpointChoicesTest {
+  @TempDir Path directory;
+  private PolicyFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new PolicyFixture(directory, "version: 1");
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  private void restartWithAbstainPolicy() throws IOException {
+    Files.writeString(fixture.policyFile, "version: 1\ndefault: abstain");
+    fixture.restart();
+    fixture.advanceTime(6_000);
+  }
+
+  private List<Choice> listBallots(List<SignedProposal> proposals) {
+    return proposals.stream().map(fixture::getBallot).toList();
+  }
+
+  /**
+   * The node votes no on positions 0 and 1, which pass before and after a boundary. It has no
+   * ballot on position 2, which passes, or on position 3, which stays open.
+   */
+  private List<SignedProposal> commitBatchAcrossBoundary() {
+    List<SignedProposal> proposals = fixture.createProposals(4);
+    Digest openingHash = fixture.commitBatch(proposals);
+    fixture.chain.vote(openingHash, "nn--", 0);
+    fixture.chain.vote(openingHash, "y---", 1, 2, 3);
+    fixture.chain.approveProposals(
+        fixture.chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"));
+    fixture.chain.commitEmptyBlock();
+    assertEquals(1, fixture.chain.getState().epoch().number());
+    fixture.chain.vote(openingHash, "-yy-", 1, 2, 3);
+    for (int position = 0; position < 3; position++) {
+      SignedProposal proposal = proposals.get(position);
+      fixture.decisions.put(
+          proposal.id(),
+          new DecidedProposals.Decision(
+              openingHash,
+              position,
+              proposal.proposal().deadlineMs(),
+              position != 0,
+              position == 1 ? Choice.NO : Choice.BLANK,
+              true));
+    }
+    return proposals;
+  }
+
+  @Test
+  void knownIssueARestoredNodeChoosesAgainOnDecidedProposals() throws IOException {
+    List<SignedProposal> proposals = commitBatchAcrossBoundary();
+    restartWithAbstainPolicy();
+
+    assertEquals(
+        List.of(Choice.ABSTAIN, Choice.ABSTAIN, Choice.ABSTAIN, Choice.ABSTAIN),
+        listBallots(proposals),
+        "once this bug is fixed, expect BLANK, NO, ABSTAIN, ABSTAIN");
+  }
+
+  @Test
+  void knownIssueAnEmptyDataDirectoryDropsTheSignersUnrecordedBallots() throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(1);
+    SignedProposal proposal = proposals.getFirst();
+    ExecutedBlock block = fixture.receiveBlock(proposals);
+    BlockHeader header = block.block().header();
+    List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
+    journal.add(
+        new JournalRecord.SignedSheet(
+            header.epochView(),
+            new Sheet(header.computeHash(), ChoiceVector.create(1, _ -> Choice.NO))));
+    fixture.signedChoices.put(proposal.id(), Choice.NO);
+
+    // Neither the stored state nor the block log holds the header.
+    fixture.engine.storeUnrecordedBatches(new SigningHistory(journal), List.of());
+    fixture.chain.commit(block);
+    fixture.passWithoutThisNode(proposal);
+    fixture.chain.advanceTime(11_000);
+    fixture.chain.commitEmptyBlock();
+    restartWithAbstainPolicy();
+
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal), "once this bug is fixed, expect NO");
+    assertEquals(Result.DECIDED, fixture.castVote(proposal, Choice.ABSTAIN));
+  }
+}
