@@ -6,10 +6,13 @@
 
 **Cause.** The [wait for a backfill](ready-before-backfill.md) exempted such nodes, and nothing checked that an archive existed. A confirmation also outlived the removal of its nodes.
 
-**Fix.** Such a node waits for its backfill, or for the third of the weight that would allow it to prune those blocks. Every node asks again in each epoch.
+**Fix.** Such a node waits for its backfill, or for two-thirds of the weight, like any other. Every node asks again in each epoch.
+
+A first fix asked only for the third that allows pruning. But the holders of a gap do not read it first, so an independent model-run test lost a block
+with one flipped bit on one of two archives. Reading it would cost every archive a scan of the ledger for each replaced disk.
 Asking every 10 s was rejected: a backfill can take days, and each lost answer would end the node's readiness.
 
-**Tests.** In `StorageMaintenanceTest`, `aBackfillWithRetentionIsUrgentUntilTheArchivesAllowPruning` and `theHoldersOfAGapMustConfirmItInEachEpoch` failed without the fix.
+**Tests.** In `StorageMaintenanceTest`, `aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds` and `theHoldersOfAGapMustConfirmItInEachEpoch` failed without the fix.
 
 **Real processes**, one run with 400,001 decisions. No node lacked a block when it became ready.
 

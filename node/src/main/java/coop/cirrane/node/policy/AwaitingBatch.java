@@ -45,6 +45,9 @@ final class AwaitingBatch {
   /** A decided position can still get a late ballot. */
   final BitSet decidedPositions = new BitSet();
 
+  /** The positions that the webhook has answered with {@code later}. */
+  final BitSet promisedPositions = new BitSet(0);
+
   /** See {@link BlankPositions#unconditionalPositions}. */
   final BitSet unconditionalPositions = new BitSet();
 

@@ -76,11 +76,15 @@ final class PendingAnswers {
 
   /** Returns false unless {@code laterIds} promises all answers that the question still lacks. */
   boolean acceptPromise(WebhookQuestion question, Set<Digest> laterIds) {
+    // An omission would end the requests for a decided proposal, and so cancel an earlier promise.
+    boolean isPromised =
+        question.wasDecided && question.batch.promisedPositions.get(question.position);
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      if (!laterIds.contains(item.id()) && itemsById.containsKey(item.id())) {
+      if (!isPromised && !laterIds.contains(item.id()) && itemsById.containsKey(item.id())) {
         return false;
       }
     }
+    question.batch.promisedPositions.set(question.position);
     long nowMs = thread.getElapsedMs();
     question.laterTimeoutMs =
         nowMs < abortedPollEndMs ? abortedPollEndMs : nowMs + LATER_TIMEOUT_MS;

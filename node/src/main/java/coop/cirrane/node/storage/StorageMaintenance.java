@@ -154,8 +154,7 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   /**
-   * Holders with over two-thirds include an honest one after the loss of any third. A node with a
-   * retention period needs only the third that would allow it to prune the gap. A confirmation
+   * Holders with over two-thirds include an honest one after the loss of any third. A confirmation
    * holds for one epoch, since the next can remove the holders.
    */
   void queryGapHolders() {
@@ -164,8 +163,7 @@ public final class StorageMaintenance implements AutoCloseable {
     if (manifest.gap().isPresent() && (!isGapHeldByPeers || epochNumber != gapQueryEpochNumber)) {
       long lastHeight = manifest.getLastMissing().height();
       gapQueryEpochNumber = epochNumber;
-      isGapHeldByPeers =
-          holders.queryConfirmedHeight(lastHeight, retention.isPresent() ? 1 : 2) >= lastHeight;
+      isGapHeldByPeers = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight;
     }
   }
 

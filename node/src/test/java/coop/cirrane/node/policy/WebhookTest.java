@@ -278,6 +278,18 @@ class WebhookTest {
   }
 
   @Test
+  void aPromiseStandsIfTheWebhookOmitsTheRepeatedQuestion() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takeRequest();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(61_000);
+    respond(takeRequest(), 200, Map.of());
+    respond(poll, 200, Map.of(proposal.id().toHex(), "no"));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
   void failedPollRepeatsThePromisedProposals() throws Exception {
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");

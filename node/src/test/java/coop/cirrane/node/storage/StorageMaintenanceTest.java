@@ -455,22 +455,6 @@ class StorageMaintenanceTest {
   }
 
   @Test
-  void aBackfillWithRetentionIsUrgentUntilTheArchivesAllowPruning() throws Exception {
-    retention = Optional.of(Duration.ofDays(3_650));
-    var _ = startBackfillingNode();
-    // The total weight is 115. These hold 25 + 12 = 37, and with node 4 they hold 45.
-    Set<String> archivalNodeIds =
-        new HashSet<>(Set.of(TestNetwork.getNodeId(1), TestNetwork.getNodeId(2)));
-    hasRetention = peerId -> !archivalNodeIds.contains(peerId);
-    maintenance.queryGapHolders();
-    assertTrue(maintenance.isBackfillUrgent());
-
-    archivalNodeIds.add(TestNetwork.getNodeId(4));
-    maintenance.queryGapHolders();
-    assertFalse(maintenance.isBackfillUrgent());
-  }
-
-  @Test
   void theHoldersOfAGapMustConfirmItInEachEpoch() throws Exception {
     var _ = startBackfillingNode();
     maintenance.queryGapHolders();
@@ -533,8 +517,11 @@ class StorageMaintenanceTest {
     }
   }
 
-  @Test
-  void aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds(boolean hasOwnRetention)
+      throws Exception {
+    retention = hasOwnRetention ? Optional.of(Duration.ofDays(3_650)) : Optional.empty();
     var _ = startBackfillingNode();
     Snapshot snapshot = storage.getLatestEpoch().snapshot();
     Set<String> holderIds = new HashSet<>();
