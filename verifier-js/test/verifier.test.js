@@ -158,3 +158,16 @@ test("accepts only the difference of two snapshots as their changes", () => {
   ];
   for (const changes of invalidLists) assert.throws(() => applyChanges(genesis.snapshot, changes), VerificationError);
 });
+
+test("knownIssue: a valid receipt above 256 MiB is refused", () => {
+  const receipt = readVector("valid/receipt-at-threshold.json");
+  assert.equal(verifyProof(genesis, Buffer.concat([receipt, Buffer.from("  ")])).kind, "receipt");
+  const paddedReceipt = Buffer.alloc((256 << 20) + 1, " ");
+  receipt.copy(paddedReceipt);
+  assert.throws(() => verifyProof(genesis, paddedReceipt), /exceeds 268435456 bytes/);
+});
+
+test("knownIssue: a receipt with over 8 million values is refused before its transitions are read", () => {
+  const receipt = Buffer.from(`{"transitions":[{"changes":[${"{},".repeat(4_000_000)}{}]}]}`);
+  assert.throws(() => verifyProof(genesis, receipt), /exceeds 8000000 values/);
+});
