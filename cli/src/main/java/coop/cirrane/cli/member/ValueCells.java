@@ -2,16 +2,21 @@ package coop.cirrane.cli.member;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.core.json.Json;
+import java.text.DateFormatSymbols;
 import java.util.Currency;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Converts the cells of a spreadsheet's value column to JSON text, and never guesses a number. */
 final class ValueCells {
@@ -36,12 +41,17 @@ final class ValueCells {
       Pattern.compile(
           CURRENCY_PREFIX + "[^\\p{L}\\p{N}]*\\p{N}[^\\p{L}]*([eE][+-]?[0-9]+|\\h[A-Z]{3})?");
 
-  /** A formula, an error in any language, or a number that was converted to a date. */
+  /** A formula, or an error in any language. */
   private static final Pattern SPREADSHEET_ARTIFACT =
-      Pattern.compile(
-          "=.*|#[\\p{Lu}/0]+|#\\S+[!?]|Err:[0-9]+"
-              + "|([0-9]{1,2}[- ])?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[- ][0-9]{2,4}",
-          Pattern.DOTALL);
+      Pattern.compile("=.*|#[\\p{Lu}/0]+|#\\S+[!?]|Err:[0-9]+", Pattern.DOTALL);
+
+  /** An optional day, a word that can name a month, and a day or year. */
+  private static final Pattern DATE_WITH_WORD =
+      Pattern.compile("(?:[0-9]{1,2}[-./\\h]{1,2})?([\\p{L}\\p{M}]+)[-./\\h]{1,2}[0-9]{2,4}");
+
+  /** Loading every locale is slow, so only a cell in the form of a date causes it. */
+  private static final Supplier<Set<String>> MONTH_NAMES =
+      Suppliers.memoize(ValueCells::loadMonthNames);
 
   /** A number with a letter for a digit, or a placeholder for a number. */
   private static final Pattern NEAR_NUMBER =
@@ -77,6 +87,23 @@ final class ValueCells {
     return row.findText("type").orElse("").toLowerCase(Locale.ROOT);
   }
 
+  private static Set<String> loadMonthNames() {
+    Set<String> names = new HashSet<>();
+    for (Locale locale : Locale.getAvailableLocales()) {
+      DateFormatSymbols symbols = DateFormatSymbols.getInstance(locale);
+      Stream.of(symbols.getShortMonths(), symbols.getMonths())
+          .flatMap(Stream::of)
+          .forEach(name -> names.add(name.replace(".", "").toLowerCase(Locale.ROOT)));
+    }
+    return names;
+  }
+
+  private static boolean isDate(String cell) {
+    Matcher matcher = DATE_WITH_WORD.matcher(cell);
+    return matcher.matches()
+        && MONTH_NAMES.get().contains(matcher.group(1).toLowerCase(Locale.ROOT));
+  }
+
   String toJson(TableRow row) {
     String cell = row.getText("value");
     checkArgument(
@@ -98,7 +125,9 @@ final class ValueCells {
       return cell.replace(',', '.');
     }
     checkArgument(
-        !FORMATTED_NUMBER.matcher(cell).matches() && !SPREADSHEET_ARTIFACT.matcher(cell).matches(),
+        !FORMATTED_NUMBER.matcher(cell).matches()
+            && !SPREADSHEET_ARTIFACT.matcher(cell).matches()
+            && !isDate(cell),
         "value \"%s\" looks like a formatted number, a date or a formula; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     checkArgument(

@@ -181,6 +181,13 @@ class ProposalFileTest {
         "#ЗНАЧ!",
         "#Н/Д",
         "Jan-15",
+        "Okt 15",
+        "janv-15",
+        "févr.-15",
+        "15. Okt 2027",
+        "15-DIC-27",
+        "окт.15",
+        "October 2027",
         "15 Jan 2027"
       })
   void refusesANumberWithAUnitAsTheOnlyValue(String cell) throws IOException {
@@ -189,7 +196,20 @@ class ProposalFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"v1.10", "Q1", "CO2", "ISO9001", "day 3", "#ff00aa", "May"})
+  @ValueSource(
+      strings = {
+        "v1.10",
+        "Q1",
+        "CO2",
+        "ISO9001",
+        "day 3",
+        "#ff00aa",
+        "May",
+        "zone-15",
+        "tier 10",
+        "plan-2027",
+        "unit-12"
+      })
   void readsAShortNameAsText(String cell) throws IOException {
     assertEquals(
         List.of('"' + cell + '"'),
