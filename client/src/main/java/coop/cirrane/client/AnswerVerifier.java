@@ -258,10 +258,9 @@ final class AnswerVerifier {
     return open.toTally(epoch);
   }
 
-  void verifyOpenProposals(OpenProposalList list, EntryQuery query, MemberKeys memberKeys) {
+  void verifyOpenProposals(OpenProposalList list, EntryQuery query) {
     check(
         list.proposals().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
-    list.proposals().forEach(item -> memberKeys.checkKey(item.proposal().proposal()));
     check(
         list.proposals().stream()
             .allMatch(

@@ -417,7 +417,14 @@ public final class CirraneClient implements AutoCloseable {
                   return page;
                 })
             .withConfirmation(rules.createConfirmation(changes))
-            .withPageCheck((page, _) -> changes.updateForAnswer(page)),
+            .withPageCheck(
+                () -> {
+                  boolean isAfterStart = changes.hasStarted();
+                  return (page, _) ->
+                      rules
+                          .verifySigners(page)
+                          .thenCompose(_ -> changes.updateForAnswer(page, isAfterStart));
+                }),
         timeout);
   }
 
@@ -487,16 +494,21 @@ public final class CirraneClient implements AutoCloseable {
    */
   public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
     Supplier<Duration> remainingTime = startCountdown(timeout);
-    return unwrapFailure(
-        getCurrentEpoch(timeout)
+    return requestList(
+        query.toTarget("/v1/proposals/open").add("cursors", true).toGet(),
+        OpenProposalList.class,
+        new OpenListRules(query, answers, proposals -> verifyMemberKeys(proposals, remainingTime)),
+        timeout);
+  }
+
+  /** Reads the epoch after the proposals, since a key can be admitted during the call. */
+  private CompletableFuture<?> verifyMemberKeys(
+      List<Proposal> proposals, Supplier<Duration> remainingTime) {
+    return proposals.stream().allMatch(memberKeys::hasKey)
+        ? CompletableFuture.completedFuture(null)
+        : getCurrentEpoch(remainingTime.get())
             .thenCompose(epoch -> fetchMemberKeys(epoch.number(), remainingTime.get()))
-            .thenCompose(
-                keys ->
-                    requestList(
-                        query.toTarget("/v1/proposals/open").add("cursors", true).toGet(),
-                        OpenProposalList.class,
-                        new OpenListRules(query, answers, keys),
-                        remainingTime.get())));
+            .thenAccept(keys -> proposals.forEach(keys::checkKey));
   }
 
   private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {

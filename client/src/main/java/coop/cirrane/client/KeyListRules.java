@@ -4,17 +4,21 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import com.google.common.collect.Sets;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.KeyList;
-import java.util.ArrayList;
+import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and compares pages of keys. */
@@ -26,6 +30,18 @@ record KeyListRules(@Nullable String type, String prefix, @Nullable String curso
   /** A null cursor is the end of the list. */
   private static boolean isBefore(@Nullable String first, @Nullable String second) {
     return first != null && (second == null || CURSOR_ORDER.compare(first, second) < 0);
+  }
+
+  private boolean isInRange(KeySchedule.Key key, @Nullable String endCursor) {
+    String keyCursor = key.type() + KeyList.CURSOR_SEPARATOR + key.key();
+    return (type == null || type.equals(key.type()))
+        && key.key().startsWith(prefix)
+        && (cursor == null || !isBefore(keyCursor, cursor))
+        && isBefore(keyCursor, endCursor);
+  }
+
+  private static KeySchedule.Key toKey(KeyList.Item item) {
+    return new KeySchedule.Key(item.type(), item.key());
   }
 
   @Override
@@ -44,10 +60,7 @@ record KeyListRules(@Nullable String type, String prefix, @Nullable String curso
     }
     for (KeyList.Item item : page.keys().reversed()) {
       check(
-          (type == null || type.equals(item.type()))
-              && item.key().startsWith(prefix)
-              && !isBefore(item.toCursor(), firstCursor)
-              && isBefore(item.toCursor(), nextCursor),
+          isInRange(toKey(item), nextCursor),
           "the page is out of order, or does not match the query");
       nextCursor = item.toCursor();
     }
@@ -62,36 +75,111 @@ record KeyListRules(@Nullable String type, String prefix, @Nullable String curso
   public Optional<KeyList> mergePages(KeyList first, KeyList second, RecentChanges changes) {
     String endCursor =
         (isBefore(first.nextCursor(), second.nextCursor()) ? first : second).nextCursor();
-    Map<String, KeyList.Item> firstItems = indexItems(first, endCursor);
-    Map<String, KeyList.Item> secondItems = indexItems(second, endCursor);
-    List<KeyList.Item> items = new ArrayList<>();
-    for (String itemCursor : Sets.union(firstItems.keySet(), secondItems.keySet())) {
-      KeyList.Item firstItem = firstItems.get(itemCursor);
-      KeyList.Item secondItem = secondItems.get(itemCursor);
-      if (secondItem != null && isConfirmed(secondItem, firstItem, changes)) {
-        items.add(secondItem);
-      } else if (firstItem != null && isConfirmed(firstItem, secondItem, changes)) {
-        items.add(firstItem);
-      } else {
-        return Optional.empty();
-      }
+    Map<KeySchedule.Key, KeyList.Item> firstItems = indexItems(first, endCursor);
+    Map<KeySchedule.Key, KeyList.Item> secondItems = indexItems(second, endCursor);
+    boolean isCovered = changes.coversAnswer(first) && changes.coversAnswer(second);
+    // Rows of both pages together could show a state that the ledger never had.
+    if (firstItems.equals(secondItems)
+        || (isCovered && isPageConfirmed(secondItems, firstItems, endCursor, changes))) {
+      return Optional.of(new KeyList(List.copyOf(secondItems.values()), endCursor));
     }
-    items.sort(Comparator.comparing(KeyList.Item::toCursor, CURSOR_ORDER));
-    return Optional.of(
-        items.size() <= pageSize
-            ? new KeyList(items, endCursor)
-            : new KeyList(items.subList(0, pageSize), items.get(pageSize).toCursor()));
+    return isCovered && isPageConfirmed(firstItems, secondItems, endCursor, changes)
+        ? Optional.of(new KeyList(List.copyOf(firstItems.values()), endCursor))
+        : Optional.empty();
   }
 
-  private static Map<String, KeyList.Item> indexItems(KeyList page, @Nullable String endCursor) {
-    Map<String, KeyList.Item> itemsByCursor = new TreeMap<>();
+  private static Map<KeySchedule.Key, KeyList.Item> indexItems(
+      KeyList page, @Nullable String endCursor) {
+    Map<KeySchedule.Key, KeyList.Item> itemsByKey = new LinkedHashMap<>();
     page.keys().stream()
         .filter(item -> isBefore(item.toCursor(), endCursor))
-        .forEach(item -> itemsByCursor.put(item.toCursor(), item));
-    return itemsByCursor;
+        .forEach(item -> itemsByKey.put(toKey(item), item));
+    return itemsByKey;
   }
 
-  /** A version that was committed during the call was the highest at some time of the call. */
+  private boolean isPageConfirmed(
+      Map<KeySchedule.Key, KeyList.Item> items,
+      Map<KeySchedule.Key, KeyList.Item> otherItems,
+      @Nullable String endCursor,
+      RecentChanges changes) {
+    return items.keySet().containsAll(otherItems.keySet())
+        && items.values().stream()
+            .allMatch(item -> isConfirmed(item, otherItems.get(toKey(item)), changes))
+        && hasOneLedgerSize(items, endCursor, changes)
+        && hasOneTime(items, otherItems, changes);
+  }
+
+  /** Returns whether {@code items} reflect each decision up to their highest ledger index. */
+  private boolean hasOneLedgerSize(
+      Map<KeySchedule.Key, KeyList.Item> items, @Nullable String endCursor, RecentChanges changes) {
+    long maxIndex =
+        items.values().stream().mapToLong(KeyListRules::getHighestIndex).max().orElse(-1);
+    return changes.hasReachedIndex(maxIndex)
+        && changes.getChangedKeys().stream()
+            .filter(key -> isInRange(key, endCursor))
+            .allMatch(
+                key -> {
+                  Long expectedIndex = changes.getEffectiveTimes(key).floorKey(maxIndex);
+                  KeyList.Item item = items.get(key);
+                  return expectedIndex == null
+                      || (item != null && getHighestIndex(item) == expectedIndex);
+                });
+  }
+
+  /**
+   * Returns whether no entry can be in force for one key of {@code items} and pending for another.
+   */
+  private static boolean hasOneTime(
+      Map<KeySchedule.Key, KeyList.Item> items,
+      Map<KeySchedule.Key, KeyList.Item> otherItems,
+      RecentChanges changes) {
+    NavigableSet<Long> inForceIndexes = new TreeSet<>();
+    // The entries that are in force only in this page, and whose other keys are unknown.
+    NavigableSet<Long> unreadIndexes = new TreeSet<>();
+    items.forEach(
+        (key, item) -> {
+          long index = getLedgerIndex(item.inForce());
+          KeyList.Item other = otherItems.get(key);
+          inForceIndexes.add(index);
+          if (other != null
+              && index != getLedgerIndex(other.inForce())
+              && !changes.getEffectiveTimes(key).containsKey(index)) {
+            unreadIndexes.add(index);
+          }
+        });
+    for (KeyList.Item item : items.values()) {
+      KeyList.Version latest = item.latest();
+      if (latest == null || isGovernance(item)) {
+        continue;
+      }
+      KeyList.Version inForce = item.inForce();
+      long index = getLedgerIndex(inForce);
+      Long unreadIndex = unreadIndexes.higher(index);
+      boolean hasUnlistedVersion = latest.version() > (inForce == null ? 0 : inForce.version()) + 1;
+      if (inForceIndexes.contains(latest.ledgerIndex())
+          || !Collections.disjoint(
+              inForceIndexes, changes.getEffectiveTimes(toKey(item)).tailMap(index, false).keySet())
+          || (hasUnlistedVersion && unreadIndex != null && unreadIndex < latest.ledgerIndex())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long getLedgerIndex(KeyList.@Nullable Version version) {
+    return version == null ? -1 : version.ledgerIndex();
+  }
+
+  private static long getHighestIndex(KeyList.Item item) {
+    return Math.max(getLedgerIndex(item.inForce()), getLedgerIndex(item.latest()));
+  }
+
+  /** The {@code latest} of such a key is overridden, not scheduled. */
+  private static boolean isGovernance(KeyList.Item item) {
+    return ProposalType.isGovernance(item.type(), RulesVersion.LATEST);
+  }
+
+  /** Each version of {@code item} needs a recent entry, or the other node's report. */
   private static boolean isConfirmed(
       KeyList.Item item, KeyList.@Nullable Item other, RecentChanges changes) {
     if (item.equals(other)) {
@@ -99,15 +187,28 @@ record KeyListRules(@Nullable String type, String prefix, @Nullable String curso
     }
     KeyList.Version inForce = item.inForce();
     KeyList.Version latest = item.latest();
-    boolean isInForceProved =
-        inForce != null
-            && changes.hasVersion(item.type(), item.key(), inForce)
-            && Objects.requireNonNullElse(inForce.effectiveMs(), 0L) <= System.currentTimeMillis();
+    boolean isInForceProved = inForce != null && hasComeIntoForce(item, inForce, other, changes);
     if (latest == null) {
       return isInForceProved;
     }
     return changes.hasVersion(item.type(), item.key(), latest)
         && (inForce == null || inForce.version() < latest.version())
         && (isInForceProved || Objects.equals(inForce, other == null ? null : other.inForce()));
+  }
+
+  private static boolean hasComeIntoForce(
+      KeyList.Item item,
+      KeyList.Version version,
+      KeyList.@Nullable Item other,
+      RecentChanges changes) {
+    Long effectiveMs = version.effectiveMs();
+    boolean isRecent = changes.hasVersion(item.type(), item.key(), version);
+    if (effectiveMs == null) {
+      return isRecent;
+    }
+    return !changes.isCancelled(toKey(item), version.ledgerIndex(), effectiveMs)
+        && (isRecent
+            ? effectiveMs <= System.currentTimeMillis()
+            : other != null && version.equals(other.latest()) && changes.isDuringCall(effectiveMs));
   }
 }

@@ -1,11 +1,17 @@
 package coop.cirrane.client;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Checks and compares the pages of one query whose rows have no proof. */
 interface ListRules<T> {
   /** Throws if no honest node gives {@code page}. */
   void checkPage(T page);
+
+  /** Fails if {@code page} holds a signature of a key that its member has never had. */
+  default CompletableFuture<?> verifySigners(T page) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Returns whether {@code first} is not full, and ends before {@code second}. */
   boolean isShortened(T first, T second);

@@ -28,9 +28,13 @@ record MemberKeys(long epoch, ImmutableSet<MemberInfo> members) {
     return new MemberKeys(transitions.size(), members.build());
   }
 
+  boolean hasKey(Proposal proposal) {
+    return members.contains(new MemberInfo(proposal.memberId(), proposal.memberKey()));
+  }
+
   void checkKey(Proposal proposal) {
     check(
-        members.contains(new MemberInfo(proposal.memberId(), proposal.memberKey())),
+        hasKey(proposal),
         "member_key is not a key of member %s up to epoch %s",
         proposal.memberId(),
         epoch);

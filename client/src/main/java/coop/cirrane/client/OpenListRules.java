@@ -7,12 +7,15 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.OpenProposalList.Item;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.Proposal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Checks and compares pages of open proposals. A position is a cursor that ascends in the direction
  * of the query. An item without a cursor counts as old, and as within every range.
  */
-record OpenListRules(EntryQuery query, AnswerVerifier answers, MemberKeys memberKeys)
+record OpenListRules(
+    EntryQuery query,
+    AnswerVerifier answers,
+    Function<List<Proposal>, CompletableFuture<?>> verifyMemberKeys)
     implements ListRules<OpenProposalList> {
   private long toPosition(long cursor) {
     return query.isBackward() ? -cursor - 1 : cursor;
@@ -33,7 +39,7 @@ record OpenListRules(EntryQuery query, AnswerVerifier answers, MemberKeys member
 
   @Override
   public void checkPage(OpenProposalList page) {
-    answers.verifyOpenProposals(page, query, memberKeys);
+    answers.verifyOpenProposals(page, query);
     check(
         page.proposals().stream().map(Item::proposalId).distinct().count()
             == page.proposals().size(),
@@ -53,6 +59,12 @@ record OpenListRules(EntryQuery query, AnswerVerifier answers, MemberKeys member
         nextPosition = position;
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<?> verifySigners(OpenProposalList page) {
+    return verifyMemberKeys.apply(
+        page.proposals().stream().map(item -> item.proposal().proposal()).toList());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param createRequest gets the part of {@code serverWait} that remains at the start of an attempt
  * @param serverWait how long a node may hold its answer
  * @param verifyBody runs on a verifier thread; any exception counts against the node
+ * @param createPageCheck runs at the start of each attempt
  * @param demotesNode whether an answer is valid, but too short to keep its node preferred
  */
 record Query<T>(
@@ -23,7 +25,7 @@ record Query<T>(
     Duration serverWait,
     Function<byte[], T> verifyBody,
     Confirmation<T> confirmation,
-    PageCheck<T> pageCheck,
+    Supplier<PageCheck<T>> createPageCheck,
     Predicate<T> demotesNode) {
   /** Continues the verification of a value with further pages from the node that sent it. */
   @FunctionalInterface
@@ -42,7 +44,7 @@ record Query<T>(
         serverWait,
         verifyBody,
         confirmation,
-        (value, _) -> CompletableFuture.completedFuture(value),
+        () -> (value, _) -> CompletableFuture.completedFuture(value),
         _ -> false);
   }
 
@@ -57,17 +59,17 @@ record Query<T>(
 
   Query<T> withConfirmation(Confirmation<T> newConfirmation) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, newConfirmation, pageCheck, demotesNode);
+        createRequest, serverWait, verifyBody, newConfirmation, createPageCheck, demotesNode);
   }
 
-  Query<T> withPageCheck(PageCheck<T> newPageCheck) {
+  Query<T> withPageCheck(Supplier<PageCheck<T>> newCreatePageCheck) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, confirmation, newPageCheck, demotesNode);
+        createRequest, serverWait, verifyBody, confirmation, newCreatePageCheck, demotesNode);
   }
 
   Query<T> withDemotion(Predicate<T> newDemotesNode) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, confirmation, pageCheck, newDemotesNode);
+        createRequest, serverWait, verifyBody, confirmation, createPageCheck, newDemotesNode);
   }
 
   static Query<SubmissionResult> createSubmission(SignedProposal proposal) {

@@ -1,9 +1,11 @@
 package coop.cirrane.client;
 
+import com.google.common.collect.MapMaker;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -11,12 +13,17 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.ValueSchedule;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +37,14 @@ final class RecentChanges {
   private final Function<EntryQuery, CompletableFuture<EntryList>> listEntries;
   private final Set<Digest> decidedIds = ConcurrentHashMap.newKeySet();
   private final Map<Digest, Long> timesByVersionHash = new ConcurrentHashMap<>();
+  private final Map<KeySchedule.Key, NavigableMap<Long, Long>> effectiveTimesByKey =
+      new ConcurrentHashMap<>();
+
+  /** The answers whose requests follow the first head. Weak keys compare by identity. */
+  private final Set<Object> coveredAnswers =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  private final long callTimeMs = System.currentTimeMillis();
   private CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
   private @Nullable Object lastAnswer;
 
@@ -37,6 +52,9 @@ final class RecentChanges {
   private volatile long startHeight = -1;
 
   private volatile long nextIndex;
+
+  /** Each decision from the first head up to this time has been read. */
+  private volatile long readTimeMs;
 
   RecentChanges(
       Supplier<CompletableFuture<HeadResponse>> getHead,
@@ -48,20 +66,27 @@ final class RecentChanges {
   /**
    * Returns {@code answer} once the decisions before it have been read. It never fails, because a
    * failure would discard the answer, and let the one that it contradicts stand.
+   *
+   * @param isAfterStart the result of {@link #hasStarted} before the request of {@code answer}
    */
-  synchronized <T> CompletableFuture<T> updateForAnswer(T answer) {
+  synchronized <T> CompletableFuture<T> updateForAnswer(T answer, boolean isAfterStart) {
+    if (isAfterStart) {
+      coveredAnswers.add(answer);
+    }
     boolean isDifferent = lastAnswer != null && !lastAnswer.equals(answer);
     lastAnswer = answer;
     if (!isDifferent) {
       return CompletableFuture.completedFuture(answer);
     }
     CompletableFuture<T> update =
-        lastUpdate
-            .thenCompose(_ -> getHead.get())
-            .thenCompose(this::applyHead)
-            .handle((_, _) -> answer);
+        lastUpdate.thenCompose(_ -> readDecisions()).handle((_, _) -> answer);
     lastUpdate = update;
     return update;
+  }
+
+  private CompletableFuture<?> readDecisions() {
+    long requestTimeMs = System.currentTimeMillis();
+    return getHead.get().thenCompose(this::applyHead).thenRun(() -> readTimeMs = requestTimeMs);
   }
 
   private CompletableFuture<?> applyHead(HeadResponse response) {
@@ -107,6 +132,10 @@ final class RecentChanges {
               change.value(), decision.getKeyVersion(index), entry.index(), null, effectiveMs);
       timesByVersionHash.put(
           hashVersion(change.type(), change.key(), version), entry.timestampMs());
+      effectiveTimesByKey
+          .computeIfAbsent(
+              new KeySchedule.Key(change.type(), change.key()), _ -> new ConcurrentSkipListMap<>())
+          .put(entry.index(), Objects.requireNonNullElse(effectiveMs, entry.timestampMs()));
     }
   }
 
@@ -128,12 +157,46 @@ final class RecentChanges {
     return timeMs != null && (version.changedMs() == null || timeMs.equals(version.changedMs()));
   }
 
+  boolean hasStarted() {
+    return startHeight >= 0;
+  }
+
+  /** Returns whether no unread decision can lie between {@code answer} and the first head. */
+  boolean coversAnswer(Object answer) {
+    return coveredAnswers.contains(answer);
+  }
+
+  /** Returns whether the entry at {@code ledgerIndex} has been read or precedes the first head. */
+  boolean hasReachedIndex(long ledgerIndex) {
+    return ledgerIndex < nextIndex;
+  }
+
+  Set<KeySchedule.Key> getChangedKeys() {
+    return effectiveTimesByKey.keySet();
+  }
+
+  /** Returns the times by ledger index. A version without one has the time of its entry. */
+  NavigableMap<Long, Long> getEffectiveTimes(KeySchedule.Key key) {
+    return effectiveTimesByKey.getOrDefault(key, Collections.emptyNavigableMap());
+  }
+
+  /** The lower bound keeps a local clock that is ahead from excusing every earlier time. */
+  boolean isDuringCall(long timeMs) {
+    return callTimeMs <= timeMs && timeMs <= readTimeMs;
+  }
+
+  /** Returns whether a decision cancels the version of {@code key} at {@code ledgerIndex}. */
+  boolean isCancelled(KeySchedule.Key key, long ledgerIndex, long effectiveMs) {
+    return getEffectiveTimes(key).tailMap(ledgerIndex, false).values().stream()
+        .anyMatch(timeMs -> ValueSchedule.isCancelled(effectiveMs, timeMs));
+  }
+
   boolean hasDecision(Digest proposalId) {
     return decidedIds.contains(proposalId);
   }
 
   /** Returns whether a block at {@code height} is known to follow the start of the call. */
   boolean isRecentHeight(long height) {
-    return startHeight >= 0 && height > startHeight;
+    return hasStarted() && height > startHeight;
   }
 }

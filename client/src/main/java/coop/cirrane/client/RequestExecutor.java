@@ -218,6 +218,7 @@ final class RequestExecutor {
       deliveries.recordSent(node);
       Duration serverWait = Duration.ofNanos(getRemainingNs(query.serverWait()));
       List<URI> earlierNodes = List.copyOf(attemptsByNode.keySet());
+      Query.PageCheck<T> pageCheck = query.createPageCheck().get();
       CompletableFuture<HttpTransport.Response> attempt =
           transport.send(
               node,
@@ -231,7 +232,7 @@ final class RequestExecutor {
       scheduleHedge(node);
       attempt
           .thenComposeAsync(
-              response -> verifyResponse(node, response), context.getVerifierThreads())
+              response -> verifyResponse(node, response, pageCheck), context.getVerifierThreads())
           .whenCompleteAsync(
               (value, failure) -> {
                 attemptsByNode.remove(node);
@@ -256,15 +257,15 @@ final class RequestExecutor {
               eventLoop);
     }
 
-    private CompletableFuture<T> verifyResponse(URI node, HttpTransport.Response response) {
+    private CompletableFuture<T> verifyResponse(
+        URI node, HttpTransport.Response response, Query.PageCheck<T> pageCheck) {
       byte[] body = getSuccessBody(response);
       return TransitionFetch.verifyAnswer(
               () -> query.verifyBody().apply(body),
               range ->
                   TransitionFetch.fetchRange(
                       context.getVerifier(), target -> fetchPage(node, target), range))
-          .thenCompose(
-              value -> query.pageCheck().verifyValue(value, target -> fetchPage(node, target)));
+          .thenCompose(value -> pageCheck.verifyValue(value, target -> fetchPage(node, target)));
     }
 
     /** A refusal of a page is a failure of the node, and no answer to the call. */

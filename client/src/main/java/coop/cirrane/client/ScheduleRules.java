@@ -5,9 +5,11 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 import com.google.common.collect.Comparators;
 import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.proposal.ValueSchedule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Checks and compares the schedules of {@code keys}. */
@@ -51,14 +53,44 @@ record ScheduleRules(List<KeySchedule.Key> keys) implements ListRules<KeySchedul
     return Optional.of(new KeySchedule.Page(schedules));
   }
 
-  /** A node that lacks old entries gives only the last versions, and says so. */
+  /**
+   * A node that lacks old entries gives only the last versions, and says so. The first versions
+   * leave a schedule when their effective times come.
+   */
   private static boolean isConfirmed(
       KeySchedule.Key key, KeySchedule schedule, KeySchedule other, RecentChanges changes) {
     List<KeySchedule.Version> versions = listUnprovedVersions(key, schedule, changes);
-    List<KeySchedule.Version> otherVersions = listUnprovedVersions(key, other, changes);
+    List<KeySchedule.Version> otherVersions =
+        listUnprovedVersions(key, other, changes).stream()
+            .dropWhile(
+                version ->
+                    changes.isDuringCall(version.effectiveMs()) && !versions.contains(version))
+            .toList();
     int missingCount = otherVersions.size() - versions.size();
-    return (schedule.isComplete() ? other.isComplete() && missingCount == 0 : missingCount >= 0)
+    return matchesDecisions(key, schedule, changes)
+        && (schedule.isComplete() ? other.isComplete() && missingCount == 0 : missingCount >= 0)
         && otherVersions.subList(missingCount, otherVersions.size()).equals(versions);
+  }
+
+  /** Returns whether {@code schedule} reflects each decision up to its highest ledger index. */
+  private static boolean matchesDecisions(
+      KeySchedule.Key key, KeySchedule schedule, RecentChanges changes) {
+    List<Long> indexes =
+        schedule.versions().stream().map(KeySchedule.Version::ledgerIndex).toList();
+    long maxIndex = indexes.isEmpty() ? -1 : indexes.getLast();
+    long higherTimeMs = Long.MAX_VALUE;
+    for (Map.Entry<Long, Long> version :
+        changes.getEffectiveTimes(key).headMap(maxIndex, true).descendingMap().entrySet()) {
+      long timeMs = version.getValue();
+      boolean isCancelled = ValueSchedule.isCancelled(timeMs, higherTimeMs);
+      if (indexes.contains(version.getKey())
+          ? isCancelled
+          : !isCancelled && schedule.isComplete() && timeMs > System.currentTimeMillis()) {
+        return false;
+      }
+      higherTimeMs = Math.min(higherTimeMs, timeMs);
+    }
+    return true;
   }
 
   private static List<KeySchedule.Version> listUnprovedVersions(

@@ -28,7 +28,7 @@ record SegmentFetch(SegmentVerifier verifier, long fromHeight, Epoch epoch) {
             HttpTransport.Request.createGet(formatTarget(fromHeight)),
             Duration.ZERO,
             body -> AnswerVerifier.decodeBlocks(body, fromHeight))
-        .withPageCheck(this::verifyFinality)
+        .withPageCheck(() -> this::verifyFinality)
         .withDemotion(segment -> endsEarly(segment.blocks(), verifiedHeight));
   }
 

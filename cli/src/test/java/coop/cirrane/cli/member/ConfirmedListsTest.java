@@ -1,28 +1,37 @@
 package coop.cirrane.cli.member;
 
 import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.KeyList;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
+import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +50,7 @@ class ConfirmedListsTest {
   private static final String OPEN_PATH = "/v1/proposals/open";
   private static final String KEYS_QUERY = "keys --prefix=price";
   private static final String OPEN_QUERY = "list --open --key=open-a";
+  private static final Duration EFFECTIVE_INTERVAL = Duration.ofMillis(250);
   private static final AtomicInteger NEXT_VALUE = new AtomicInteger(1);
 
   private static ApiCluster cluster;
@@ -86,6 +96,13 @@ class ConfirmedListsTest {
         cluster.createProposal(key, String.valueOf(NEXT_VALUE.getAndIncrement())), TIMEOUT);
   }
 
+  private static void appendEntries(int count) {
+    IntStream.range(0, count)
+        .mapToObj(index -> setValue("filler" + index))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   private static void scheduleValue(String key) {
     int value = NEXT_VALUE.getAndIncrement();
     runAsMember(
@@ -100,10 +117,14 @@ class ConfirmedListsTest {
     SignedProposal open =
         cluster.createProposal(cluster.getMemberKey(0), "dispatch_rule", key, "1", 86_400_000);
     honestClient.submit(open, TIMEOUT).join();
+    waitUntilOpen(open);
+    return open;
+  }
+
+  private static void waitUntilOpen(SignedProposal proposal) {
     TestSupport.waitUntil(
         "the proposal is open",
-        () -> cluster.get(1, "/v1/proposals/" + open.id() + "/tally").statusCode() == 200);
-    return open;
+        () -> cluster.get(1, "/v1/proposals/" + proposal.id() + "/tally").statusCode() == 200);
   }
 
   private static void runAsMember(String command) {
@@ -216,6 +237,143 @@ class ConfirmedListsTest {
   }
 
   @Test
+  void listsKeysWhoseValuesComeIntoForceBetweenAllAnswers() {
+    List<KeyList.Version> versions = createDenseSchedule();
+    editAfterEachInterval(
+        KEYS_PATH,
+        nowMs ->
+            new KeyList(
+                versions.stream()
+                    .map(
+                        version -> {
+                          boolean isDue = requireNonNull(version.effectiveMs()) <= nowMs;
+                          return new KeyList.Item(
+                              "dispatch_rule",
+                              version.value(),
+                              isDue ? version : null,
+                              isDue ? null : version);
+                        })
+                    .toList(),
+                null));
+    assertEquals(
+        versions,
+        createProxyClient()
+            .listKeys(null, "", null, versions.size(), TIMEOUT)
+            .join()
+            .keys()
+            .stream()
+            .map(item -> item.latest() == null ? item.inForce() : item.latest())
+            .toList());
+  }
+
+  @Test
+  void listsSchedulesWhoseValuesComeIntoForceBetweenAllAnswers() {
+    List<KeyList.Version> versions = createDenseSchedule();
+    editAfterEachInterval(
+        SCHEDULES_PATH,
+        nowMs ->
+            new KeySchedule.Page(
+                versions.stream()
+                    .map(
+                        version ->
+                            new KeySchedule.Version(
+                                version.value(),
+                                1,
+                                version.ledgerIndex(),
+                                requireNonNull(version.effectiveMs())))
+                    .map(
+                        version ->
+                            version.effectiveMs() <= nowMs
+                                ? KeySchedule.EMPTY
+                                : new KeySchedule(List.of(version), true))
+                    .toList()));
+    List<KeySchedule.Key> keys =
+        versions.stream()
+            .map(version -> new KeySchedule.Key("dispatch_rule", version.value()))
+            .toList();
+    List<KeySchedule> schedules =
+        createProxyClient().getSchedules(keys, TIMEOUT).join().schedules();
+    assertEquals(KeySchedule.EMPTY, schedules.getFirst());
+    assertEquals(versions.getLast().value(), schedules.getLast().versions().getFirst().value());
+  }
+
+  /** Returns first versions whose effective times span more than {@code TIMEOUT}. */
+  private static List<KeyList.Version> createDenseSchedule() {
+    appendEntries(400); // The ledger indexes of the versions must exist.
+    long startMs = System.currentTimeMillis();
+    return IntStream.range(0, 400)
+        .mapToObj(
+            index ->
+                new KeyList.Version(
+                    String.valueOf(1_000 + index),
+                    1,
+                    index,
+                    null,
+                    startMs + index * EFFECTIVE_INTERVAL.toMillis()))
+        .toList();
+  }
+
+  /** Replaces each answer of {@code path} by the page of a time after the next effective time. */
+  private void editAfterEachInterval(String path, LongFunction<Object> createPage) {
+    Consumer<ObjectNode> edit =
+        page -> {
+          Uninterruptibles.sleepUninterruptibly(EFFECTIVE_INTERVAL);
+          page.setAll(
+              Json.MAPPER.<ObjectNode>valueToTree(createPage.apply(System.currentTimeMillis())));
+        };
+    firstProxy.editAnswers(path, edit);
+    secondProxy.editAnswers(path, edit);
+  }
+
+  private CirraneClient createProxyClient() {
+    return cluster.createClient(firstProxy.getUrl(), secondProxy.getUrl());
+  }
+
+  @Test
+  void listsNoPartOfAnAtomicProposal(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("pair.csv"),
+            "type,key,value\ndispatch_rule,pair-a,1\ndispatch_rule,pair-b,1\n");
+    Runnable setPair = () -> runAsMember("propose --atomic --file=" + file);
+    setPair.run();
+    AtomicInteger answerCount = new AtomicInteger();
+    // Each page is split until the client has refused several, so that any early result is wrong.
+    Consumer<ObjectNode> splitPage =
+        page -> {
+          if (answerCount.incrementAndGet() <= 6) {
+            setPair.run();
+            page.withArray("/keys")
+                .set(
+                    1,
+                    Json.parse(cluster.get(1, KEYS_PATH + "?prefix=pair").body(), JsonNode.class)
+                        .at("/keys/1"));
+          }
+        };
+    firstProxy.editAnswers(KEYS_PATH, splitPage);
+    secondProxy.editAnswers(KEYS_PATH, splitPage);
+    JsonNode result = runQuery(joinProxyUrls(), "keys --prefix=pair");
+    assertEquals(List.of("7", "7"), result.findValuesAsText("version"));
+  }
+
+  @Test
+  void listsNoScheduleThatOmitsARecentVersion() {
+    scheduleValue("gap");
+    AtomicInteger answerCount = new AtomicInteger();
+    Consumer<ObjectNode> omitVersion =
+        page -> {
+          int versionCount = answerCount.incrementAndGet();
+          if (versionCount <= 8) {
+            page.withArray("/schedules/0/versions").remove(versionCount - 2);
+            scheduleValue("gap");
+          }
+        };
+    firstProxy.editAnswers(SCHEDULES_PATH, omitVersion);
+    secondProxy.editAnswers(SCHEDULES_PATH, omitVersion);
+    assertEquals(9, runQuery(joinProxyUrls(), "keys --prefix=gap").at("/keys/0/scheduled").size());
+  }
+
+  @Test
   void listsAScheduleThatChangesBetweenAllAnswers() {
     scheduleValue("plan");
     JsonNode expected = runQuery(cluster.getUrl(1), "keys --prefix=plan").at("/keys/0/scheduled/0");
@@ -241,11 +399,65 @@ class ConfirmedListsTest {
   }
 
   @Test
+  void listsOpenProposalsOfAKeyThatIsRotatedDuringTheCall() throws IOException {
+    MemberKey newKey = MemberKey.generate("member-3");
+    SignedProposal open =
+        cluster.createProposal(newKey, "dispatch_rule", "open-c", "1", 86_400_000);
+    Supplier<?> rotation =
+        Suppliers.memoize(
+            () -> {
+              String change =
+                  Json.MAPPER
+                      .valueToTree(
+                          Map.of(
+                              "action",
+                              "update_member",
+                              "key",
+                              newKey.toPrivateKey().getPublicKey()))
+                      .toString();
+              honestClient
+                  .propose(
+                      cluster.createProposal(
+                          cluster.getMemberKey(3),
+                          "membership_change",
+                          "member-3",
+                          change,
+                          600_000),
+                      TIMEOUT)
+                  .join();
+              TestSupport.waitUntil(
+                  "the new key is accepted",
+                  () -> cluster.post(1, "/v1/proposals", open).statusCode() == 202);
+              waitUntilOpen(open);
+              return open;
+            });
+    firstProxy.editAnswers(
+        OPEN_PATH,
+        page -> {
+          var _ = rotation.get();
+          page.putArray("proposals");
+        });
+    // The honest answers follow the rotation, whichever request arrives first.
+    Consumer<ObjectNode> readAfterRotation =
+        page -> {
+          var _ = rotation.get();
+          page.setAll(
+              Json.parse(
+                  cluster.get(1, OPEN_PATH + "?key=open-c&cursors=true").body(), ObjectNode.class));
+        };
+    try (FaultyNode thirdProxy = new FaultyNode(cluster)) {
+      secondProxy.editAnswers(OPEN_PATH, readAfterRotation);
+      thirdProxy.editAnswers(OPEN_PATH, readAfterRotation);
+      assertEquals(
+          List.of(open.id().toHex()),
+          runQuery(joinProxyUrls() + "," + thirdProxy.getUrl(), "list --open --key=open-c")
+              .findValuesAsText("proposal_id"));
+    }
+  }
+
+  @Test
   void failsIfShortPagesKeepAFilteredListFromItsEnd() {
-    IntStream.range(0, 1_500)
-        .mapToObj(index -> setValue("filler" + index))
-        .toList()
-        .forEach(CompletableFuture::join);
+    appendEntries(1_500);
     setValue("last").join();
     secondProxy.replacePages(
         parameters -> {
