@@ -162,6 +162,34 @@ class ChangedChoiceTest extends ClusterTest {
     assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
+  @Test
+  @Tag("known-issue")
+  void knownIssueALateRecordThatReachesNoBlockLeavesNoProof() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    recordMessage(signBallot(proposal, Choice.YES));
+    lateRecordCount++;
+    adversary.process().transmit(adversary.getPeerIds(), signLateNo(proposal));
+    advanceSeconds(35);
+
+    assertEquals(
+        List.of(),
+        cluster.getInvariants().getOffenses(),
+        "once this bug is fixed, expect the offense");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueLateRecordsOnUnknownProposalsMakeAnIdleClusterWrite() {
+    for (int index = 0; index < 20; index++) {
+      adversary.sendToLeader(
+          signLateNo(
+              client.createProposal(ProposalType.DISPATCH_RULE, "key" + index, "1", LIFETIME)));
+      advanceSeconds(1);
+    }
+
+    assertEquals(16, countOffenderItems(), "once this bug is fixed, expect no record");
+  }
+
   private SignedClaim.OfLeaf signClaim(SignedProposal proposal, Choice choice) {
     return SignedClaim.OfLeaf.fromSet(signBallot(proposal, choice).sets().getFirst().set(), 0);
   }

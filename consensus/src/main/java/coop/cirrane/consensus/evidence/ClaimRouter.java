@@ -21,6 +21,8 @@ public final class ClaimRouter {
   /** The exchanges of earlier epochs, which have unfinished claims or have received a late one. */
   private static final int MAX_OLD_EPOCH_COUNT = 4;
 
+  private static final int MAX_ROUTED_COUNT_PER_STEP = 64;
+
   private record ClosedEpoch(ClaimExchange exchange, long retentionStartMs) {}
 
   private record LaterClaim(ClaimRecord.Arrival arrival, long retentionStartMs) {
@@ -65,8 +67,16 @@ public final class ClaimRouter {
     }
     exchange.restoreClaims();
     log.drainStoredArrivals(this::routeClaims);
-    for (LaterClaim claim : takeLaterClaims(held -> held.arrival.epoch() <= getEpochNumber())) {
-      routeClaims(claim.arrival.senderId(), claim.arrival.decodeMessage());
+    routeDueClaims();
+  }
+
+  private void routeDueClaims() {
+    List<LaterClaim> due =
+        takeLaterClaims(
+            held -> held.arrival.epoch() <= getEpochNumber(), MAX_ROUTED_COUNT_PER_STEP);
+    due.forEach(claim -> routeClaims(claim.arrival.senderId(), claim.arrival.decodeMessage()));
+    if (due.size() == MAX_ROUTED_COUNT_PER_STEP) {
+      getCurrentExchange().context.runLater(1, this::routeDueClaims);
     }
   }
 
@@ -126,9 +136,10 @@ public final class ClaimRouter {
     return closedEpochs.headMap(getEpochNumber() - RECENT_EPOCH_COUNT, false);
   }
 
-  private List<LaterClaim> takeLaterClaims(Predicate<LaterClaim> condition) {
-    List<LaterClaim> taken = laterClaims.stream().filter(condition).toList();
-    laterClaims.removeIf(condition);
+  private List<LaterClaim> takeLaterClaims(Predicate<LaterClaim> condition, int maxCount) {
+    List<LaterClaim> taken = new ArrayList<>();
+    laterClaims.removeIf(
+        claim -> taken.size() < maxCount && condition.test(claim) && taken.add(claim));
     taken.forEach(claim -> laterQuota.releaseBytes(claim.arrival.senderId(), claim.getByteCount()));
     return taken;
   }
@@ -139,7 +150,9 @@ public final class ClaimRouter {
       lastReplayMs = clock.getTimeMs();
     }
     var _ =
-        takeLaterClaims(claim -> clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)));
+        takeLaterClaims(
+            claim -> clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
+            Integer.MAX_VALUE);
     closedEpochs
         .values()
         .removeIf(

@@ -22,6 +22,7 @@ public final class Processor {
   private long chargedNs;
   private long totalBusyNs;
   private long signatureCheckCount;
+  private long maxTaskCheckCount;
 
   Processor(EventQueue events) {
     this.events = events;
@@ -54,6 +55,10 @@ public final class Processor {
 
   void countSignatureChecks(int count) {
     signatureCheckCount += count;
+  }
+
+  long getMaxTaskCheckCount() {
+    return maxTaskCheckCount;
   }
 
   long getSignatureCheckCount() {
@@ -109,7 +114,9 @@ public final class Processor {
   private void runTasks() {
     while (!isBusy && !isPaused && !tasks.isEmpty()) {
       isBusy = true;
+      long checkCount = getSignatureCheckCount();
       tasks.poll().run();
+      maxTaskCheckCount = Math.max(maxTaskCheckCount, getSignatureCheckCount() - checkCount);
       totalBusyNs += chargedNs;
       long endTimeUs = getTimeUs();
       chargedNs = 0;

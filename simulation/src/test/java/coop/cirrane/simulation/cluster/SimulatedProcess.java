@@ -263,6 +263,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return cluster.getNetwork().isConnected(peerId);
   }
 
+  /** Returns the most signatures that one task has checked. */
+  public long getMaxTaskCheckCount() {
+    return processor.getMaxTaskCheckCount();
+  }
+
   /** Makes each later search of the history take that much longer. */
   public void setSearchDelayMs(int searchDelayMs) {
     this.searchDelayMs = searchDelayMs;
