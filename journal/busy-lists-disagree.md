@@ -11,6 +11,10 @@ A schedule may lack first versions whose times lie within the call.
 
 **Tests.** The two `ComeIntoForceBetweenAllAnswers` tests of `ConfirmedListsTest` failed without the fix. `KeyListRulesTest` checks that no other time is excused.
 
+**A second delay.** On a loaded machine, before and after that fix, `propose` with one paused node of three printed "no check for cancelled values" in 4 of 4 runs. The head that explains a difference
+waited for every node, for three quarters of the check's remaining time. It now takes the newer head of two nodes, since a list tolerates only one faulty node anyway.
+`comparesPagesWithoutTheHeadOfAThirdNode` checks that.
+
 **Cost.** The client's clock decides what lies within the call, so the excuse fails if that clock is wrong by more than the call's duration, or is behind by more than the time between two answers.
 
 **Still open.** A row names no version between the one in force and the highest. If such a version comes into force, the earlier page cannot confirm it, and its entry

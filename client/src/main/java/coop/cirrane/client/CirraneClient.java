@@ -65,6 +65,11 @@ import org.jspecify.annotations.Nullable;
  * not block.
  */
 public final class CirraneClient implements AutoCloseable {
+  private static final Confirmation<HeadResponse> NEWEST_HEAD =
+      Confirmation.selectNewest(
+          Comparator.comparingLong(
+              response -> response.head() == null ? 0 : response.head().header().height()));
+
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
 
@@ -206,15 +211,18 @@ public final class CirraneClient implements AutoCloseable {
 
   /** Returns the newest head. It is never older than one that this context had verified. */
   public CompletableFuture<HeadResponse> getHead(Duration timeout) {
+    return requestHead(NEWEST_HEAD, timeout);
+  }
+
+  private CompletableFuture<HeadResponse> requestHead(
+      Confirmation<HeadResponse> confirmation, Duration timeout) {
     long minLedgerSize = context.getVerifiedLedgerSize();
     return get(
         createTarget("/v1/head"),
         HeadResponse.class,
         timeout,
         response -> answers.verifyHead(response, minLedgerSize),
-        Confirmation.selectNewest(
-            Comparator.comparingLong(
-                response -> response.head() == null ? 0 : response.head().header().height())));
+        confirmation);
   }
 
   /**
@@ -406,7 +414,8 @@ public final class CirraneClient implements AutoCloseable {
     Supplier<Duration> remainingTime = startCountdown(timeout);
     RecentChanges changes =
         new RecentChanges(
-            () -> getHead(remainingTime.get()), query -> listEntries(query, remainingTime.get()));
+            () -> requestHead(NEWEST_HEAD.limitToTwoNodes(), remainingTime.get()),
+            query -> listEntries(query, remainingTime.get()));
     return requests.execute(
         new Query<>(
                 request,

@@ -85,6 +85,12 @@ record Confirmation<T>(
         RefusalRule.CONFIRM);
   }
 
+  /** Accepts the result of two nodes without a wait for the others. */
+  Confirmation<T> limitToTwoNodes() {
+    return new Confirmation<>(
+        isRequired, combine, interpolation, isInferior, refutesRefusal, refusalRule, false);
+  }
+
   Confirmation<T> withRefutation(Predicate<T> newRefutesRefusal) {
     return new Confirmation<>(
         isRequired,

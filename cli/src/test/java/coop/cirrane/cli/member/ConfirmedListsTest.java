@@ -207,6 +207,24 @@ class ConfirmedListsTest {
   }
 
   @Test
+  void comparesPagesWithoutTheHeadOfAThirdNode() {
+    firstProxy.editAnswers(KEYS_PATH, page -> page.putArray("keys"));
+    AtomicInteger headCount = new AtomicInteger();
+    secondProxy.editAnswers("/v1/head", _ -> headCount.incrementAndGet());
+    // A slow answer causes a hedged request to the third node, so one call without it suffices.
+    TestSupport.waitUntil(
+        "a list requests no head from the third node",
+        () -> {
+          headCount.set(0);
+          var _ =
+              runQuery(
+                  firstProxy.getUrl() + "," + cluster.getUrl(1) + "," + secondProxy.getUrl(),
+                  KEYS_QUERY);
+          return headCount.get() == 0;
+        });
+  }
+
+  @Test
   void acceptsNoUnconfirmedPageAtTheEndOfATimeout() {
     secondProxy.setFault(FaultyNode.Fault.STALL);
     CirraneClient client = cluster.createClient(firstProxy.getUrl(), secondProxy.getUrl());
