@@ -4,7 +4,6 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -32,7 +31,7 @@ public interface LedgerStore extends StateReader {
 
   /**
    * Like {@link #findBlock}, for a block that the state does not need. Damage does not stop the
-   * node: it throws {@link HistoryUnavailableException} until the block is repaired.
+   * node: it throws {@code HistoryUnavailableException} until the block is repaired.
    */
   default Optional<Block> findHistoryBlock(long height) {
     return findBlock(height);
@@ -40,11 +39,7 @@ public interface LedgerStore extends StateReader {
 
   /** Like {@link #findHistoryBlock}, but empty for a damaged block. */
   default Optional<Block> findIntactBlock(long height) {
-    try {
-      return findHistoryBlock(height);
-    } catch (HistoryUnavailableException e) {
-      return Optional.empty();
-    }
+    return findBlock(height);
   }
 
   /**

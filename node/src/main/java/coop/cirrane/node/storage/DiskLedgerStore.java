@@ -305,6 +305,15 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
+  public Optional<Block> findIntactBlock(long height) {
+    try {
+      return findHistoryBlock(height);
+    } catch (HistoryUnavailableException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
   public Optional<Block> findHistoryBlock(long height) {
     Optional<ArchivedBlock> archived = findArchivedBlock(height);
     if (archived.isEmpty() && manifest.holdsBlock(height)) {
