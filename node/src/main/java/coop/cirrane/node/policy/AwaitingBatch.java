@@ -48,6 +48,9 @@ final class AwaitingBatch {
   /** The positions that the webhook has answered with {@code later}. */
   final BitSet promisedPositions = new BitSet(0);
 
+  /** The decided positions that the rules may see only after {@link EarlierBallotChecker}. */
+  final BitSet uncheckedPositions = new BitSet();
+
   /** See {@link BlankPositions#unconditionalPositions}. */
   final BitSet unconditionalPositions = new BitSet();
 

@@ -26,7 +26,7 @@ final class DeferredBallots {
   /** An older batch is part of a backlog, which is evaluated between the tasks of new ones. */
   private static final long MAX_FRESH_AGE_MS = 10_000;
 
-  private static final long UNREADABLE_RETRY_MS = 5_000;
+  static final long UNREADABLE_RETRY_MS = 5_000;
 
   final AwaitingIndex index;
   private final PolicyThread thread;
@@ -35,6 +35,7 @@ final class DeferredBallots {
   private final ManualVoteStore votes;
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
+  private final EarlierBallotChecker earlierBallotChecker;
   private final Queue<AwaitingBatch> backlog = new ArrayDeque<>();
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
@@ -50,6 +51,7 @@ final class DeferredBallots {
       ReplicaAccess replica,
       LedgerViews.FinalView ledger,
       ManualVoteStore votes,
+      DecidedProposals decidedProposals,
       RuleFailures ruleFailures,
       WebhookRequest.Origin origin,
       RuleSet rules) {
@@ -60,6 +62,8 @@ final class DeferredBallots {
     this.ruleFailures = ruleFailures;
     this.rules = rules;
     index = new AwaitingIndex(thread::getElapsedMs);
+    earlierBallotChecker =
+        new EarlierBallotChecker(thread, replica, index, decidedProposals, this::addToBacklog);
     this.origin = origin;
     webhook = createDispatcher();
   }
@@ -89,6 +93,9 @@ final class DeferredBallots {
       return;
     }
     AwaitingBatch batch = blanks.batch;
+    if (!batch.uncheckedPositions.isEmpty()) {
+      earlierBallotChecker.addBatch(batch);
+    }
     if (ledger.getTimeMs() - batch.openedMs > MAX_FRESH_AGE_MS) {
       addToBacklog(batch);
       return;
@@ -192,7 +199,7 @@ final class DeferredBallots {
     List<DeferredChoice> choices = new ArrayList<>();
     boolean isReadable = true;
     for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
-      if (!isSelected.test(batch.getState(position))) {
+      if (!isSelected.test(batch.getState(position)) || batch.uncheckedPositions.get(position)) {
         continue;
       }
       SignedProposal proposal = isReadable ? batch.findProposal(position) : null;
@@ -234,7 +241,8 @@ final class DeferredBallots {
 
   /** The operator's positions await the rules again while the policy file is invalid. */
   private boolean awaitsAutomaticChoice(AwaitingBatch batch) {
-    return batch.hasState(State.WEBHOOK)
+    return batch.hasState(State.RULES)
+        || batch.hasState(State.WEBHOOK)
         || batch.hasState(State.ANSWER)
         || (batch.hasState(State.OPERATOR) && rules.findLoadError().isPresent());
   }
@@ -242,7 +250,7 @@ final class DeferredBallots {
   /** Returns the positions that await the rules, the webhook or a valid policy file. */
   BitSet findAutomaticPositions(AwaitingBatch batch) {
     BitSet positions = new BitSet();
-    if (batch.hasState(State.RULES) || awaitsAutomaticChoice(batch)) {
+    if (awaitsAutomaticChoice(batch)) {
       boolean isPolicyInvalid = rules.findLoadError().isPresent();
       for (int position = 0; position < batch.size(); position++) {
         State state = batch.getState(position);

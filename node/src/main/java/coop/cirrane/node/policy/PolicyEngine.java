@@ -91,7 +91,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
         watcher
             .map(PolicyWatcher::load)
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
-    deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
+    deferred =
+        new DeferredBallots(
+            thread, replica, ledger, votes, decidedProposals, ruleFailures, origin, rules);
     manualVoting =
         new ManualVoting(nodeId, thread, replica, ledger, deferred.index, votes, decidedProposals);
     scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
@@ -110,6 +112,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     storedQuestions.addRows(
         UnrecordedBatches.listRows(
             replica.finalizedState().get(), unfinalizedHeaders, history, nodeId));
+    storedQuestions.setOpeningResolver(new OpeningResolver(replica, history, unfinalizedHeaders));
   }
 
   /** Starts reloading and retrying. */
@@ -145,6 +148,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     blanks.positions.stream()
         .filter(position -> current == null || current.isDecided(position))
         .forEach(blanks.batch.decidedPositions::set);
+    if (blanks.batch.openingEpoch < finalized.epoch().number()) {
+      blanks.batch.uncheckedPositions.or(blanks.batch.decidedPositions);
+    }
     if (!blanks.positions.isEmpty()) {
       long ledgerSize = finalized.ledgerSize();
       thread.execute(

@@ -2,9 +2,11 @@ package coop.cirrane.node.policy;
 
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
@@ -32,6 +34,7 @@ import java.util.function.Supplier;
  * @param findEpoch returns the current epoch or an earlier one; thread-safe
  * @param findValue reads the finalized state by type and key; thread-safe
  * @param readProposals returns the batch that the final block at a height opened; thread-safe
+ * @param findOpeningHeader looks up a stored final block by its batch's opening hash; thread-safe
  * @param isBatchClosed whether the block at a height is final and its batch has left the state;
  *     thread-safe
  * @param castBallots passes choices to the replica; thread-safe
@@ -49,6 +52,7 @@ public record ReplicaAccess(
     BiFunction<String, String, Optional<KeyValue>> findValue,
     EarlierValues earlierValues,
     LongFunction<List<SignedProposal>> readProposals,
+    Function<Digest, Optional<BlockHeader>> findOpeningHeader,
     LongPredicate isBatchClosed,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
@@ -86,6 +90,16 @@ public record ReplicaAccess(
                     () ->
                         new HistoryUnavailableException(
                             "this node lacks the batch at height " + height)),
+        openingHash ->
+            ledger
+                .findPackedBatch(openingHash)
+                .map(PackedBatch::openingHeader)
+                .or(
+                    () ->
+                        store
+                            .openHistory()
+                            .flatMap(history -> history.findOpening(openingHash))
+                            .map(ChainHistory.Opening::header)),
         height ->
             height <= ledger.getFinalizedState().height()
                 && ledger.findPackedBatch(height).isEmpty(),

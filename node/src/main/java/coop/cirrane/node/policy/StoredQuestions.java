@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ final class StoredQuestions {
   /** The restored batches share one decoded block. Any thread reads it. */
   private volatile CachedBlock cachedBlock = new CachedBlock(-1, List.of());
 
+  private @Nullable OpeningResolver openingResolver;
   private boolean isStoreScheduled;
 
   private record CachedBlock(long height, List<SignedProposal> proposals) {}
@@ -71,12 +73,16 @@ final class StoredQuestions {
     inheritedRows = new HashSet<>(file.getRows());
   }
 
-  /** Returns when {@code rows} are durable. Must precede {@link #restoreQuestions}. */
+  /** Returns when {@code rows} are durable. Must not run during a round. */
   void addRows(List<Row> rows) {
     Map<Digest, Row> merged = mergeRows(Iterables.concat(inheritedRows, rows));
     inheritedRows.clear();
     inheritedRows.addAll(merged.values());
-    file.replaceRows(Set.copyOf(inheritedRows));
+    file.replaceRows(Set.copyOf(mergeRows(Iterables.concat(file.getRows(), rows)).values()));
+  }
+
+  void setOpeningResolver(OpeningResolver resolver) {
+    openingResolver = resolver;
   }
 
   /** Runs {@link #storeQuestions} once, after the queued tasks. */
@@ -146,6 +152,12 @@ final class StoredQuestions {
    * its batch is in the state, or while this node lacks its history.
    */
   void restoreQuestions() {
+    if (openingResolver != null) {
+      addRows(openingResolver.takeResolvedRows());
+      if (openingResolver.isComplete()) {
+        openingResolver = null;
+      }
+    }
     inheritedRows.stream().sorted(Comparator.comparingLong(Row::height)).forEach(roundRows::add);
     restoreNextRow();
   }
@@ -169,7 +181,7 @@ final class StoredQuestions {
         return;
       }
     }
-    if (!inheritedRows.isEmpty()) {
+    if (!inheritedRows.isEmpty() || openingResolver != null) {
       thread.schedule(this::restoreQuestions, ROUND_INTERVAL_MS);
     }
   }

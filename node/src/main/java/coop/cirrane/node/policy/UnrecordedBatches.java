@@ -11,6 +11,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.policy.QuestionFile.Row;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,10 +34,16 @@ final class UnrecordedBatches {
                 .filter(batch -> isJournaled(batch.openingHeader(), history))
                 .map(batch -> createRow(batch, batch.getRecordedChoices(nodeIndex))),
             unfinalizedHeaders.stream()
-                .filter(header -> header.height() > state.height() && isJournaled(header, history))
-                .map(header -> createRow(header, _ -> true)))
+                .flatMap(header -> findLaterRow(header, state.height(), history).stream()))
         .filter(row -> !row.positions().isEmpty())
         .toList();
+  }
+
+  /** Returns all positions of a journaled batch that was opened above {@code storedHeight}. */
+  static Optional<Row> findLaterRow(BlockHeader header, long storedHeight, SigningHistory history) {
+    return header.height() > storedHeight && isJournaled(header, history)
+        ? Optional.of(createRow(header, _ -> true))
+        : Optional.empty();
   }
 
   /** Excludes a batch on which a lost journal may have held other choices. */

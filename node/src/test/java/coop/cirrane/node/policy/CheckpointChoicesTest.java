@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node starts from a checkpoint with a data directory that is older than its last choices. */
 class CheckpointChoicesTest {
@@ -79,35 +81,89 @@ class CheckpointChoicesTest {
   }
 
   @Test
-  void knownIssueARestoredNodeChoosesAgainOnDecidedProposals() throws IOException {
+  void aRestoredNodeKeepsItsRecordedChoicesOnDecidedProposals() throws IOException {
     List<SignedProposal> proposals = commitBatchAcrossBoundary();
     restartWithAbstainPolicy();
 
     assertEquals(
-        List.of(Choice.ABSTAIN, Choice.ABSTAIN, Choice.ABSTAIN, Choice.ABSTAIN),
-        listBallots(proposals),
-        "once this bug is fixed, expect BLANK, NO, ABSTAIN, ABSTAIN");
+        List.of(Choice.BLANK, Choice.NO, Choice.ABSTAIN, Choice.ABSTAIN), listBallots(proposals));
   }
 
-  @Test
-  void knownIssueAnEmptyDataDirectoryDropsTheSignersUnrecordedBallots() throws IOException {
-    List<SignedProposal> proposals = fixture.createProposals(1);
-    SignedProposal proposal = proposals.getFirst();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyDecidedProposalsWaitForTheBackfill(boolean isBatchDecidedMeanwhile) throws IOException {
+    List<SignedProposal> proposals = commitBatchAcrossBoundary();
+    fixture.areDecisionsUnavailable = true;
+    restartWithAbstainPolicy();
+    if (isBatchDecidedMeanwhile) {
+      fixture.passWithoutThisNode(proposals.getLast());
+    }
+    fixture.reload("version: 1\ndefault: yes");
+    fixture.advanceTime(2 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(
+        List.of(Choice.BLANK, Choice.BLANK, Choice.BLANK, Choice.ABSTAIN), listBallots(proposals));
+
+    fixture.areDecisionsUnavailable = false;
+    fixture.advanceTime(6_000);
+    assertEquals(
+        List.of(Choice.BLANK, Choice.NO, Choice.YES, Choice.ABSTAIN), listBallots(proposals));
+  }
+
+  /**
+   * Starts without the opening header of a closed batch. The journal holds a no on its first
+   * proposal, and no choice on its second.
+   */
+  private List<SignedProposal> startWithOnlyAJournal() throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(2);
     ExecutedBlock block = fixture.receiveBlock(proposals);
     BlockHeader header = block.block().header();
     List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
+    ChoiceVector choices =
+        ChoiceVector.create(2, position -> position == 0 ? Choice.NO : Choice.BLANK);
     journal.add(
         new JournalRecord.SignedSheet(
-            header.epochView(),
-            new Sheet(header.computeHash(), ChoiceVector.create(1, _ -> Choice.NO))));
-    fixture.signedChoices.put(proposal.id(), Choice.NO);
+            header.epochView(), new Sheet(header.computeHash(), choices)));
+    fixture.signedChoices.put(proposals.getFirst().id(), Choice.NO);
+    for (int position = 0; position < proposals.size(); position++) {
+      SignedProposal proposal = proposals.get(position);
+      fixture.decisions.put(
+          proposal.id(),
+          new DecidedProposals.Decision(
+              header.computeHash(),
+              position,
+              proposal.proposal().deadlineMs(),
+              true,
+              Choice.BLANK,
+              true));
+    }
+    fixture.beforeEngineStart =
+        () -> {
+          fixture.engine.storeUnrecordedBatches(new SigningHistory(journal), List.of());
+          fixture.chain.commit(block);
+          fixture.chain.vote(header.computeHash(), "yy", 1, 2, 3);
+          fixture.chain.advanceTime(11_000);
+          fixture.chain.commitEmptyBlock();
+        };
+    fixture.isHistoryMissing = true;
+    restartWithAbstainPolicy();
+    fixture.beforeEngineStart = () -> {};
+    assertEquals(List.of(Choice.BLANK, Choice.BLANK), listBallots(proposals));
+    return proposals;
+  }
 
-    // Neither the stored state nor the block log holds the header.
-    fixture.engine.storeUnrecordedBatches(new SigningHistory(journal), List.of());
-    fixture.chain.commit(block);
-    fixture.passWithoutThisNode(proposal);
-    fixture.chain.advanceTime(11_000);
-    fixture.chain.commitEmptyBlock();
+  @Test
+  void anEmptyDataDirectoryKeepsTheSignersUnrecordedBallots() throws IOException {
+    List<SignedProposal> proposals = startWithOnlyAJournal();
+    fixture.isHistoryMissing = false;
+    fixture.advanceTime(6_000);
+
+    assertEquals(List.of(Choice.NO, Choice.ABSTAIN), listBallots(proposals));
+  }
+
+  @Test
+  void knownIssueARestartDuringTheBackfillDropsTheSignersUnrecordedBallots() throws IOException {
+    SignedProposal proposal = startWithOnlyAJournal().getFirst();
+    fixture.isHistoryMissing = false;
     restartWithAbstainPolicy();
 
     assertEquals(Choice.BLANK, fixture.getBallot(proposal), "once this bug is fixed, expect NO");

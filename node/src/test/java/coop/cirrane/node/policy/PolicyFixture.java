@@ -74,9 +74,11 @@ final class PolicyFixture implements AutoCloseable {
   final List<Throwable> failures = new ArrayList<>();
 
   PolicyEngine engine;
+  Runnable beforeEngineStart = () -> {};
   int blockReadCount;
   int proposalReadCount;
   boolean isHistoryMissing;
+  boolean areDecisionsUnavailable;
   boolean hasCurrentKeys = true;
   boolean areBallotsRecorded = true;
 
@@ -155,6 +157,10 @@ final class PolicyFixture implements AutoCloseable {
                   }
                   return real.readProposals().apply(height);
                 },
+                openingHash ->
+                    isHistoryMissing
+                        ? Optional.empty()
+                        : real.findOpeningHeader().apply(openingHash),
                 real.isBatchClosed(),
                 real.castBallots(),
                 real.hasChoice(),
@@ -162,7 +168,13 @@ final class PolicyFixture implements AutoCloseable {
                 real.selectRecordedBatches(),
                 real.hasCurrentKeys(),
                 real.onFailure()),
-            id -> Optional.ofNullable(decisions.get(id)));
+            id -> {
+              if (areDecisionsUnavailable) {
+                throw new HistoryUnavailableException("no outcome of proposal " + id);
+              }
+              return Optional.ofNullable(decisions.get(id));
+            });
+    beforeEngineStart.run();
     engine.onEpochStarted(chain.getState().epoch());
     engine.start();
   }
