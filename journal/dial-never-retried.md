@@ -12,3 +12,5 @@ resolver thread needs no such path: it stops the node.
 **Test.** `ReconnectionTest.dialsAgainAfterASocketCouldNotBeCreated`, which failed with the report removed.
 
 **Cost.** None.
+
+In one later rerun the node stopped instead, and named the cause: a checkpoint of its claims fell into the 3 s without a free descriptor, and a failed write stops a node.

@@ -10,3 +10,6 @@ ignored the repeated question, and its no was never recorded.
 **Test.** `WebhookTest.aPromiseStandsIfTheWebhookOmitsTheRepeatedQuestion` failed before.
 
 **Cost.** One bit per promised proposal.
+
+**Open.** A further such test showed that an omitted repeat still cancels the promise after a restart, which forgets that bit, and on an open proposal, which the manual
+says is then sent again. No fix was tried. The two `knownIssueAnOmittedRepeat` tests of `WebhookTest` show them.

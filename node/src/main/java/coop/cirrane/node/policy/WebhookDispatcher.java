@@ -133,7 +133,7 @@ final class WebhookDispatcher {
     }
     pending.dropLapsedPromises(
         question -> repeatPromisedQuestion(question, 0),
-        question -> onOmitted(question, question.isDecided()));
+        question -> repeatPromisedQuestion(question, OMITTED_REPEAT_DELAY_MS));
     dispatch();
   }
 

@@ -290,6 +290,51 @@ class WebhookTest {
   }
 
   @Test
+  void aDecidedProposalIsRepeatedWhenItsPromiseIsEvicted() throws Exception {
+    fixture.advanceTime(31_000);
+    List<SignedProposal> proposals = fixture.createProposals(66_000);
+    for (List<SignedProposal> batch : Lists.partition(proposals, 1_000)) {
+      fixture.commitBatch(batch);
+      answerAll(takeRequest(), "later");
+      if (batch.getFirst().equals(proposals.getFirst())) {
+        assertEquals(List.of(), takeRequest().listIds());
+      }
+      fixture.passWithoutThisNode(batch.getFirst());
+    }
+    fixture.advanceTime(7_000);
+
+    assertEquals(2, fixture.engine.countWebhookRequests());
+    answerAll(takeRequest(), "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposals.getFirst()));
+  }
+
+  @Test
+  void knownIssueAnOmittedRepeatCancelsThePromiseOnAnOpenProposal() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takeRequest();
+    fixture.advanceTime(61_000);
+    respond(takeRequest(), 200, Map.of());
+    respond(poll, 200, Map.of(proposal.id().toHex(), "no"));
+    assertEquals(
+        Choice.BLANK, fixture.getBallot(proposal), "once this bug is fixed, expect the no");
+  }
+
+  @Test
+  void knownIssueAnOmittedRepeatCancelsThePromiseAfterARestart() throws Exception {
+    fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    assertEquals(List.of(), takeRequest().listIds());
+    fixture.passWithoutThisNode(proposal);
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    respond(takeRequest(), 200, Map.of());
+    fixture.advanceTime(61_000);
+    assertEquals(0, fixture.engine.countWebhookRequests(), "once this bug is fixed, expect a poll");
+  }
+
+  @Test
   void failedPollRepeatsThePromisedProposals() throws Exception {
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");
