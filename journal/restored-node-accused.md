@@ -29,11 +29,15 @@ A fix must therefore give up one of the three:
 | 1 | Wait for the answers of all peers | Built. The simulated accusation is gone, and `restartsWhileAPeerIsDownCostNoVote` fails. |
 | 1 | With a silent peer, vote only in a new epoch | Built, with the same two results. All nodes together get three epochs, and then one a day. Without that limit, each restart would void the ballots of the nodes that are down. |
 | 2 | A rejoin excuses two ballots of one epoch, or ballots expire | Not built. A faulty node could then sign yes and no without a proof in the ledger. |
-| 3 | A quorum stores each choice before it is signed | Not built. It is the only design that keeps every promise. |
+| 3 | A quorum stores each choice before it is signed | Not built. It keeps every promise. |
 
 The last design is a new protocol phase. Each ballot set of each node would need a round trip to a commit quorum, and a sync at each
 receiver. Those nodes would keep the choices until the deadlines, and a restarted node would have to order its own unconfirmed ones.
 Applying it to manual votes alone would leave the bug for a webhook, a changed policy file or a rule that reads the ledger.
+
+**Independent check.** A model-run review accepted the argument, and named two designs that the table lacks. Neither was tried, and both change the peer protocol.
+Nodes with over a third of the weight could store a choice, in place of a quorum. Or each start could number its ballots, which also changes the signed bytes and gives up 2.
+So the bug is not shown to have no fix.
 
 **What changed.** Across epochs and in late records, a committed rejoin excuses a changed choice. A node that resumed had none, so it now commits one
 before it makes a new choice on an earlier batch or signs a late record. That costs one block and one leader change, and only when such a choice is due.

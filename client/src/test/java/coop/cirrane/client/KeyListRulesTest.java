@@ -61,6 +61,17 @@ class KeyListRulesTest {
     }
   }
 
+  /** The effective time comes between the answers, by node clocks that are one hour ahead. */
+  @Test
+  void knownIssueHonestPagesDisagreeIfTheClientClockIsBehind() {
+    Version version = new Version("1", 1, 1, null, nowMs + 3_600_000);
+    assertEquals(
+        Optional.empty(),
+        mergePages(
+            createPage(new Item(TYPE, "a", null, version)),
+            createPage(new Item(TYPE, "a", version, null))));
+  }
+
   @Test
   void knownIssueHonestPagesDisagreeIfAVersionBelowTheHighestComesIntoForce() {
     assertEquals(

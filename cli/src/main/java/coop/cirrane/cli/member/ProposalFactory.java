@@ -62,12 +62,21 @@ final class ProposalFactory {
     this.deadlineStartMs = deadlineStartMs;
   }
 
-  /** Returns the type that {@code text} names. Spreadsheets capitalize cells. */
-  String getTypeName(String text) {
+  /** Spreadsheets capitalize cells. */
+  private String normalizeTypeName(String text) {
     if (!knownTypes.contains(text) && session != null) {
       session.getCurrentEpoch().types().forEach(type -> knownTypes.add(type.name()));
     }
-    String name = knownTypes.contains(text) ? text : text.toLowerCase(Locale.ROOT);
+    return knownTypes.contains(text) ? text : text.toLowerCase(Locale.ROOT);
+  }
+
+  boolean isTypeName(String text) {
+    return knownTypes.contains(normalizeTypeName(text));
+  }
+
+  /** Returns the type that {@code text} names. */
+  String getTypeName(String text) {
+    String name = normalizeTypeName(text);
     checkArgument(
         knownTypes.contains(name),
         "type must be one of %s, got \"%s\"%s",

@@ -66,7 +66,7 @@ final class ProposalFile {
       }
       return rows.finish();
     }
-    Table table = TableReader.readTable(file, SCHEMA);
+    Table table = TableReader.readTable(file, SCHEMA, factory::isTypeName);
     ValueCells valueCells = new ValueCells(table);
     table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
     return rows.finish();

@@ -5,12 +5,13 @@ import com.google.common.base.Splitter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Refuses the tables in which a cell would be ignored or read in the wrong column. */
-record TableChecks(Path file, TableSchema schema, Header header) {
+record TableChecks(Path file, TableSchema schema, Header header, Predicate<String> isTypeName) {
   private static final Pattern INTEGER_PART = Pattern.compile("[+-]?[0-9]+(\\.[0-9]{3})*");
 
   /** What follows the comma of 0,15 or 1,250.5, perhaps with a symbol or a currency code. */
@@ -104,6 +105,7 @@ record TableChecks(Path file, TableSchema schema, Header header) {
                 cell ->
                     !cell.isEmpty()
                         && (cell.equalsIgnoreCase(recordName)
+                            || isTypeName.test(cell)
                             || TYPE_NAME.matcher(cell).matches()));
     boolean hasName =
         NAME.matcher(getName(row)).matches()

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -51,9 +52,15 @@ public final class TableReader {
 
   /** Throws {@link IllegalArgumentException} with the line and the cause for any other file. */
   public static Table readTable(Path file, TableSchema schema) throws IOException {
+    return readTable(file, schema, _ -> false);
+  }
+
+  /** A line of a quoted cell resembles a row if {@code isTypeName} accepts one of its parts. */
+  public static Table readTable(Path file, TableSchema schema, Predicate<String> isTypeName)
+      throws IOException {
     TableReader reader = new TableReader(file);
     Header header = reader.findHeader(schema.requiredColumns());
-    TableChecks checks = new TableChecks(file, schema, header);
+    TableChecks checks = new TableChecks(file, schema, header, isTypeName);
     checks.checkHeader();
     List<Row<List<String>>> rows = reader.readDataRows(header, checks);
     checks.checkRows(rows);

@@ -34,6 +34,8 @@ class ProposalFileTest {
         genesisFile,
         "--member-key",
         keyFile,
+        "--added-type",
+        "curtailment",
         "--file",
         Files.writeString(directory.resolve(name), content),
         "--output",
@@ -246,6 +248,12 @@ class ProposalFileTest {
     signFile(
             "a.csv", "type,key,value,deadline,expected_version,rationale\ndispatch_rule,a," + cells)
         .assertExitCode(0);
+  }
+
+  @Test
+  void refusesAStrayQuoteThatHidesATextRowOfAnAddedType() throws IOException {
+    signFile("a.csv", "type,key,value,notes\ndispatch_rule,a,on,\"old\nCurtailment,b,off,pipe 5\"")
+        .assertBadInput("resemble rows");
   }
 
   @Test
