@@ -11,4 +11,4 @@
 **Tests.** `BallotArchiveTest.aComparisonOfBallotsWaitsForTheRepairOfADamagedBlock` and the damaged case of `ChainConflictTest` failed without the fix.
 `neverOmitsTheBallotsOfADamagedBlock` expected the stop. It now expects a page that does not advance past the block.
 
-**Cost.** The comparisons of later blocks wait until a peer has delivered the damaged one.
+**Cost.** The comparisons of later blocks waited for the repair, until [a later fix](damaged-block-hides-changed-choice.md).

@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 
 /**
  * Looks up the final blocks of a {@link LedgerStore} for one task of one thread. A method returns
- * empty if the store lacks what it needs.
+ * empty if the store lacks what it needs, and throws {@code DamagedBlockException} if that awaits a
+ * repair.
  */
 public interface ChainHistory {
   /** A block with its entries. */
@@ -27,7 +28,7 @@ public interface ChainHistory {
 
   Optional<Opening> findOpening(Digest openingHash);
 
-  /** Like {@link LedgerStore#scanBallotBlocks}, but it skips a damaged block. */
+  /** See {@link LedgerStore#scanBallotBlocks}. */
   void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
 
   Optional<Entry> findDecision(Digest proposalId);

@@ -99,8 +99,9 @@ public interface Ledger {
 
   /**
    * Returns evidence for the choices of a queued block that contradict a late record or a ballot of
-   * another epoch. Requires the order of the queue, and that {@link #findLatestHead} covers the
-   * block. It reads stored blocks, and skips those that this node lacks. Thread-safe.
+   * another epoch. Requires that {@link #findLatestHead} covers the block. It reads stored blocks,
+   * skips those that this node lacks, and throws {@code DamagedBlockException} for a damaged one.
+   * Thread-safe.
    */
   List<Evidence> findChoiceConflicts(long height);
 }

@@ -84,15 +84,18 @@ public class ChoiceConflictTest {
   }
 
   private LateBallots signRecord(Choice... choices) {
-    return signRecord(proposal.id(), choices);
+    return signRecord(chain, proposal.id(), choices);
   }
 
-  private LateBallots signRecord(Digest proposalId, Choice... choices) {
-    int sequence = chain.getState().getLateBallotSequence(getNodeIndex());
+  protected static LateBallots signRecord(TestChain chain, Digest proposalId, Choice... choices) {
+    Epoch epoch = chain.getState().epoch();
+    int nodeIndex = epoch.snapshot().indexOf(NODE_ID);
+    int sequence = chain.getState().getLateBallotSequence(nodeIndex);
     List<LateBallots.Item> items =
         Arrays.stream(choices).map(choice -> new LateBallots.Item(proposalId, choice)).toList();
-    byte[] message = LateBallots.toSignedBytes(chain.getState().epoch().id(), sequence, items);
-    return new LateBallots(getNodeIndex(), sequence, items, sign(message));
+    byte[] message = LateBallots.toSignedBytes(epoch.id(), sequence, items);
+    return new LateBallots(
+        nodeIndex, sequence, items, chain.network().getEd25519Signer(NODE_ID).sign(message));
   }
 
   private void recordLate(Choice... choices) {
@@ -123,7 +126,8 @@ public class ChoiceConflictTest {
           Digest id = proposal.id();
           Digest similarId = new Digest(id.word0(), id.word1(), id.word2(), ~id.word3());
           chain.commitBlock(
-              builder -> assertTrue(builder.addLateBallots(signRecord(similarId, Choice.YES))));
+              builder ->
+                  assertTrue(builder.addLateBallots(signRecord(chain, similarId, Choice.YES))));
         }
         case "pass" ->
             chain.vote(

@@ -19,19 +19,74 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The chain holds both ballots of node 0, and no honest node holds a claim or evidence. */
 class ChainConflictTest extends ClusterTest {
-  @ParameterizedTest(name = "isBatchClosed={0}, isDamaged={1}")
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void theOffenseIsDerivedFromTheChainAfterAllNodesCrash(boolean isBatchClosed, boolean isDamaged) {
+  @BeforeEach
+  void startCluster() {
     start(
         createOptions(1, 7)
             .setBehavior(0, SCRIPTED)
             .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+  }
+
+  @ParameterizedTest(name = "isBatchClosed={0}, isDamaged={1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void theOffenseIsDerivedFromTheChainAfterAllNodesCrash(boolean isBatchClosed, boolean isDamaged) {
+    recordConflictAndCrash(isBatchClosed);
+    setLastDamagedHeight(isDamaged ? getCommittedHeight() : 0);
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    if (isDamaged) {
+      advanceSeconds(2);
+      setLastDamagedHeight(0);
+    }
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  @Test
+  void aDamagedBlockDelaysNoLaterComparison() {
+    recordVoidLeaf();
+    long damagedHeight = getCommittedHeight();
+    recordConflictAndCrash(true);
+    setLastDamagedHeight(damagedHeight);
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  @Test
+  void theCursorStaysBeforeADamagedBlock() {
+    recordConflictAndCrash(true);
+    setLastDamagedHeight(getCommittedHeight());
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5);
+    recordVoidLeaf();
+    advanceSeconds(5);
+    assertEquals(List.of(), cluster.getInvariants().getOffenses());
+    cluster.getHonestNodes().forEach(SimulatedNode::crash);
+    setLastDamagedHeight(0);
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  private void setLastDamagedHeight(long height) {
+    cluster.getHonestNodes().forEach(node -> node.getDisk().setLastDamagedHeight(height));
+  }
+
+  private void recordVoidLeaf() {
+    recordSet(createLeaf(Digest.ZERO, "y"), createLeaf(openBatch(), "y"));
+  }
+
+  private void recordConflictAndCrash(boolean isBatchClosed) {
     rotateLeaderUntil(leader -> !leader.isHonest());
     Digest firstHash = openBatch();
     recordSet(createLeaf(firstHash, "y"));
@@ -59,27 +114,15 @@ class ChainConflictTest extends ClusterTest {
       assertEquals(getCommittedHeight(), node.getHeadHeight());
       node.crash();
       node.getDisk().deleteClaims();
-      node.getDisk().setHistoryDamaged(isDamaged);
     }
     assertEquals(List.of(), cluster.getInvariants().getOffenses());
     cluster.getNetwork().heal();
-    cluster.getHonestNodes().forEach(SimulatedNode::start);
-    if (isDamaged) {
-      advanceSeconds(2);
-      cluster.getHonestNodes().forEach(node -> node.getDisk().setHistoryDamaged(false));
-    }
-    advanceSeconds(10);
-    assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
   @ParameterizedTest(name = "isRecorded={0}")
   @ValueSource(booleans = {false, true})
   void aLeafIsComparedWithBallotsThatManyBlocksHold(boolean isRecorded) {
     int ballotCount = 40;
-    start(
-        createOptions(1, 7)
-            .setBehavior(0, SCRIPTED)
-            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
     List<SignedProposal> proposals =
         Stream.generate(
                 () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))

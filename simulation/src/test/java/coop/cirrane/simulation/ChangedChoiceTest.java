@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 contradicts its recorded yes in a late record, or in the next epoch. */
 class ChangedChoiceTest extends ClusterTest {
@@ -138,6 +139,29 @@ class ChangedChoiceTest extends ClusterTest {
     assertEquals(
         List.of(cluster.getNode(0).getId()),
         cluster.getInvariants().getOffenses().stream().map(Entry.Offense::nodeId).toList());
+  }
+
+  @ParameterizedTest(name = "isRepaired={0}")
+  @ValueSource(booleans = {true, false})
+  void aDamagedBlockIsSearchedAfterItsRepairAndDelaysNoOther(boolean isRepaired) {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    recordMessage(signBallot(proposal, Choice.YES));
+    setLastDamagedHeight(Long.MAX_VALUE);
+    recordMessage(signLateNo(proposal));
+    advanceSeconds(3);
+    assertEquals(List.of(), cluster.getInvariants().getOffenses());
+
+    setLastDamagedHeight(isRepaired ? 0 : getCommittedHeight());
+    if (!isRepaired) {
+      recordMessage(signLateNo(proposal));
+    }
+
+    advanceSeconds(10);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  private void setLastDamagedHeight(long height) {
+    cluster.getNodes().forEach(node -> node.getDisk().setLastDamagedHeight(height));
   }
 
   @Test

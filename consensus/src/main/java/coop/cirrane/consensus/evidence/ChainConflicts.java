@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
+import static java.util.Objects.requireNonNullElse;
+
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
@@ -13,17 +15,22 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Proves the conflicts among the ballots of final blocks, whichever message or leader brought them
  * there. It works through the stored {@link BallotChecks} of one kind, so no budget applies. Its
- * cursor follows its evidence in the claim log, so a restart repeats work but skips none.
+ * cursor follows its evidence in the claim log, so a restart repeats work but skips none. A block
+ * whose checks await a repair holds the cursor, but delays no later block.
  */
 public final class ChainConflicts {
+  private static final int MAX_POSTPONED_BLOCK_COUNT = 65_536;
+
   private record Comparison(Optional<Evidence> evidence, SignerBallots.Page page) {}
 
   private final ReplicaContext replica;
@@ -34,8 +41,13 @@ public final class ChainConflicts {
   /** The offenders that this instance has proved in epoch {@link #provenEpochNumber}. */
   private final BitSet provenSigners = new BitSet();
 
+  /** The blocks below {@link #nextHeight} whose checks await a repair. */
+  private final NavigableSet<Long> postponedHeights = new TreeSet<>();
+
   private long provenEpochNumber = -1;
+  private long nextHeight;
   private boolean isRunning;
+  private boolean isRetrying;
 
   public ChainConflicts(
       ReplicaContext replica, BallotChecks.Kind kind, ClaimLog log, Consumer<Evidence> onEvidence) {
@@ -47,53 +59,105 @@ public final class ChainConflicts {
 
   /** Starts on the checks that this node has not made, unless it is working on them. */
   public void runChecks() {
-    if (!isRunning) {
-      replica.ledger().findBallotChecks(kind, log.getChainCursor(kind)).ifPresent(this::readBlock);
+    if (!isRunning && postponedHeights.size() < MAX_POSTPONED_BLOCK_COUNT) {
+      nextHeight = Math.max(nextHeight, log.getChainCursor(kind));
+      replica.ledger().findBallotChecks(kind, nextHeight).ifPresent(this::startBlock);
     }
   }
 
-  private void readBlock(BallotChecks checks) {
+  private void startBlock(BallotChecks checks) {
     isRunning = true;
-    replica.host().offload(() -> loadBlock(checks), Runnable::run);
+    checkBlock(
+        checks,
+        isComplete -> {
+          nextHeight = checks.height() + 1;
+          finishBlock(checks.height(), isComplete);
+          if (!isRetrying) {
+            scheduleRetry(0, BallotClaims.REPAIR_POLL_INTERVAL_MS);
+          }
+          isRunning = false;
+          runChecks();
+        });
+  }
+
+  /** Cycles through the postponed blocks until none is left. */
+  private void scheduleRetry(long afterHeight, long delayMs) {
+    isRetrying = !postponedHeights.isEmpty();
+    if (isRetrying) {
+      long height =
+          requireNonNullElse(postponedHeights.higher(afterHeight), postponedHeights.first());
+      replica.host().schedule(delayMs, () -> retryBlock(height));
+    }
+  }
+
+  private void retryBlock(long height) {
+    Consumer<Boolean> onDone =
+        isComplete -> {
+          finishBlock(height, isComplete);
+          scheduleRetry(height, isComplete ? 0 : BallotClaims.REPAIR_POLL_INTERVAL_MS);
+          runChecks();
+        };
+    // Pruning can have deleted the checks.
+    replica
+        .ledger()
+        .findBallotChecks(kind, height)
+        .filter(checks -> checks.height() == height)
+        .ifPresentOrElse(checks -> checkBlock(checks, onDone), () -> onDone.accept(true));
+  }
+
+  private void finishBlock(long height, boolean isComplete) {
+    if (isComplete) {
+      postponedHeights.remove(height);
+      log.setChainCursor(kind, postponedHeights.isEmpty() ? nextHeight : postponedHeights.first());
+    } else {
+      postponedHeights.add(height);
+    }
+  }
+
+  /** {@code onDone} receives false if a check awaits a repair. */
+  private void checkBlock(BallotChecks checks, Consumer<Boolean> onDone) {
+    replica.host().offload(() -> loadBlock(checks, onDone), Runnable::run);
   }
 
   /** Runs on the worker, and returns the next step of the replica thread. */
-  private Runnable loadBlock(BallotChecks checks) {
+  private Runnable loadBlock(BallotChecks checks, Consumer<Boolean> onDone) {
     try {
       Optional<Block> block = replica.ledger().findBlock(checks.height());
       return block.isPresent()
-          ? () -> checkNextTarget(block.get(), new ArrayDeque<>(checks.targets()))
-          : () -> finishBlock(checks.height());
+          ? () -> checkNextTarget(block.get(), new ArrayDeque<>(checks.targets()), true, onDone)
+          : () -> onDone.accept(true);
     } catch (HistoryUnavailableException e) {
-      return () ->
-          replica.host().schedule(BallotClaims.REPAIR_POLL_INTERVAL_MS, () -> readBlock(checks));
+      return () -> onDone.accept(false);
     }
   }
 
-  private void finishBlock(long height) {
-    log.setChainCursor(kind, height + 1);
-    isRunning = false;
-    runChecks();
+  private void checkNextTarget(
+      Block block, Queue<Target> targets, boolean isComplete, Consumer<Boolean> onDone) {
+    Target target = targets.poll();
+    while (target != null && getProvenSigners(block).get(target.signerIndex())) {
+      target = targets.poll();
+    }
+    if (target == null) {
+      onDone.accept(isComplete);
+    } else {
+      checkTarget(
+          block,
+          target,
+          0,
+          isCompared -> checkNextTarget(block, targets, isComplete && isCompared, onDone));
+    }
   }
 
-  private void checkNextTarget(Block block, Queue<Target> targets) {
+  private BitSet getProvenSigners(Block block) {
     if (block.header().epoch() != provenEpochNumber) {
       provenEpochNumber = block.header().epoch();
       provenSigners.clear();
     }
-    Target target = targets.poll();
-    while (target != null && provenSigners.get(target.signerIndex())) {
-      target = targets.poll();
-    }
-    if (target == null) {
-      finishBlock(block.header().height());
-    } else {
-      checkTarget(block, target, 0, () -> checkNextTarget(block, targets));
-    }
+    return provenSigners;
   }
 
   /** A conflict costs one read per offender. Void leaves have no such bound, so they are paced. */
-  private void checkTarget(Block block, Target target, long fromHeight, Runnable onDone) {
+  private void checkTarget(Block block, Target target, long fromHeight, Consumer<Boolean> onDone) {
     long startMs = replica.getNowMs();
     replica
         .host()
@@ -101,21 +165,23 @@ public final class ChainConflicts {
             () -> comparePage(replica.ledger(), block, target, fromHeight),
             result -> {
               if (result.evidence.isPresent()) {
-                provenSigners.set(target.signerIndex());
+                getProvenSigners(block).set(target.signerIndex());
                 onEvidence.accept(result.evidence.get());
-                onDone.run();
+                onDone.accept(true);
                 return;
               }
+              SignerBallots.Page page = result.page;
               replica
                   .host()
                   .schedule(
-                      BallotClaims.computeReadPauseMs(result.page, replica.getNowMs() - startMs),
-                      () ->
-                          result
-                              .page
-                              .nextHeight()
-                              .ifPresentOrElse(
-                                  height -> checkTarget(block, target, height, onDone), onDone));
+                      BallotClaims.computeReadPauseMs(replica.getNowMs() - startMs),
+                      () -> {
+                        if (page.awaitsRepair() || page.nextHeight().isEmpty()) {
+                          onDone.accept(!page.awaitsRepair());
+                        } else {
+                          checkTarget(block, target, page.nextHeight().getAsLong(), onDone);
+                        }
+                      });
             });
   }
 

@@ -40,7 +40,7 @@ public final class ChoiceConflictFinder {
 
   public synchronized List<Evidence> findEvidence(long height) {
     if (prematureRecordHeight < 0) {
-      prematureRecordHeight = height;
+      prematureRecordHeight = context.store.findLatestHead().orElseThrow().header().height();
     }
     return context
         .store

@@ -5,6 +5,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.ChainHistory;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Reads the history of a {@link DiskLedgerStore}. A pruned or damaged block counts as lacking. */
+/** Reads the history of a {@link DiskLedgerStore}. */
 final class DiskChainHistory implements ChainHistory {
   private final DiskLedgerStore store;
   private final EntryReader reader;
@@ -39,12 +40,7 @@ final class DiskChainHistory implements ChainHistory {
 
   @Override
   public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
-    BallotIndex.scanHeights(
-        store.getIndex(),
-        filter,
-        fromHeight,
-        store.getManifest().tip().height() + 1,
-        height -> findBlock(height).map(FinalBlock::block).map(visitor::test).orElse(true));
+    store.scanBallotBlocks(filter, fromHeight, visitor);
   }
 
   @Override
@@ -97,6 +93,8 @@ final class DiskChainHistory implements ChainHistory {
   private static <T> Optional<T> findHeld(Supplier<T> read) {
     try {
       return Optional.of(read.get());
+    } catch (DamagedBlockException e) {
+      throw e;
     } catch (HistoryUnavailableException e) {
       return Optional.empty();
     }

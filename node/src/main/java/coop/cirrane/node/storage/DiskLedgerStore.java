@@ -18,6 +18,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
@@ -317,7 +318,7 @@ public final class DiskLedgerStore implements LedgerStore {
   public Optional<Block> findHistoryBlock(long height) {
     Optional<ArchivedBlock> archived = findArchivedBlock(height);
     if (archived.isEmpty() && manifest.holdsBlock(height)) {
-      throw new HistoryUnavailableException("block " + height + " is damaged");
+      throw new DamagedBlockException(height);
     }
     return archived.map(ArchivedBlock::block);
   }

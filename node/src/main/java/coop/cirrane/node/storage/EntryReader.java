@@ -6,6 +6,7 @@ import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.MerkleNode;
@@ -26,7 +27,13 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   ArchivedBlock getBlock(long height) {
-    return store.findArchivedBlock(height).orElseThrow(() -> createMissingBlockError(height));
+    return store
+        .findArchivedBlock(height)
+        .orElseThrow(
+            () ->
+                store.getManifest().holdsBlock(height)
+                    ? new DamagedBlockException(height)
+                    : createMissingBlockError(height));
   }
 
   static HistoryUnavailableException createMissingBlockError(long height) {

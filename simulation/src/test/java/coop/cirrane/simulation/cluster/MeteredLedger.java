@@ -18,7 +18,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -114,10 +114,14 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
 
   @Override
   public Optional<Block> findBlock(long height) {
-    if (disk.isHistoryDamaged()) {
-      throw new HistoryUnavailableException("block " + height + " is damaged");
-    }
+    checkIntact(height);
     return ledger.findBlock(height);
+  }
+
+  private void checkIntact(long height) {
+    if (disk.isBlockDamaged(height)) {
+      throw new DamagedBlockException(height);
+    }
   }
 
   @Override
@@ -133,6 +137,7 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
 
   @Override
   public List<Evidence> findChoiceConflicts(long height) {
+    checkIntact(height);
     return ledger.findChoiceConflicts(height);
   }
 

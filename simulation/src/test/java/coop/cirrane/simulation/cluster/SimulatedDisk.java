@@ -24,7 +24,7 @@ public final class SimulatedDisk implements SigningJournal {
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
   private final List<byte[]> claimChunks = new ArrayList<>();
   private int previousClaimChunkCount;
-  private boolean isHistoryDamaged;
+  private long lastDamagedHeight;
   private final List<byte[]> pendingClaimChunks = new ArrayList<>();
   private int syncedRecordCount;
   private long writeCount;
@@ -53,13 +53,13 @@ public final class SimulatedDisk implements SigningJournal {
     return blocks.containsKey(blockHash);
   }
 
-  /** Makes the blocks unavailable to {@code Ledger.findBlock}, as before a repair. */
-  public void setHistoryDamaged(boolean isDamaged) {
-    isHistoryDamaged = isDamaged;
+  /** Makes the blocks up to {@code height} unavailable to comparisons, as before a repair. */
+  public void setLastDamagedHeight(long height) {
+    lastDamagedHeight = height;
   }
 
-  boolean isHistoryDamaged() {
-    return isHistoryDamaged;
+  boolean isBlockDamaged(long height) {
+    return height <= lastDamagedHeight;
   }
 
   public long countStoredInputs() {
