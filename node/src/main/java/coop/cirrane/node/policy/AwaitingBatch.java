@@ -45,8 +45,8 @@ final class AwaitingBatch {
   /** A decided position can still get a late ballot. */
   final BitSet decidedPositions = new BitSet();
 
-  /** The positions that the webhook has answered with {@code later}. */
-  final BitSet promisedPositions = new BitSet(0);
+  /** The positions for which every request so far, if any, is known to have been omitted. */
+  final BitSet unpromisedPositions = new BitSet(0);
 
   /** The decided positions that the rules may see only after {@link EarlierBallotChecker}. */
   final BitSet uncheckedPositions = new BitSet();

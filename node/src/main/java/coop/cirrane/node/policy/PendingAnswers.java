@@ -6,28 +6,39 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.WebhookQuestion.Item;
 import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
-/** The questions that the webhook has been asked, and the choices that its answers give. */
+/**
+ * The questions that the webhook has been asked, and the choices that its answers give. A question
+ * counts as promised unless the node has seen every request for it omitted, because a response can
+ * be lost, and an earlier process can have asked. Any response can carry its answer.
+ */
 final class PendingAnswers {
-  /** A proposal whose promised answer takes longer is sent again. */
-  private static final long LATER_TIMEOUT_MS = 60_000;
+  static final long SHORT_REPEAT_DELAY_MS = 4_000;
+  private static final long LONG_REPEAT_DELAY_MS = 60_000;
+
+  /** The highest {@code wait_ms} of any policy. */
+  private static final long MAX_POLL_WAIT_MS = WebhookEndpoint.MAX_TIMEOUT_MS / 2;
 
   private static final int MAX_ITEM_COUNT = 65_536;
 
   private final PolicyThread thread;
   private final AwaitingIndex index;
-  private final Map<Digest, Item> itemsById = new HashMap<>();
 
-  /** The questions with a promise, by its timeout. Answered ones leave when they reach the head. */
-  private final Queue<WebhookQuestion> promisedQuestions = new ArrayDeque<>();
+  /** The unanswered items, in the order of their latest requests. */
+  private final SequencedMap<Digest, Item> itemsById = new LinkedHashMap<>();
+
+  /** The questions that a response has left unanswered, until they are repeated. */
+  private final Queue<WebhookQuestion> polledQuestions = new ArrayDeque<>();
 
   private List<DeferredChoice> choices = new ArrayList<>();
 
@@ -37,12 +48,14 @@ final class PendingAnswers {
   PendingAnswers(PolicyThread thread, AwaitingIndex index) {
     this.thread = thread;
     this.index = index;
+    abortedPollEndMs = thread.getElapsedMs() + MAX_POLL_WAIT_MS; // Of an earlier policy or process.
   }
 
   void addQuestion(WebhookQuestion question) {
     index.setState(question.batch, question.position, State.ANSWER);
+    question.batch.unpromisedPositions.clear(question.position);
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      itemsById.put(item.id(), item);
+      itemsById.putLast(item.id(), item);
     }
     finishIfAnswered(question);
   }
@@ -74,65 +87,58 @@ final class PendingAnswers {
     }
   }
 
-  /** Returns false unless {@code laterIds} promises all answers that the question still lacks. */
-  boolean acceptPromise(WebhookQuestion question, Set<Digest> laterIds) {
-    // An omission would end the requests for a decided proposal, and so cancel an earlier promise.
-    boolean isPromised =
-        question.wasDecided && question.batch.promisedPositions.get(question.position);
+  /** Polls for the answers that a response lacks. Returns false if none can have been promised. */
+  boolean startPolling(WebhookQuestion question, Set<Digest> laterIds) {
+    boolean isPromised = !question.wasUnpromised;
+    boolean isOmitted = false;
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      if (!isPromised && !laterIds.contains(item.id()) && itemsById.containsKey(item.id())) {
-        return false;
-      }
+      isOmitted |= !laterIds.contains(item.id()) && itemsById.containsKey(item.id());
+      isPromised |= laterIds.contains(item.id());
     }
-    question.batch.promisedPositions.set(question.position);
+    if (!isPromised) {
+      question.batch.unpromisedPositions.set(question.position);
+      for (Item item = question.firstItem; item != null; item = item.next()) {
+        itemsById.remove(item.id());
+      }
+      return false;
+    }
     long nowMs = thread.getElapsedMs();
-    question.laterTimeoutMs =
-        nowMs < abortedPollEndMs ? abortedPollEndMs : nowMs + LATER_TIMEOUT_MS;
-    promisedQuestions.add(question);
+    boolean isUrgent = (isOmitted && !question.wasDecided) || nowMs < abortedPollEndMs;
+    question.repeatMs = nowMs + (isUrgent ? SHORT_REPEAT_DELAY_MS : LONG_REPEAT_DELAY_MS);
+    polledQuestions.add(question);
     return true;
   }
 
-  /** Requires that no promise is held. Those of the next {@code waitMs} lapse after that time. */
-  void onPollAborted(long waitMs) {
-    abortedPollEndMs = thread.getElapsedMs() + waitMs;
+  boolean needsPoll() {
+    while (!polledQuestions.isEmpty() && !polledQuestions.element().isAwaitingAnswer()) {
+      polledQuestions.remove();
+    }
+    return !polledQuestions.isEmpty();
   }
 
-  boolean hasPromises() {
-    while (!promisedQuestions.isEmpty() && promisedQuestions.element().unansweredCount == 0) {
-      promisedQuestions.remove();
-    }
-    return !promisedQuestions.isEmpty();
-  }
-
-  /** Stops waiting for an answer, and returns whether the position still needs one. */
-  boolean withdrawQuestion(WebhookQuestion question) {
-    if (question.unansweredCount == 0) {
-      return false;
-    }
-    for (Item item = question.firstItem; item != null; item = item.next()) {
-      itemsById.remove(item.id());
-    }
-    question.unansweredCount = 0;
-    return question.isAwaitingAnswer();
-  }
-
-  /** Passes on all promised questions, and forgets the promises. */
-  void dropPromises(Consumer<WebhookQuestion> onDropped) {
-    while (hasPromises()) {
-      onDropped.accept(promisedQuestions.remove());
+  /** Passes on all polled questions, since the lost response may have held any of the answers. */
+  void onPollFailed(Consumer<WebhookQuestion> repeatQuestion) {
+    abortedPollEndMs = thread.getElapsedMs() + MAX_POLL_WAIT_MS;
+    while (needsPoll()) {
+      repeatQuestion.accept(polledQuestions.remove());
     }
   }
 
-  /** Passes on the questions whose promise has lapsed, and those for which there is no space. */
-  void dropLapsedPromises(Consumer<WebhookQuestion> onLapsed, Consumer<WebhookQuestion> onEvicted) {
-    // One unanswered question at the head would keep a minute of answered ones in memory.
-    promisedQuestions.removeIf(question -> question.unansweredCount == 0);
-    while (hasPromises()) {
-      boolean hasSpace = itemsById.size() <= MAX_ITEM_COUNT;
-      if (hasSpace && promisedQuestions.element().laterTimeoutMs > thread.getElapsedMs()) {
-        return;
+  /** Passes on the polled questions that are due or evicted, each with its delay in ms. */
+  void repeatDueQuestions(ObjLongConsumer<WebhookQuestion> repeatQuestion) {
+    itemsById.values().removeIf(item -> !item.question().isAwaitingAnswer());
+    while (itemsById.size() > MAX_ITEM_COUNT) {
+      itemsById.pollFirstEntry().getValue().question().isEvicted = true;
+    }
+    long nowMs = thread.getElapsedMs();
+    for (int count = polledQuestions.size(); count > 0; count--) {
+      WebhookQuestion question = polledQuestions.remove();
+      if (question.repeatMs <= nowMs || question.isEvicted) {
+        repeatQuestion.accept(
+            question, Math.clamp(question.repeatMs - nowMs, 0, SHORT_REPEAT_DELAY_MS));
+      } else if (question.isAwaitingAnswer()) {
+        polledQuestions.add(question);
       }
-      (hasSpace ? onLapsed : onEvicted).accept(promisedQuestions.remove());
     }
   }
 

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class WebhookDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookDispatcher.class);
-  private static final long OMITTED_REPEAT_DELAY_MS = 4_000;
 
   /** The least time between two paced requests. This is the retry budget. */
   private static final long TURN_INTERVAL_MS = 50;
@@ -38,6 +37,9 @@ final class WebhookDispatcher {
 
   /** Lets the blocks that follow in a catch-up show which proposals are still open. */
   private static final long CATCH_UP_DELAY_MS = 300;
+
+  /** Above the 2 s by which a leader's clock may be ahead. */
+  private static final long MAX_CLOCK_OFFSET_MS = 3_000;
 
   private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
@@ -63,6 +65,10 @@ final class WebhookDispatcher {
   private final WebhookQueue queue = new WebhookQueue();
   private final PendingAnswers pending;
   private final FailedQuestions failed = new FailedQuestions();
+
+  /** No earlier process or policy has asked about a block with a later time. */
+  private final long lastInheritedBlockMs;
+
   private int runningByteCount;
   private long nextTurnMs = Long.MIN_VALUE;
   private long nextBacklogMs = Long.MIN_VALUE;
@@ -96,11 +102,12 @@ final class WebhookDispatcher {
     writer = new WebhookRequestWriter(origin, ledger, rules);
     window = new WebhookWindow(endpoint.maxRequestsInFlight());
     pending = new PendingAnswers(thread, index);
-    pending.onPollAborted(getPollWaitMs()); // That of an earlier policy or process.
+    lastInheritedBlockMs = thread.getWallTimeMs() + MAX_CLOCK_OFFSET_MS;
   }
 
   /** Takes a batch that this node has just committed. */
   void addCommitted(AwaitingBatch batch) {
+    batch.unpromisedPositions.set(0, batch.size(), batch.openedMs > lastInheritedBlockMs);
     if (thread.getWallTimeMs() - batch.openedMs > MAX_NEW_AGE_MS) {
       addBacklog(batch, CATCH_UP_DELAY_MS);
     } else if (window.isDown()) {
@@ -131,9 +138,7 @@ final class WebhookDispatcher {
       error = null;
       window.onSuccess(nowMs);
     }
-    pending.dropLapsedPromises(
-        question -> repeatPromisedQuestion(question, 0),
-        question -> repeatPromisedQuestion(question, OMITTED_REPEAT_DELAY_MS));
+    pending.repeatDueQuestions(this::repeatQuestion);
     dispatch();
   }
 
@@ -162,7 +167,7 @@ final class WebhookDispatcher {
       return;
     }
     long nowMs = thread.getElapsedMs();
-    if (!isPolling && pending.hasPromises() && window.allowsRequest(Kind.POLL, nowMs)) {
+    if (!isPolling && pending.needsPoll() && window.allowsRequest(Kind.POLL, nowMs)) {
       sendPoll();
     } else if (!isPolling && window.allowsRequest(Kind.PROBE, nowMs)) {
       writer.startRequest(0);
@@ -243,7 +248,7 @@ final class WebhookDispatcher {
       }
       SignedProposal proposal = batch.findProposal(position);
       if (proposal == null) {
-        queue.addRepeat(batch, nowMs + OMITTED_REPEAT_DELAY_MS);
+        queue.addRepeat(batch, nowMs + PendingAnswers.SHORT_REPEAT_DELAY_MS);
         return true;
       }
       if (failed.isQuarantined(proposal.proposal().memberId(), nowMs)) {
@@ -275,12 +280,15 @@ final class WebhookDispatcher {
     List<WebhookQuestion> questions = group.questions();
     for (int count = 0; count < questions.size(); count++) {
       WebhookQuestion question = questions.get(count);
-      if (question.batch.isRemoved || !question.isAwaitingAnswer()) {
+      if (question.batch.isRemoved) {
+        index.setState(question.batch, question.position, State.NONE);
+      }
+      if (!question.isAwaitingAnswer()) {
         continue;
       }
       SignedProposal proposal = question.batch.findProposal(question.position);
       if (proposal == null) {
-        repeatQuestion(question, OMITTED_REPEAT_DELAY_MS);
+        repeatQuestion(question, PendingAnswers.SHORT_REPEAT_DELAY_MS);
       } else if (!addProposal(question.batch, question.position, proposal)) {
         failed.addGroup(group.withQuestions(questions.subList(count, questions.size())));
         break;
@@ -351,27 +359,14 @@ final class WebhookDispatcher {
     window.onSuccess(thread.getElapsedMs());
     failed.onSuccess(question -> repeatQuestion(question, 0));
     for (WebhookQuestion question : call.request.questions()) {
-      if (question.unansweredCount > 0 && !pending.acceptPromise(question, votes.laterIds())) {
-        onOmitted(question, question.wasDecided);
+      if (!question.isAwaitingAnswer() || pending.startPolling(question, votes.laterIds())) {
+        continue;
       }
-    }
-  }
-
-  private void onOmitted(WebhookQuestion question, boolean isLast) {
-    if (!pending.withdrawQuestion(question)) {
-      return;
-    }
-    if (isLast) {
-      index.setState(question.batch, question.position, State.NONE);
-    } else {
-      repeatQuestion(question, OMITTED_REPEAT_DELAY_MS);
-    }
-  }
-
-  /** The webhook may have written the answer to a poll that has failed or was aborted. */
-  private void repeatPromisedQuestion(WebhookQuestion question, long delayMs) {
-    if (pending.withdrawQuestion(question)) {
-      repeatQuestion(question, delayMs);
+      if (question.wasDecided) {
+        index.setState(question.batch, question.position, State.NONE);
+      } else {
+        repeatQuestion(question, PendingAnswers.SHORT_REPEAT_DELAY_MS);
+      }
     }
   }
 
@@ -387,7 +382,7 @@ final class WebhookDispatcher {
     error = cause.toString();
     errorMs = nowMs;
     List<WebhookQuestion> questions =
-        call.request.questions().stream().filter(pending::withdrawQuestion).toList();
+        call.request.questions().stream().filter(WebhookQuestion::isAwaitingAnswer).toList();
     boolean isUnreachable =
         cause instanceof ConnectException || cause instanceof UnknownHostException;
     if (call.kind != Kind.RETRY || call.request.questions().size() > 1 || isUnreachable) {
@@ -410,10 +405,8 @@ final class WebhookDispatcher {
           call.group == null ? failed.createGroup(questions) : call.group.withQuestions(questions),
           nowMs);
     }
-    if (call.request.questions().isEmpty()) { // The lost response may have held any of the answers.
-      pending.dropPromises(
-          question -> repeatPromisedQuestion(question, WebhookWindow.MIN_DELAY_MS));
-      pending.onPollAborted(getPollWaitMs());
+    if (call.request.questions().isEmpty()) {
+      pending.onPollFailed(question -> repeatQuestion(question, WebhookWindow.MIN_DELAY_MS));
     }
     if (window.isDown()) {
       queue.demoteNewBatches(nowMs);

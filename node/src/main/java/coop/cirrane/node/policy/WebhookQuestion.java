@@ -16,8 +16,11 @@ final class WebhookQuestion {
   final String memberId;
   final long deadlineMs;
 
-  /** A proposal that is sent after its outcome is not sent again if the response omits it. */
+  /** Whether the proposal had its outcome when it was sent. */
   final boolean wasDecided;
+
+  /** Whether the position was in {@link AwaitingBatch#unpromisedPositions} when it was sent. */
+  final boolean wasUnpromised;
 
   /** The first of the changes that go to the webhook. */
   @Nullable Item firstItem;
@@ -27,8 +30,11 @@ final class WebhookQuestion {
   /** The combination of the answers so far, and of the rules' verdicts on the other changes. */
   Verdict verdict = YES;
 
-  /** When the webhook's promise of a later answer lapses. */
-  long laterTimeoutMs;
+  /** When the proposal is sent again, unless a poll has brought its answer. */
+  long repeatMs;
+
+  /** Whether {@link PendingAnswers} has dropped one of its items for lack of space. */
+  boolean isEvicted;
 
   /**
    * One change, under the ID by which the webhook answers it.
@@ -44,7 +50,8 @@ final class WebhookQuestion {
     proposalId = proposal.id();
     memberId = proposal.proposal().memberId();
     deadlineMs = proposal.proposal().deadlineMs();
-    wasDecided = isDecided();
+    wasDecided = batch.decidedPositions.get(position);
+    wasUnpromised = batch.unpromisedPositions.get(position);
   }
 
   void addItem(Digest itemId, @Nullable Verdict yesObstacle) {
@@ -61,12 +68,10 @@ final class WebhookQuestion {
     }
   }
 
-  /** Returns false once the operator has voted. */
+  /** Returns false once the position has a choice, awaits the operator, or cannot be sent again. */
   boolean isAwaitingAnswer() {
-    return batch.getState(position) == AwaitingBatch.State.ANSWER;
-  }
-
-  boolean isDecided() {
-    return batch.decidedPositions.get(position);
+    AwaitingBatch.State state = batch.getState(position);
+    return state == AwaitingBatch.State.ANSWER
+        || (state == AwaitingBatch.State.WEBHOOK && !batch.isRemoved);
   }
 }

@@ -63,7 +63,7 @@ final class WebhookWindow {
               nowMs >= nextFirstAttemptMs && runningCount < (isDown() ? 1 : (int) size);
           case RETRY ->
               nowMs >= nextRetryMs && runningCount < (isDown() ? 1 : Math.max(1, maxSize / 4));
-          case POLL -> true; // A failed poll ends all promises, so no other follows it.
+          case POLL -> true; // After a failed poll, the next one follows a response.
           case PROBE -> runningCount == 0 && nowMs >= nextProbeMs;
         };
   }

@@ -99,6 +99,14 @@ class WebhookTest {
     return request;
   }
 
+  /** Requires that a poll is the only request in flight. */
+  private Request takePoll() throws InterruptedException {
+    assertEquals(1, fixture.engine.countWebhookRequests());
+    Request poll = takeRequest();
+    assertTrue(poll.body().has("wait_ms"));
+    return poll;
+  }
+
   /** Returns when the engine has handled the response. */
   private void respond(Request request, int status, Map<String, String> votes) throws IOException {
     respond(request, status, Json.toBytes(Map.of("votes", votes)));
@@ -209,6 +217,7 @@ class WebhookTest {
 
   @Test
   void asksAgainAboutAnOmittedProposalWithinFiveSeconds() throws Exception {
+    fixture.advanceTime(31_000);
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
     fixture.advanceTime(5_000);
@@ -228,11 +237,34 @@ class WebhookTest {
 
   @Test
   void decidedProposalIsRepeatedOnlyOnce() throws Exception {
+    fixture.advanceTime(4_000);
     fixture.passWithoutThisNode(fixture.commitProposal());
     respond(takeRequest(), 200, Map.of());
     fixture.advanceTime(5_000);
     respond(takeRequest(), 200, Map.of());
     fixture.advanceTime(20_000);
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
+  }
+
+  @Test
+  void aPromisedProposalIsRepeatedOnceAMinuteUntilItsDeadline() throws Exception {
+    fixture.advanceTime(31_000);
+    fixture.passWithoutThisNode(fixture.commitProposal());
+    answerAll(takeRequest(), "later");
+    Request poll = takePoll();
+    fixture.advanceTime(61_000);
+    respond(takeRequest(), 200, Map.of());
+    fixture.advanceTime(59_000);
+    assertEquals(1, fixture.engine.countWebhookRequests());
+    fixture.advanceTime(2_000);
+    respond(takeRequest(), 200, Map.of());
+
+    fixture.chain.advanceTime(3_600_000);
+    fixture.engine.onCommitted(fixture.chain.commitEmptyBlock(), Optional.empty());
+    fixture.advanceTime(61_000);
+    respond(poll, 200, Map.of());
+    assertEquals(0, serveRequests(61_000));
     SignedProposal next = fixture.commitProposal();
     assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
   }
@@ -309,29 +341,74 @@ class WebhookTest {
   }
 
   @Test
-  void knownIssueAnOmittedRepeatCancelsThePromiseOnAnOpenProposal() throws Exception {
+  void aPromiseOnAnOpenProposalStandsIfTheWebhookOmitsTheRepeatedQuestion() throws Exception {
+    fixture.advanceTime(31_000);
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");
     Request poll = takeRequest();
     fixture.advanceTime(61_000);
     respond(takeRequest(), 200, Map.of());
     respond(poll, 200, Map.of(proposal.id().toHex(), "no"));
-    assertEquals(
-        Choice.BLANK, fixture.getBallot(proposal), "once this bug is fixed, expect the no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
   @Test
-  void knownIssueAnOmittedRepeatCancelsThePromiseAfterARestart() throws Exception {
+  void aPromiseStandsIfTheWebhookOmitsTheQuestionAfterARestart() throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");
-    assertEquals(List.of(), takeRequest().listIds());
+    takePoll();
     fixture.passWithoutThisNode(proposal);
     fixture.restart();
     fixture.advanceTime(1_000);
     respond(takeRequest(), 200, Map.of());
+    respond(takePoll(), 200, Map.of(proposal.id().toHex(), "no"));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aPromiseStandsIfItsResponseWasLost() throws Exception {
+    fixture.advanceTime(31_000);
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    respond(takeRequest(), 504, Map.of());
+    fixture.advanceTime(1_000);
+    respond(takeRequest(), 200, Map.of());
+    respond(takePoll(), 200, Map.of(proposal.id().toHex(), "no"));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 500})
+  void anAnswerIsCastWhileItsQuestionAwaitsAnotherRequest(int status) throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    Request poll = takePoll();
     fixture.advanceTime(61_000);
-    assertEquals(0, fixture.engine.countWebhookRequests(), "once this bug is fixed, expect a poll");
+    Request repeated = takeRequest();
+    repeated.exchange().getResponseHeaders().set("Retry-After", "5");
+    respond(repeated, status, Map.of());
+    respond(poll, 200, Map.of(proposal.id().toHex(), "no"));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+    assertEquals(0, serveRequests(70_000));
+  }
+
+  /** The webhook holds the aborted poll for 30 s, and writes the answer to it after 20 s. */
+  @Test
+  void aQuestionIsRepeatedWhileAPollWithALongerTimeoutCanTakeItsAnswer() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    answerAll(takeRequest(), "later");
+    assertEquals(30_000, takePoll().body().path("wait_ms").asInt());
+    Files.writeString(fixture.policyFile, createPolicy("timeout_ms: 20000"));
+    fixture.restart();
+    fixture.runTasks();
+    fixture.advanceTime(15_000);
+    answerAll(takeRequest(), "later");
+    takePoll();
+    fixture.advanceTime(20_000);
+    assertEquals(2, fixture.engine.countWebhookRequests());
+    answerAll(takeRequest(), "no");
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
   @Test
@@ -871,6 +948,7 @@ class WebhookTest {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
+    takePoll();
     Digest openingHash =
         fixture.chain.getState().findOpenPosition(proposal.id()).orElseThrow().openingHash();
     PackedBatch batch = fixture.chain.getState().findBatch(openingHash).orElseThrow().packed();
@@ -912,6 +990,7 @@ class WebhookTest {
   void doesNotShowTheWebhookAProposalsOwnEffect() throws Exception {
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
+    takePoll();
     fixture.passWithoutThisNode(proposal);
     fixture.advanceTime(5_000);
     Request repeated = takeRequest();

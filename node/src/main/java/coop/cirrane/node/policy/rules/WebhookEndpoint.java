@@ -26,7 +26,7 @@ public record WebhookEndpoint(
   /** Enough for 3,000 proposals a second at 1 s each, and few for a server with one thread. */
   static final int FIRST_VERSION_REQUESTS_IN_FLIGHT = 4;
 
-  private static final int MAX_TIMEOUT_MS = 60_000;
+  public static final int MAX_TIMEOUT_MS = 60_000;
   private static final int MAX_REQUESTS_IN_FLIGHT = 256;
 
   /** Whether the webhook's answers depend on the key's state, as the policy file declares it. */
