@@ -14,4 +14,4 @@ on the proposal. No offense entry followed.
 **Open.** The same test found two more choices that are never compared with a counted ballot. No reader shows either of them, and no fix has been tried.
 
 - One of another epoch, or a late record, that reaches no block: `ChangedChoiceTest.knownIssueAnUnrecordedChoiceOfAnotherEpochLeavesNoProof`.
-- A late record from before the proposal's opening: `ChoiceConflictTest.knownIssueALateRecordBeforeTheOpeningIsNotCompared`.
+- A late record from before the proposal's opening, since [fixed within an epoch](late-record-before-opening.md).

@@ -161,10 +161,10 @@ public class ChoiceConflictTest {
           chain.commitBlock(builder -> assertTrue(builder.addRejoin(rejoin)));
           chain.commitEmptyBlock();
         }
-        case "reopen" -> {
-          proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
-          openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
-        }
+        case "create" -> proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
+        case "open" ->
+            openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
+        case "reopen" -> runSteps("create open");
         case "restart" -> chain.restart();
         default -> throw new IllegalArgumentException("unknown step " + step);
       }
@@ -192,6 +192,11 @@ public class ChoiceConflictTest {
         "pass late_no yes",
         "pass late_no restart boundary yes",
         "late_no yes pass",
+        "create late_no open yes pass",
+        "create late_no open pass yes",
+        "create late_no restart open pass restart yes",
+        "create late_no open boundary yes pass",
+        "create late_yes late_no open expire",
         "late_yes late_no restart expire",
         "yes boundary no",
         "group_yes shift_indexes boundary restart no",
@@ -231,6 +236,8 @@ public class ChoiceConflictTest {
       strings = {
         "yes boundary yes pass late_yes boundary late_yes",
         "pass close late_no late_no",
+        "create late_yes open yes pass",
+        "create late_no open rejoin yes pass",
         "yes rejoin boundary no",
         "yes boundary rejoin boundary no",
         "yes shift_indexes rejoin no",
@@ -260,13 +267,10 @@ public class ChoiceConflictTest {
   }
 
   @Test
-  void knownIssueALateRecordBeforeTheOpeningIsNotCompared() {
-    proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
-    recordLate(Choice.NO);
-    openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "x", "1"), proposal);
-    runSteps("yes pass");
+  void knownIssueALateRecordOfAnEpochBeforeTheOpeningIsNoOffense() {
+    runSteps("create late_no boundary open yes pass");
 
-    assertEquals(List.of(), found, "invert this test once an opening looks for earlier records");
+    assertEquals(List.of(), found, "invert this test once evidence can hold such a record");
   }
 
   @ParameterizedTest(name = "rulesVersion={0} steps={1}")
@@ -275,7 +279,8 @@ public class ChoiceConflictTest {
     "3, yes pass late_no, true",
     "3, reopen, false",
     "3, yes, false",
-    "3, late_no reopen yes, false",
+    "3, late_no reopen yes, true",
+    "3, late_no boundary reopen yes, false",
     "3, pass close void_no, true"
   })
   void queuesOnlyABlockThatCanHoldASecondChoice(int rulesVersion, String steps, boolean expected) {
@@ -295,6 +300,15 @@ public class ChoiceConflictTest {
             });
     chain.vote(opening.block().hash(), "y", getNodeIndex());
     assertTrue(isLastBlockQueued());
+  }
+
+  @Test
+  void aLateRecordInABoundaryBlockQueuesNoBallotOnALaterBatch() {
+    chain.approveProposals(chain.createProposal(WEIGHT_CHANGE, TestNetwork.getNodeId(5), "9"));
+    runSteps("late_no");
+    assertEquals(1, chain.getState().epoch().number());
+    runSteps("reopen yes");
+    assertFalse(isLastBlockQueued());
   }
 
   private boolean isLastBlockQueued() {

@@ -313,7 +313,8 @@ final class BallotInputs {
 
   /**
    * Returns whether a choice of this block can contradict a late record or a ballot of another
-   * epoch. Requires that all updates are registered.
+   * epoch. A late record can precede the opening of its proposal. Requires that all updates are
+   * registered.
    */
   boolean needsHistoryCheck() {
     if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
@@ -328,7 +329,7 @@ final class BallotInputs {
     BatchSummary oldest = updatesByHeight.firstEntry().getValue().batch;
     byte[] row = overlay.getState(StateKeys.forLateRecordHeight());
     return oldest.header().epoch() < parent.epoch().number()
-        || (row != null && oldest.height() <= Longs.fromByteArray(row));
+        || (row != null && Longs.fromByteArray(row) > parent.root.boundaryHeight());
   }
 
   private static @Nullable SparseChoices findNewChoices(

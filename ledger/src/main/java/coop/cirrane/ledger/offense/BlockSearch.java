@@ -65,22 +65,15 @@ final class BlockSearch {
     listVotedPositions(block.getBody())
         .forEach((openingHash, positions) -> checkBallots(block, openingHash, positions));
     for (Entry entry : stored.entries()) {
-      if (entry.content() instanceof Entry.Decision decision
-          && history
-              .findOpening(decision.openingHash())
-              .filter(this::mayFollowRecord)
-              .isPresent()) {
-        checkEarlierRecords(decision.proposalId(), true);
+      if (entry.content() instanceof Entry.Decision decision) {
+        checkEarlierRecords(block, decision.proposalId(), true);
       }
     }
     for (LateBallots record : block.getBody().lateBallots()) {
       for (LateBallots.Item item : record.items()) {
-        Optional<Entry> entry = history.findDecision(item.proposalId());
-        if (entry.isEmpty() || finder.acceptsBallots.test(getDecision(entry.get()).openingHash())) {
-          finder.prematureRecordHeight =
-              Math.max(finder.prematureRecordHeight, block.header().height());
-        }
-        entry.ifPresent(found -> checkRecord(block.header().epoch(), record, found));
+        history
+            .findDecision(item.proposalId())
+            .ifPresent(entry -> checkRecord(block.header().epoch(), record, entry));
       }
     }
   }
@@ -118,7 +111,9 @@ final class BlockSearch {
     }
     if (mayFollowRecord(opening)) {
       positions.get(0, opening.header().batchSize()).stream()
-          .forEach(position -> checkEarlierRecords(opening.getProposalId().apply(position), false));
+          .forEach(
+              position ->
+                  checkEarlierRecords(block, opening.getProposalId().apply(position), false));
     }
   }
 
@@ -195,15 +190,20 @@ final class BlockSearch {
   }
 
   /**
-   * Checks the late records on a proposal: all of them, or each signer's first in each epoch. The
-   * others have been compared with that first one once the proposal is decided.
+   * Checks the late records on a proposal up to {@code block}: all of them, or each signer's first
+   * in each epoch. The others have been compared with that first one once the proposal is decided.
    */
-  private void checkEarlierRecords(Digest proposalId, boolean checksRepeats) {
+  private void checkEarlierRecords(Block block, Digest proposalId, boolean checksRepeats) {
     LateRow row = history.findLateRow(proposalId, new LateRow(0, 0, 0)).orElse(null);
-    Entry entry = row == null ? null : history.findDecision(proposalId).orElse(null);
-    while (row != null && entry != null) {
-      for (LateBallots record : readRecords(row, proposalId)) {
-        checkRecord(row.epoch(), record, entry);
+    while (row != null) {
+      Entry entry =
+          row.height() > block.header().height()
+              ? null
+              : history.findDecision(proposalId).orElse(null);
+      if (entry != null) {
+        for (LateBallots record : readRecords(row, proposalId)) {
+          checkRecord(row.epoch(), record, entry);
+        }
       }
       LateRow next =
           checksRepeats
@@ -224,9 +224,13 @@ final class BlockSearch {
   /** Compares a late record with its signer's ballots, and with its first records in each epoch. */
   private void checkRecord(long epoch, LateBallots record, Entry entry) {
     Entry.Decision decision = getDecision(entry);
+    boolean acceptsBallots = finder.acceptsBallots.test(decision.openingHash());
     BatchChoices batch = findBatch(decision.openingHash()).orElse(null);
     if (batch == null || epoch < batch.opening.epoch()) {
       return;
+    }
+    if (acceptsBallots) {
+      finder.prematureRecordHeight = Math.max(finder.prematureRecordHeight, batch.opening.height());
     }
     String nodeId = getEpoch(epoch).snapshot().getNode(record.signerIndex()).nodeId();
     Digest proposalId = decision.proposalId();

@@ -24,9 +24,10 @@ public final class ChoiceConflictFinder {
           .build();
 
   /**
-   * The last height that may hold a late record for a batch that still accepted ballots. Only the
-   * batches up to it can gain a ballot or an outcome after a late record. An honest node signs no
-   * such record, but the blocks before the first search are unknown.
+   * The last opening height of a batch that may have had a late record on a decided proposal while
+   * it still accepted ballots. Only the batches up to it can gain a ballot after that record's
+   * search. An honest node signs no such record, but the blocks before the first search are
+   * unknown.
    */
   long prematureRecordHeight = -1;
 
