@@ -33,8 +33,8 @@ repeat that signature without writing again.
 ## Limits
 
 A disk that zeroes or truncates the last synced line is indistinguishable from a torn write. That is
-a rollback, which the recovery protocol handles. The format assumes that rewriting a sector cannot
-damage the bytes in it that do not change; [torn-journal-sector.md](torn-journal-sector.md) shows what happens otherwise.
+a rollback, which the recovery protocol handles. Rewriting a sector can
+damage the bytes in it that do not change, which a [doublewrite file](torn-journal-sector.md) repairs.
 
 ## Block log
 

@@ -1,28 +1,37 @@
-# A torn sector damages synced records of the signing journal
+# A torn sector damaged synced records of the signing journal
 
-**Suspected by** a model-run review of the journal. It is reproduced, and open.
+**Suspected by** a model-run review of the journal.
 
 **Symptom.** Four real nodes were killed, and in each journal the 512 B sector that the next append would write was overwritten.
 With zeros or with random bytes, all four had no usable journal and asked for a forced recovery. Without the damage they became ready.
-If the zeroed sector starts in the last synced line, that line looks like a torn tail and is dropped without a warning. That is a rollback, and counts toward the fault bound.
+If the zeroed sector started in the last synced line, that line looked like a torn tail and was dropped without a warning, which is a rollback.
 
-**Cause.** An append rewrites the sector that holds the end of the previous line. It takes a disk that leaves a sector neither old nor new,
-which breaks the assumption that a completed `fsync` survives.
+**Cause.** An append rewrites the page that holds the previous lines. A disk without atomic sector writes can leave that page neither old nor new.
 
-| Attempt | Result |
+**Fix.** An append first syncs the 4 KiB pages that it will write to `signing.journal.doublewrite`, and then writes the journal. So at most one of the
+two files is torn, and a start redoes the append. The journal's encoding is unchanged, and the journal alone is complete after each sync.
+
+| State at a start | Result |
 | --- | --- |
-| Start each line in a new sector | Not built. It needs a new format: a line has an odd length, and a gap reads as corruption. It would end the rollback, but a scrambled last sector would still look like a damaged synced line. |
-| Replace the whole file at each append | Not built. The journal grows with the open batches, and each vote would write all of it. |
-| Append to two copies in turn, and publish each through a hard link and a rename | A prototype ran, without fault tests. It never writes the published file, but each vote also waits for a sync of the directory. |
+| The copy is missing, unreadable, cleared or torn | The journal is read alone, as before. |
+| The journal is missing, has another size, or differs before or after the copied pages | The copy is not used. |
+| A copied page holds lines that the copy lacks, also with a few flipped bits | The copy is stale or foreign, and is not used. |
+| The journal is an older state, and lacks only the copied pages | It gets all later records. |
+| The journal was compacted | The copy was cleared after the rename, and before any signature left. |
 
-Six nodes on one loaded machine and one disk, `bench --rate 300 --warmup 6s --duration 12s`, alternating:
+A copy that was itself put back from an image is accepted if all later lines are destroyed too. Both files then equal those of an earlier power loss,
+so this is a rollback of the disk, which the [restart rules](../docs/internals/consensus.md#restart) cover. A journal sector that returns a read error still stops the node.
 
-| p50 / p99, ms | First pair | Second pair |
-| --- | --- | --- |
-| Present journal | 58 / 89 | 86 / 168 |
-| Two copies | 68 / 122 | 80 / 249 |
+| Alternative | Why it was not used |
+| --- | --- |
+| Start each line in a new sector | It needs a new format, and a scrambled last sector would still look like a damaged synced line. |
+| Replace the whole file at each append | The journal grows with the open batches, and each vote would write all of it. |
+| Append to two copies in turn, and publish each through a hard link and a rename | A prototype ran. It needs hard links, and each vote waits for a sync of the directory. |
+| Copy the last page after the append, off the vote's path | A signature leaves before the copy covers it, so damage to its line could pass for a torn append. |
 
-The prototype was not adopted. These figures are noisy, but 600 nodes at a low load have only 17 ms to spare against their required p99, and could not be measured.
-It also needs hard links, and adds files to the data directory.
+**Cost.** Each append waits for two syncs in place of one, and each compaction for three in place of two.
 
-**Test.** `FileSigningJournalTest.knownIssueATornSectorDropsSyncedRecords`.
+**Tests.** `FileSigningJournalTest.aTornSectorDropsNoSyncedRecord` and the 100 seeded power losses of `JournalPowerLossTest` were seen failing without the fix.
+That class also has each row of the first table. In the four-node case, all nodes repaired their journals and became ready in six of six restarts:
+with zeros and random bytes in 512 B, and with random bytes in 4 KiB.
+`RemoteSignerTest.refusesASignerThatReturnsWithAnOlderJournal` now restores both files, because its journal alone got the lost vote back.

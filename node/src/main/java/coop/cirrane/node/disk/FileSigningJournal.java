@@ -22,19 +22,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A signing journal in one file. An append overwrites zero padding, so its sync needs no metadata
- * write. One thread owns an instance.
+ * write. It also rewrites the page that holds the previous lines, so a copy of that page is synced
+ * first. One thread owns an instance.
  */
 public final class FileSigningJournal implements SigningJournal, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileSigningJournal.class);
   private static final int PADDING_BYTES = 64 << 10;
 
   private final Path file;
+  private final DoublewriteFile doublewriteFile;
   private @Nullable FileChannel channel;
   private long endOffset;
   private long fileSize;
 
   public FileSigningJournal(Path file) {
     this.file = file;
+    doublewriteFile = new DoublewriteFile(file);
   }
 
   /** Writes the journal of a key that has never signed. */
@@ -42,6 +45,7 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
     if (Files.exists(file)) {
       throw new FileAlreadyExistsException(file.toString());
     }
+    Files.deleteIfExists(DoublewriteFile.getPath(file));
     DurableFiles.replace(file, JournalFormat.encodeFile(JournalRecord.NEW_JOURNAL));
   }
 
@@ -49,7 +53,7 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
   public List<JournalRecord> load() {
     List<JournalRecord> records;
     try {
-      records = JournalFormat.decodeFile(Files.readAllBytes(file));
+      records = JournalFormat.decodeFile(readRepairedContent());
     } catch (NoSuchFileException e) {
       LOG.warn("signing journal {} is missing; the node signs only after it has rejoined", file);
       return List.of();
@@ -67,12 +71,24 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
     return records;
   }
 
+  private byte[] readRepairedContent() throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    byte[] repaired =
+        doublewriteFile.readRecord().flatMap(record -> record.redoAppend(content)).orElse(content);
+    if (!Arrays.equals(content, repaired)) {
+      LOG.info("completed the last write to signing journal {} from its doublewrite file", file);
+    }
+    return repaired;
+  }
+
   @Override
   public void append(List<JournalRecord> records) {
     FileChannel output = requireNonNull(channel, "append requires a loaded or replaced journal");
     byte[] line = JournalFormat.encodeLine(records);
-    int length = line.length + (endOffset + line.length > fileSize ? PADDING_BYTES : 0);
+    int paddingLength = endOffset + line.length > fileSize ? PADDING_BYTES : 0;
+    int length = line.length + paddingLength;
     try {
+      doublewriteFile.writeRecord(line, paddingLength, fileSize);
       DurableFiles.writeFully(output, ByteBuffer.wrap(Arrays.copyOf(line, length)), endOffset);
       output.force(false);
     } catch (IOException e) {
@@ -86,9 +102,11 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
   public void replace(List<JournalRecord> records) {
     byte[] content = JournalFormat.encodeFile(records);
     try {
-      close();
+      closeChannel();
       DurableFiles.replace(file, Arrays.copyOf(content, content.length + PADDING_BYTES));
       channel = FileChannel.open(file, StandardOpenOption.WRITE);
+      // Until the rename is durable, the old file can still need the record.
+      doublewriteFile.clearRecord(content);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot replace signing journal " + file, e);
     }
@@ -98,6 +116,12 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    try (doublewriteFile) {
+      closeChannel();
+    }
+  }
+
+  private void closeChannel() throws IOException {
     if (channel != null) {
       channel.close();
       channel = null;

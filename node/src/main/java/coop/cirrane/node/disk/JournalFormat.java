@@ -44,6 +44,10 @@ final class JournalFormat {
     return (HexFormat.of().formatHex(checked) + "\n").getBytes(StandardCharsets.US_ASCII);
   }
 
+  static boolean isLineByte(byte value) {
+    return value == '\n' || (value >= '0' && value <= '9') || (value >= 'a' && value <= 'f');
+  }
+
   /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
   static List<JournalRecord> decodeFile(byte[] content) {
     String text = new String(content, StandardCharsets.ISO_8859_1);

@@ -35,16 +35,16 @@ class FileSigningJournalTest {
           JournalFormat.encodeLine(SYNCED.subList(2, 3)));
   private static final byte[] LAST_BYTES = JournalFormat.encodeLine(LAST);
 
-  private static JournalRecord createVote(long view) {
+  static JournalRecord createVote(long view) {
     return new JournalRecord.SignedVote(
         0, new Statement(VoteKind.NOTARIZE, view, new Digest(view, 0, 0, 1)), Optional.empty());
   }
 
-  private static List<JournalRecord> concat(List<JournalRecord> first, List<JournalRecord> second) {
+  static List<JournalRecord> concat(List<JournalRecord> first, List<JournalRecord> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  private static List<JournalRecord> load(Path file) throws IOException {
+  static List<JournalRecord> load(Path file) throws IOException {
     try (FileSigningJournal journal = new FileSigningJournal(file)) {
       return journal.load();
     }
@@ -109,7 +109,7 @@ class FileSigningJournalTest {
 
   /** Zeroes the sectors that an append changes, as a disk without atomic sector writes can. */
   @Test
-  void knownIssueATornSectorDropsSyncedRecords(@TempDir Path directory) throws IOException {
+  void aTornSectorDropsNoSyncedRecord(@TempDir Path directory) throws IOException {
     int sectorBytes = 512;
     Path file = directory.resolve("journal");
     List<JournalRecord> earlier = concat(SYNCED, Collections.nCopies(10, createVote(2)));
@@ -127,10 +127,7 @@ class FileSigningJournalTest {
         Arrays.fill(torn, start, start + sectorBytes, (byte) 0);
       }
     }
-    assertEquals(
-        SYNCED,
-        load(Files.write(file, torn)),
-        "a torn sector no longer drops a synced line; expect all earlier records");
+    assertEquals(concat(earlier, LAST), load(Files.write(file, torn)));
   }
 
   @Test

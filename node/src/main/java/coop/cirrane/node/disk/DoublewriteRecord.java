@@ -1,0 +1,111 @@
+package coop.cirrane.node.disk;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * A copy of the pages that one append to the signing journal writes. See
+ * journal/torn-journal-sector.md.
+ */
+final class DoublewriteRecord {
+  /** An interrupted write can damage every page that it touches. */
+  static final int PAGE_BYTES = 4_096;
+
+  private static final int SECTOR_BYTES = 512;
+  private static final byte FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 1 + 5 * Integer.BYTES;
+
+  private final int oldFileSize;
+  private final int pageOffset;
+  private final int prefixChecksum;
+  private final byte[] pages;
+
+  /**
+   * Describes one append.
+   *
+   * @param oldFileSize the size of the journal before the append
+   * @param prefixChecksum the CRC-32C of the journal before {@code pageOffset}
+   * @param pages the journal from {@code pageOffset} to the end of the write
+   */
+  DoublewriteRecord(int oldFileSize, int pageOffset, int prefixChecksum, byte[] pages) {
+    this.oldFileSize = oldFileSize;
+    this.pageOffset = pageOffset;
+    this.prefixChecksum = prefixChecksum;
+    this.pages = pages;
+  }
+
+  byte[] toBytes() {
+    ByteBuffer output =
+        ByteBuffer.allocate(HEADER_BYTES + pages.length)
+            .putInt(0)
+            .put(FORMAT_VERSION)
+            .putInt(oldFileSize)
+            .putInt(pageOffset)
+            .putInt(prefixChecksum)
+            .putInt(pages.length)
+            .put(pages);
+    return output.putInt(0, Checksums.computeCrc32c(output.position(Integer.BYTES))).array();
+  }
+
+  /** Returns the record at the start of {@code content}, unless it is cleared or damaged. */
+  static Optional<DoublewriteRecord> decodeRecord(byte[] content) {
+    if (content.length < HEADER_BYTES) {
+      return Optional.empty();
+    }
+    ByteBuffer input = ByteBuffer.wrap(content);
+    int length = input.getInt(HEADER_BYTES - Integer.BYTES);
+    if (length <= 0 || length > content.length - HEADER_BYTES) {
+      return Optional.empty();
+    }
+    input.limit(HEADER_BYTES + length);
+    if (input.getInt() != Checksums.computeCrc32c(input.slice()) || input.get() != FORMAT_VERSION) {
+      return Optional.empty();
+    }
+    byte[] pages = Arrays.copyOfRange(content, HEADER_BYTES, input.limit());
+    return Optional.of(
+        new DoublewriteRecord(input.getInt(), input.getInt(), input.getInt(), pages));
+  }
+
+  /**
+   * Returns {@code journal} with the append completed, or nothing if an interruption of this append
+   * cannot have left {@code journal}.
+   */
+  Optional<byte[]> redoAppend(byte[] journal) {
+    int writeEndOffset = pageOffset + pages.length;
+    int newFileSize = Math.max(oldFileSize, writeEndOffset);
+    if (journal.length < oldFileSize
+        || journal.length > newFileSize
+        || Checksums.computeCrc32c(ByteBuffer.wrap(journal, 0, pageOffset)) != prefixChecksum) {
+      return Optional.empty();
+    }
+    byte[] repaired =
+        ByteBuffer.allocate(newFileSize).put(journal, 0, pageOffset).put(pages).array();
+    int pagesEndOffset = Math.ceilDiv(writeEndOffset, PAGE_BYTES) * PAGE_BYTES;
+    for (int start = pageOffset; start < journal.length; start += SECTOR_BYTES) {
+      int end = Math.min(start + SECTOR_BYTES, journal.length);
+      if (start < pagesEndOffset
+          ? containsOtherLines(journal, repaired, start, end)
+          : !Arrays.equals(journal, start, end, repaired, start, end)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(repaired);
+  }
+
+  /**
+   * Returns whether at least half of a sector's unexpected nonzero bytes are those of a line. The
+   * record is then stale or foreign. Of random bytes, only 17 in 256 can occur in a line.
+   */
+  private static boolean containsOtherLines(byte[] actual, byte[] expected, int start, int end) {
+    int unexpectedCount = 0;
+    int lineByteCount = 0;
+    for (int offset = start; offset < end; offset++) {
+      if (actual[offset] != 0 && actual[offset] != expected[offset]) {
+        unexpectedCount++;
+        lineByteCount += JournalFormat.isLineByte(actual[offset]) ? 1 : 0;
+      }
+    }
+    return lineByteCount > 0 && 2 * lineByteCount >= unexpectedCount;
+  }
+}

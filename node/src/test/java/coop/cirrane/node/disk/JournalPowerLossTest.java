@@ -1,0 +1,242 @@
+package coop.cirrane.node.disk;
+
+import static coop.cirrane.node.disk.FileSigningJournalTest.concat;
+import static coop.cirrane.node.disk.FileSigningJournalTest.createVote;
+import static coop.cirrane.node.disk.FileSigningJournalTest.load;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.node.storage.TestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Power losses on a disk that can leave a written sector neither old nor new. */
+class JournalPowerLossTest {
+  private static final int PAGE_BYTES = 4_096;
+  private static final List<JournalRecord> FIRST =
+      concat(JournalRecord.NEW_JOURNAL, createVotes(1, 6));
+  private static final List<JournalRecord> SECOND = createVotes(2, 2);
+
+  @TempDir private Path directory;
+  private Path file;
+  private Path copyFile;
+  private FileSigningJournal journal;
+
+  @BeforeEach
+  void openJournal() {
+    file = directory.resolve("journal");
+    copyFile = directory.resolve("journal.doublewrite");
+    journal = new FileSigningJournal(file);
+    journal.replace(FIRST);
+    journal.append(SECOND);
+  }
+
+  @AfterEach
+  void closeJournal() throws IOException {
+    journal.close();
+  }
+
+  private static List<JournalRecord> createVotes(long view, int count) {
+    return Collections.nCopies(count, createVote(view));
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
+  }
+
+  private byte[] readJournal() throws IOException {
+    return Files.readAllBytes(file);
+  }
+
+  private byte[] readCopy() throws IOException {
+    return Files.exists(copyFile) ? Files.readAllBytes(copyFile) : new byte[0];
+  }
+
+  private List<JournalRecord> loadImage(byte[] content, byte[] copy) throws IOException {
+    Files.write(copyFile, copy);
+    return load(Files.write(file, content));
+  }
+
+  /** Leaves each sector of the written pages old, new, zeroed, random or half written. */
+  private static byte[] tearWrite(byte[] before, byte[] after, Random random) {
+    int sectorBytes = random.nextBoolean() ? 512 : PAGE_BYTES;
+    byte[] oldContent = Arrays.copyOf(before, after.length);
+    byte[] noise = new byte[after.length];
+    random.nextBytes(noise);
+    List<byte[]> sources = List.of(oldContent, after, new byte[after.length], noise);
+    byte[] torn = after.clone();
+    for (int start = 0; start < after.length; start += sectorBytes) {
+      int pageStart = start - start % PAGE_BYTES;
+      int pageEnd = Math.min(after.length, pageStart + PAGE_BYTES);
+      if (pageEnd > before.length
+          || !Arrays.equals(oldContent, pageStart, pageEnd, after, pageStart, pageEnd)) {
+        int end = Math.min(after.length, start + sectorBytes);
+        int offset = random.nextInt(4) == 0 ? (start + end) / 2 : start;
+        System.arraycopy(sources.get(random.nextInt(4)), offset, torn, offset, end - offset);
+      }
+    }
+    return Arrays.copyOf(torn, random.nextInt(before.length, after.length + 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noStepOfAnAppendOrItsRepairLosesASyncedRecord(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<JournalRecord> synced = concat(FIRST, SECOND);
+    for (int view = 3 + random.nextInt(5); view > 3; view--) {
+      List<JournalRecord> records = createVotes(view, 1 + random.nextInt(30));
+      synced = concat(synced, records);
+      if (random.nextInt(4) == 0) {
+        journal.replace(synced);
+      } else {
+        journal.append(records);
+      }
+    }
+    byte[] oldContent = readJournal();
+    byte[] oldCopy = readCopy();
+    // 700 votes exceed the padding.
+    List<JournalRecord> last = createVotes(9, seed % 5 == 0 ? 700 : 1 + random.nextInt(50));
+    journal.append(last);
+    byte[] newContent = readJournal();
+    byte[] newCopy = readCopy();
+    List<JournalRecord> all = concat(synced, last);
+
+    // The tear can leave the new record complete.
+    assertTrue(
+        List.of(synced, all).contains(loadImage(oldContent, tearWrite(oldCopy, newCopy, random))),
+        "torn copy");
+    assertEquals(all, loadImage(tearWrite(oldContent, newContent, random), newCopy), "torn append");
+    byte[] repaired = readJournal();
+    assertEquals(all, JournalFormat.decodeFile(repaired), "the journal alone");
+    assertEquals(all, loadImage(repaired, newCopy), "repair before the copy is cleared");
+    assertEquals(all, loadImage(oldContent, newCopy), "between the two writes");
+    assertEquals(all, loadImage(newContent, newCopy), "complete append");
+  }
+
+  @Test
+  void theCopyIsSyncedBeforeAnAppendAndClearedAfterAReplacement() throws IOException {
+    assertEquals(
+        Stream.of(copyFile, file, file + ".tmp", directory, copyFile)
+            .map(Object::toString)
+            .toList(),
+        TestFiles.recordSyncedPaths(
+            directory.resolve("events.jfr"),
+            () -> {
+              journal.append(SECOND);
+              journal.replace(FIRST);
+            }));
+  }
+
+  @Test
+  void aCompactionIsNeverUndone() throws IOException {
+    byte[] oldCopy = readCopy();
+    List<JournalRecord> compacted = concat(JournalRecord.NEW_JOURNAL, createVotes(3, 6));
+    journal.replace(compacted);
+    byte[] content = readJournal();
+    byte[] clearedCopy = readCopy();
+    assertEquals(compacted, loadImage(content, oldCopy));
+    assertEquals(compacted, loadImage(content, tearWrite(oldCopy, clearedCopy, new Random(1))));
+    // Both generations have one size, so only the clearing separates this from a torn append.
+    assertEquals(List.of(), loadImage(new byte[content.length], clearedCopy));
+  }
+
+  @Test
+  void aStaleCopyNeverHidesALaterLineOrItsDamage() throws IOException {
+    byte[] staleCopy = readCopy();
+    byte[] oldContent = readJournal();
+    List<JournalRecord> shortest = List.of(new JournalRecord.Stale());
+    journal.append(shortest);
+    byte[] content = readJournal();
+    assertEquals(concat(concat(FIRST, SECOND), shortest), loadImage(content, staleCopy));
+    int lineOffset = Arrays.mismatch(oldContent, content);
+    for (int bitIndex = 0; bitIndex < JournalFormat.encodeLine(shortest).length * 8; bitIndex++) {
+      byte[] flipped = content.clone();
+      flipped[lineOffset + bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      assertEquals(List.of(), loadImage(flipped, staleCopy), "bit " + bitIndex);
+    }
+  }
+
+  @Test
+  void aStaleCopyDoesNotRepairAPageThatOtherBytesFollow() throws IOException {
+    byte[] staleCopy = readCopy();
+    journal.append(createVotes(3, 50));
+    journal.append(SECOND);
+    byte[] content = readJournal();
+    byte[] noise = new byte[content.length];
+    new Random(1).nextBytes(noise);
+    System.arraycopy(noise, 0, content, 0, PAGE_BYTES);
+    assertEquals(List.of(), loadImage(content, staleCopy));
+    assertEquals(List.of(), loadImage(noise, staleCopy));
+  }
+
+  @Test
+  void aForeignCopyChangesNoJournal() throws IOException {
+    for (int voteCount : new int[] {6, 100}) {
+      journal.replace(concat(JournalRecord.NEW_JOURNAL, createVotes(3, 6)));
+      journal.append(createVotes(4, voteCount));
+      journal.append(SECOND);
+      byte[] foreignCopy = readCopy();
+      journal.replace(FIRST);
+      journal.append(createVotes(4, voteCount));
+      byte[] content = readJournal();
+      journal.close();
+      assertEquals(concat(FIRST, createVotes(4, voteCount)), loadImage(content, foreignCopy));
+      Arrays.fill(content, 512, 1_024, (byte) 0xff);
+      assertEquals(List.of(), loadImage(content, foreignCopy));
+    }
+  }
+
+  @Test
+  void theCopyDoesNotReplaceADeletedOrEmptiedJournal() throws IOException {
+    assertEquals(List.of(), loadImage(new byte[0], readCopy()));
+    Files.delete(file);
+    assertEquals(List.of(), load(file));
+    FileSigningJournal.create(file);
+    assertFalse(Files.exists(copyFile));
+    assertEquals(JournalRecord.NEW_JOURNAL, load(file));
+  }
+
+  @Test
+  void aRestoredJournalGetsAllLaterRecordsOrNone() throws IOException {
+    byte[] image = readJournal();
+    List<JournalRecord> restored = concat(FIRST, SECOND);
+    journal.append(createVotes(3, 1));
+    journal.append(createVotes(3, 100));
+    byte[] adjacentCopy = readCopy();
+    journal.append(createVotes(4, 1));
+    assertEquals(restored, loadImage(image, readCopy()));
+    assertEquals(concat(restored, createVotes(3, 101)), loadImage(image, adjacentCopy));
+  }
+
+  @Test
+  void anIntactJournalNeedsNoCopy() throws IOException {
+    byte[] content = readJournal();
+    byte[] copy = readCopy();
+    for (int offset = 0; offset < Math.min(copy.length, 32); offset++) {
+      byte[] flipped = copy.clone();
+      flipped[offset] ^= (byte) 0x80;
+      assertEquals(concat(FIRST, SECOND), loadImage(content, flipped));
+      assertEquals(concat(FIRST, SECOND), loadImage(content, Arrays.copyOf(copy, offset)));
+    }
+    Files.deleteIfExists(copyFile);
+    assertEquals(concat(FIRST, SECOND), load(file));
+    Files.deleteIfExists(copyFile);
+    Files.createSymbolicLink(copyFile, copyFile); // A read fails with ELOOP.
+    assertEquals(concat(FIRST, SECOND), load(file));
+  }
+}
