@@ -32,6 +32,7 @@ import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.invariant.MemoryInvariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -341,20 +342,14 @@ class DurableClaimTest extends ClusterTest {
     SimulatedNode holder = getFollowers().getFirst();
     Digest openingHash = adversary.drawDigest();
     for (Choice choice : List.of(Choice.YES, Choice.NO)) {
-      for (int count = 0; count < 400; count++) {
-        adversary
-            .process()
-            .transmit(
-                List.of(holder.getId()),
-                signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
-      }
+      sendPadding(holder, 400);
       send(holder, signBallot(getEpoch().id(), openingHash, choice));
     }
     assertStillUnproved();
   }
 
   @Test
-  void knownIssueAnUnrecordedClaimExpiresWhileTheHolderOfItsRivalIsDown() {
+  void aBallotIsKeptWhileTheHolderOfItsRivalIsDown() {
     List<SimulatedNode> holders = getFollowers().subList(0, 2);
     Digest openingHash = adversary.drawDigest();
     send(holders.get(0), signBallot(getEpoch().id(), openingHash, Choice.YES));
@@ -362,7 +357,78 @@ class DurableClaimTest extends ClusterTest {
     holders.getFirst().crash();
     advanceSeconds(90);
     holders.getFirst().start();
-    assertStillUnproved();
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "closedEpochCount={0}, restartCount={1}")
+  @CsvSource({"0, 0", "0, 2", "8, 0", "8, 2"})
+  void anUnrecordedBallotMeetsARivalThatComesMinutesLater(int closedEpochCount, int restartCount) {
+    Digest openingHash = adversary.drawDigest();
+    Message rival = signBallot(getEpoch().id(), openingHash, Choice.NO);
+    send(getFollowers().getFirst(), signBallot(getEpoch().id(), openingHash, Choice.YES));
+    closeEpochs(closedEpochCount);
+    replaceLogGenerations(restartCount);
+    send(getFollowers().getLast(), rival);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void oldBallotsLeaveTheBudgetsToNewOnes(boolean restarts) {
+    SimulatedNode holder = getFollowers().getFirst();
+    sendPadding(holder, 400);
+    replaceLogGenerations(0);
+    if (restarts) {
+      restartHonestNodes(Restart.KILL);
+    }
+    Digest openingHash = adversary.drawDigest();
+    send(holder, signBallot(getEpoch().id(), openingHash, Choice.YES));
+    sendPadding(holder, 10);
+    advanceSeconds(5);
+    send(holder, signBallot(getEpoch().id(), openingHash, Choice.NO));
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void oldBallotsTakeBoundedMemoryAndNoTraffic() {
+    SimulatedNode holder = getFollowers().getFirst();
+    List<Long> byteCounts = new ArrayList<>();
+    for (int count = 0; count < 8; count++) {
+      sendPadding(holder, 400);
+      advanceSeconds(70);
+      byteCounts.add(MemoryInvariant.measure(holder).byteCount());
+    }
+    assertTrue(byteCounts.getLast() - byteCounts.get(1) < 16 << 10, "bytes: " + byteCounts);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              assertFalse(message instanceof Message.Claims);
+              return true;
+            });
+    advanceSeconds(40);
+  }
+
+  private void sendPadding(SimulatedNode holder, int setCount) {
+    for (int count = 0; count < setCount; count++) {
+      adversary
+          .process()
+          .transmit(
+              List.of(holder.getId()),
+              signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
+    }
+  }
+
+  /** Commits blocks for over three retention periods, and again after each restart. */
+  private void replaceLogGenerations(int restartCount) {
+    for (int count = 0; count < 4; count++) {
+      advanceSeconds(35);
+      assertProposalPasses();
+    }
+    if (restartCount > 0) {
+      restartHonestNodes(Restart.POWER_LOSS);
+      replaceLogGenerations(restartCount - 1);
+    }
   }
 
   private void assertStillUnproved() {

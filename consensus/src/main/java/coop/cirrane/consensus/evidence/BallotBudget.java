@@ -22,6 +22,10 @@ final class BallotBudget {
     return byteCount + held.byteCount <= maxByteCount;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   SequencedSet<HeldBallots> getItems() {
     return items;
   }

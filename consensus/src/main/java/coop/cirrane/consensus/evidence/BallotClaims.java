@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -26,6 +28,7 @@ import coop.cirrane.ledger.SignerBallots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,12 +42,15 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Holds the ballots that this node has received, until a final block records them or the retention
- * period ends, and reports those that conflict with each other or with the chain.
+ * Holds the ballots that this node has received, until a final block records them or a size limit
+ * displaces them, and reports those that conflict with each other or with the chain.
  *
  * <p>Each signer has two budgets in bytes: one for ballots that can still count, and one for all
  * others, so that padding displaces only padding. An arrival is compared before any limit applies,
  * and a full budget gives up its newest item. See journal/held-claims.md.
+ *
+ * <p>Honest nodes also sign sets that no block records. After the retention period a set therefore
+ * moves to a budget of old sets, which are not forwarded and give up their oldest item.
  */
 final class BallotClaims {
   /** Each budget of a signer. An honest node has far less in flight. */
@@ -52,6 +58,11 @@ final class BallotClaims {
 
   /** Divided by weight, for ballots that can count. */
   private static final long SHARED_BUDGET_BYTES = 16 << 20;
+
+  /** The old sets of all signers. Each generation of the log repeats them. */
+  private static final long MAX_OLD_BYTES = 4 << 20;
+
+  private static final long MAX_OLD_BYTES_IF_CLOSED = 1 << 20;
 
   /** Per maintenance run. */
   private static final int MAX_READ_PART_COUNT = 64;
@@ -73,11 +84,22 @@ final class BallotClaims {
     CLAIM_LOG
   }
 
-  /** {@code conflicting} holds one verified set that contradicts a tally, until that is proved. */
+  /**
+   * @param conflicting one verified set that contradicts a tally, until that is proved
+   * @param restored the sets of the log that cannot count. The log does not tell which were old.
+   */
   private record SignerBudgets(
-      BallotBudget conflicting, BallotBudget countable, BallotBudget other) {
+      BallotBudget conflicting,
+      BallotBudget countable,
+      BallotBudget other,
+      BallotBudget restored,
+      BallotBudget old) {
+    Stream<BallotBudget> streamBudgets() {
+      return Stream.of(conflicting, countable, other, restored, old);
+    }
+
     Stream<HeldBallots> streamItems() {
-      return Stream.of(conflicting, countable, other).flatMap(budget -> budget.getItems().stream());
+      return streamBudgets().flatMap(budget -> budget.getItems().stream());
     }
   }
 
@@ -155,10 +177,11 @@ final class BallotClaims {
             && !isProven(signerIndex)
             && held.parts.stream().anyMatch(this::contradictsTally)
             && held.verify(context);
+    BallotBudget uncountable = source == Source.CLAIM_LOG ? budgets.restored : budgets.other;
     BallotBudget budget =
         isConflicting
             ? budgets.conflicting
-            : held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : budgets.other;
+            : held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : uncountable;
     if (makeRoom(budget, held)) {
       budget.add(held);
       for (Part part : held.parts) {
@@ -203,6 +226,9 @@ final class BallotClaims {
     return new SignerBudgets(
         new BallotBudget(1),
         new BallotBudget(MIN_BUDGET_BYTES + share),
+        new BallotBudget(MIN_BUDGET_BYTES),
+        // It takes the other and the old sets, and the newest item can double either budget.
+        new BallotBudget(4 * MIN_BUDGET_BYTES),
         new BallotBudget(MIN_BUDGET_BYTES));
   }
 
@@ -281,8 +307,8 @@ final class BallotClaims {
     closedTimesMs.putLast(openingHash, clock.getTimeMs());
   }
 
-  boolean isEmpty() {
-    return partsByBatch.isEmpty();
+  boolean hasRecentBallots() {
+    return listHeld().stream().anyMatch(held -> !held.isOld);
   }
 
   void onCommitted(ExecutedBlock executed) {
@@ -333,22 +359,61 @@ final class BallotClaims {
     }
   }
 
-  /** Compares the new ballots with the chain, drops the expired ones, and logs the others. */
+  /** Compares the new ballots with the chain, and logs them. */
   void runMaintenance() {
     for (HeldBallots held : listHeld()) {
-      if (clock.hasExpired(held.retentionStartMs) && held.isUnfinished()) {
-        // The log drops the generation with the first record.
-        held.retentionStartMs = clock.getTimeMs();
-        held.isLogged = false;
-      } else if (clock.hasExpired(held.retentionStartMs)) {
-        release(held);
+      if (!held.isOld && clock.hasExpired(held.retentionStartMs)) {
+        onRetentionEnded(held);
       }
     }
+    trimOldBallots();
     queueReads(budgetsBySigner.values().stream().map(this::compareWithTallies).toList());
     logBallots();
     budgetsBySigner.values().removeIf(budgets -> budgets.streamItems().findAny().isEmpty());
     while (!closedTimesMs.isEmpty() && clock.hasExpired(closedTimesMs.firstEntry().getValue())) {
       closedTimesMs.pollFirstEntry();
+    }
+  }
+
+  private void onRetentionEnded(HeldBallots held) {
+    // The log drops the generation with the first record.
+    held.retentionStartMs = clock.getTimeMs();
+    held.isLogged = false;
+    if (held.isUnfinished()) {
+      return;
+    }
+    held.forwardDueMs = Long.MAX_VALUE;
+    SignerBudgets budgets = requireNonNull(budgetsBySigner.get(held.ballots.signerIndex()));
+    if (held.mayBeForged() && !held.verify(context)) {
+      release(held);
+    } else if (!budgets.countable.getItems().contains(held) || !namesOpenBatch(held)) {
+      budgets.streamBudgets().forEach(budget -> budget.remove(held));
+      while (budgets.old.isFull()) {
+        release(budgets.old.getItems().getFirst());
+      }
+      budgets.old.add(held);
+      held.isOld = true;
+    }
+  }
+
+  private boolean namesOpenBatch(HeldBallots held) {
+    LedgerState state = context.replica.getFinalizedState();
+    return context.isOpen()
+        && held.parts.stream().anyMatch(part -> state.findBatch(part.openingHash).isPresent());
+  }
+
+  /** The signer that holds the most gives way, so that none loses its equal share to another. */
+  private void trimOldBallots() {
+    long maxByteCount = context.isOpen() ? MAX_OLD_BYTES : MAX_OLD_BYTES_IF_CLOSED;
+    List<BallotBudget> budgets = budgetsBySigner.values().stream().map(SignerBudgets::old).toList();
+    long byteCount = budgets.stream().mapToLong(BallotBudget::getByteCount).sum();
+    while (byteCount > maxByteCount) {
+      HeldBallots oldest =
+          Collections.max(budgets, Comparator.comparingLong(BallotBudget::getByteCount))
+              .getItems()
+              .getFirst();
+      byteCount -= oldest.byteCount;
+      release(oldest);
     }
   }
 
@@ -445,9 +510,17 @@ final class BallotClaims {
     for (HeldBallots held : listHeld()) {
       if (!held.isLogged) {
         held.isLogged = true;
-        log.addRecord(new ClaimRecord.Ballots(context.getEpochNumber(), held.ballots));
+        log.addRecord(toRecord(held));
       }
     }
+  }
+
+  Stream<ClaimRecord> streamOldRecords() {
+    return listHeld().stream().filter(held -> held.isOld).map(this::toRecord);
+  }
+
+  private ClaimRecord toRecord(HeldBallots held) {
+    return new ClaimRecord.Ballots(context.getEpochNumber(), held.ballots);
   }
 
   /** Returns false if the comparison needs the batch's records, which are costlier to read. */
@@ -488,7 +561,7 @@ final class BallotClaims {
         continue;
       }
       byteCount += held.byteCount;
-      held.forwardDueMs = dueMs + Tuning.CLAIM_FORWARD_INTERVAL_MS;
+      held.forwardDueMs = held.isOld ? Long.MAX_VALUE : dueMs + Tuning.CLAIM_FORWARD_INTERVAL_MS;
       held.isForwarded = true;
       taken.add(held.ballots);
     }
@@ -543,9 +616,7 @@ final class BallotClaims {
     }
     SignerBudgets budgets = budgetsBySigner.get(signerIndex);
     if (--held.unrecordedPartCount == 0 && budgets != null) {
-      budgets.conflicting.remove(held);
-      budgets.countable.remove(held);
-      budgets.other.remove(held);
+      budgets.streamBudgets().forEach(budget -> budget.remove(held));
     }
   }
 }

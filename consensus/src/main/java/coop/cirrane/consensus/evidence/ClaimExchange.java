@@ -47,8 +47,7 @@ import org.jspecify.annotations.Nullable;
  * nodes. Unrecorded ballots are too many to broadcast. They go to the leaders of the epoch's first
  * windows, on which all holders agree whenever they send.
  *
- * <p>It outlives its epoch by the retention period, with the leaders of later epochs as its
- * aggregators.
+ * <p>It outlives its epoch, with the leaders of later epochs as its aggregators.
  */
 public final class ClaimExchange {
 
@@ -100,6 +99,7 @@ public final class ClaimExchange {
   private final SequencedMap<Integer, Deque<OfVote>> uncheckedVotesBySender = new LinkedHashMap<>();
 
   private final int[] checkedCountsBySender;
+  private Function<Digest, @Nullable PendingBlock> findPendingBlock;
   private int checkedClaimCount;
   private int checkedNullifyCount;
   private long lastBroadcastMs = ReplicaContext.NEVER_MS;
@@ -113,6 +113,7 @@ public final class ClaimExchange {
     this.context = context;
     this.certificates = certificates;
     this.services = services;
+    this.findPendingBlock = findPendingBlock;
     OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), services.onEvidence);
     detector = new EquivocationDetector(context, services.clock, reporter, services.log);
     ballotClaims =
@@ -122,7 +123,7 @@ public final class ClaimExchange {
             services.clock,
             services.log,
             openingHash ->
-                Optional.ofNullable(findPendingBlock.apply(openingHash))
+                Optional.ofNullable(this.findPendingBlock.apply(openingHash))
                     .map(pending -> pending.header().batchSize())
                     .or(
                         () ->
@@ -232,8 +233,12 @@ public final class ClaimExchange {
         earlyVotes.streamVotes().map(early -> createArrival(early.senderIndex, early.message)));
   }
 
-  boolean hasBallots() {
-    return !recentSets.isEmpty() || !ballotClaims.isEmpty();
+  Stream<ClaimRecord> streamOldRecords() {
+    return ballotClaims.streamOldRecords();
+  }
+
+  boolean hasRecentBallots() {
+    return !recentSets.isEmpty() || ballotClaims.hasRecentBallots();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -429,6 +434,10 @@ public final class ClaimExchange {
    * unrecorded in general, so it passes on fewer at a time.
    */
   public void runMaintenance(boolean areBallotsLate) {
+    if (!context.isOpen()) {
+      // Releases the block tree of the closed epoch.
+      findPendingBlock = _ -> null;
+    }
     Arrays.fill(checkedCountsBySender, 0);
     checkedClaimCount = 0;
     checkedNullifyCount = 0;

@@ -55,6 +55,7 @@ public final class ClaimLog {
   /** Renewed when a checkpoint is durable, so a slow disk limits what a flood can queue. */
   private final PeerByteQuota arrivalQuota = new PeerByteQuota(64 << 10, 4 << 20, 32 << 20);
 
+  private Supplier<Stream<ClaimRecord>> streamOldRecords = Stream::empty;
   private long generationStartMs;
   private long checkpointMs;
   private boolean hasPendingClaims;
@@ -67,6 +68,7 @@ public final class ClaimLog {
     this.replica = replica;
     this.clock = clock;
     this.streamUnrecordedEvidence = streamUnrecordedEvidence;
+    checkpointMs = replica.getNowMs();
     loadChunks();
     hasPendingClaims = !storedArrivals.isEmpty();
   }
@@ -161,6 +163,11 @@ public final class ClaimLog {
     unwrittenRecords.add(record);
   }
 
+  /** Sets the source of the claims that have outlived the retention period. */
+  void setOldRecordSource(Supplier<Stream<ClaimRecord>> streamOldRecords) {
+    this.streamOldRecords = streamOldRecords;
+  }
+
   long getChainCursor(BallotChecks.Kind kind) {
     ClaimRecord.ChainCursor cursor = chainCursors.get(kind);
     return cursor == null ? 0 : cursor.height();
@@ -195,6 +202,7 @@ public final class ClaimLog {
         streamUnrecordedEvidence.get().forEach(this::addEvidence);
         storedEvidence.forEach(this::addEvidence);
         unwrittenRecords.addAll(chainCursors.values());
+        streamOldRecords.get().forEach(this::addRecord);
       }
       appendRecords(
           startsGeneration ? Target.NEW_GENERATION : Target.CURRENT_GENERATION, unwrittenRecords);

@@ -51,6 +51,7 @@ public final class ClaimRouter {
     this.clock = clock;
     this.log = log;
     this.createClosedExchange = createClosedExchange;
+    log.setOldRecordSource(() -> streamExchanges().flatMap(ClaimExchange::streamOldRecords));
   }
 
   /** Restores the stored claims of the epochs up to that of {@code exchange}. */
@@ -126,7 +127,8 @@ public final class ClaimRouter {
       oldEpochs.remove(
           oldEpochs.keySet().stream()
               .filter(
-                  epochNumber -> !requireNonNull(oldEpochs.get(epochNumber)).exchange.hasBallots())
+                  epochNumber ->
+                      !requireNonNull(oldEpochs.get(epochNumber)).exchange.hasRecentBallots())
               .findFirst()
               .orElse(oldEpochs.firstKey()));
     }
@@ -153,10 +155,11 @@ public final class ClaimRouter {
         takeLaterClaims(
             claim -> clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
             Integer.MAX_VALUE);
-    closedEpochs
+    getOldEpochs()
         .values()
         .removeIf(
-            closed -> clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasBallots());
+            closed ->
+                clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots());
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
     if (log.isCheckpointDue()) {
       writeCheckpoint();
@@ -166,9 +169,7 @@ public final class ClaimRouter {
   /** Writes every claim that this node holds and that the log may lack. */
   public void writeCheckpoint() {
     List<ClaimRecord.Arrival> pending = new ArrayList<>();
-    Stream.concat(
-            Stream.ofNullable(currentExchange),
-            closedEpochs.values().stream().map(ClosedEpoch::exchange))
+    streamExchanges()
         .forEach(
             exchange -> {
               exchange.logBallots();
@@ -176,6 +177,12 @@ public final class ClaimRouter {
             });
     laterClaims.forEach(claim -> pending.add(claim.arrival));
     log.writeCheckpoint(pending);
+  }
+
+  private Stream<ClaimExchange> streamExchanges() {
+    return Stream.concat(
+        Stream.ofNullable(currentExchange),
+        closedEpochs.values().stream().map(ClosedEpoch::exchange));
   }
 
   private ClaimExchange getCurrentExchange() {

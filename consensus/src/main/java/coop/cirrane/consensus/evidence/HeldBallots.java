@@ -96,6 +96,7 @@ final class HeldBallots {
   long forwardDueMs = Long.MAX_VALUE;
   boolean isForwarded;
   boolean isLogged;
+  boolean isOld;
   private boolean isChecked;
   private boolean isValid;
 

@@ -195,7 +195,7 @@ public final class Tuning {
 
   // Evidence. docs/auditors/promises.md states the retention.
 
-  /** How long a node keeps a signed claim, for a conflicting one to arrive. */
+  /** How long a node forwards a signed claim. Smaller size limits apply afterwards. */
   public static final long CLAIM_RETENTION_MS = 30_000;
 
   /**
