@@ -169,7 +169,8 @@ public final class CirraneNode implements AutoCloseable {
             signer.close();
           }
         });
-    DecidedProposals decidedProposals = DecidedProposals.create(getArchive(), config.nodeId());
+    DecidedProposals decidedProposals =
+        DecidedProposals.create(getArchive(), config.nodeId(), identity.ed25519Key());
     policy = resources.add(openPolicy(clock, decidedProposals));
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);

@@ -5,11 +5,14 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.OutcomeLookup;
 import coop.cirrane.node.policy.rules.RuleSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -18,8 +21,8 @@ public interface DecidedProposals {
   /**
    * A proposal with an outcome.
    *
-   * @param canRecordBallot whether this node was in the deciding epoch, and has no ballot from then
-   *     on
+   * @param canRecordBallot whether the deciding epoch has this node's ID under its member, with no
+   *     ballot from then on
    * @param earlierChoice this node's ballot of an earlier epoch, which a boundary voided, or blank
    * @param isImplemented see {@link RuleSet#isImplemented}
    */
@@ -37,7 +40,7 @@ public interface DecidedProposals {
 
   Optional<Decision> find(Digest proposalId);
 
-  static DecidedProposals create(LedgerArchive archive, String nodeId) {
+  static DecidedProposals create(LedgerArchive archive, String nodeId, Ed25519PublicKey ballotKey) {
     return proposalId -> {
       OptionalLong ledgerIndex = OutcomeLookup.findUnexpiredDecisionIndex(archive, proposalId);
       if (ledgerIndex.isEmpty()) {
@@ -47,9 +50,12 @@ public interface DecidedProposals {
       Entry entry = details.entry();
       var content = (Entry.Decision) entry.content();
       Proposal proposal = details.proposal().orElseThrow().proposal();
-      int nodeIndex = archive.findEpoch(entry.epoch()).orElseThrow().snapshot().indexOf(nodeId);
+      Snapshot snapshot = archive.findEpoch(entry.epoch()).orElseThrow().snapshot();
+      int nodeIndex = snapshot.indexOf(nodeId);
+      var lineage = new NodeLineage(archive::findEpoch, nodeId, ballotKey, entry.epoch());
       boolean canRecordBallot =
           nodeIndex >= 0
+              && lineage.hasMember(snapshot.getNode(nodeIndex).memberId())
               && archive.readRecordedChoices(entry.index()).get(nodeIndex) == Choice.BLANK;
       return Optional.of(
           new Decision(
@@ -57,20 +63,21 @@ public interface DecidedProposals {
               content.position(),
               proposal.deadlineMs(),
               canRecordBallot,
-              canRecordBallot ? readEarlierChoice(archive, nodeId, entry) : Choice.BLANK,
+              canRecordBallot ? readEarlierChoice(archive, lineage, entry) : Choice.BLANK,
               RuleSet.isImplemented(proposal)));
     };
   }
 
   /** A boundary empties the tallies, but a ballot of an earlier epoch still binds the node. */
-  private static Choice readEarlierChoice(LedgerArchive archive, String nodeId, Entry entry) {
+  private static Choice readEarlierChoice(LedgerArchive archive, NodeLineage lineage, Entry entry) {
     var decision = (Entry.Decision) entry.content();
     BlockHeader opening =
         archive
             .createReceipt(entry.index(), archive.findLatestHead().orElseThrow(), entry.epoch())
             .openingHeader();
+    Map<Long, Integer> indexesByEpoch = lineage.findIndexes(opening.epoch());
     for (long epoch = opening.epoch(); epoch < entry.epoch(); epoch++) {
-      int nodeIndex = archive.findEpoch(epoch).orElseThrow().snapshot().indexOf(nodeId);
+      int nodeIndex = indexesByEpoch.getOrDefault(epoch, -1);
       for (BallotProof ballot :
           archive.readBallots(opening, epoch, decision.position(), Long.MAX_VALUE)) {
         if (nodeIndex >= 0

@@ -283,7 +283,16 @@ class RefusalTest {
             assertThrows(
                 HistoryUnavailableException.class,
                 () ->
-                    DecidedProposals.create(createArchive(hideEntry), "node-0")
+                    DecidedProposals.create(
+                            createArchive(hideEntry),
+                            "node-0",
+                            cluster
+                                .getNode(0)
+                                .createNodeAccess()
+                                .genesis()
+                                .snapshot()
+                                .getNode(0)
+                                .ed25519Key())
                         .find(decided.id())));
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestChain;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DecidedProposalsTest {
   private static LedgerStorage openStorage(Path directory, TestNetwork network) throws IOException {
@@ -48,7 +51,10 @@ class DecidedProposalsTest {
           Stream.of(0, 1, 2)
               .map(
                   index ->
-                      DecidedProposals.create(storage.getArchive(), TestNetwork.getNodeId(index)))
+                      DecidedProposals.create(
+                          storage.getArchive(),
+                          TestNetwork.getNodeId(index),
+                          network.genesis().snapshot().getNode(index).ed25519Key()))
               .map(decided -> decided.find(proposal.id()).orElseThrow())
               .map(
                   decision ->
@@ -57,6 +63,82 @@ class DecidedProposalsTest {
                           decision.canRecordChoice(Choice.NO)))
               .toList());
     }
+  }
+
+  /** Node 4 votes yes, and a boundary voids that ballot. Its ID then gets the given holder. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 3, successor, false, true, BLANK",
+    "true, 4, successor, false, true, BLANK",
+    "true, 3, successor, true, false, BLANK",
+    "true, 4, successor, true, true, BLANK",
+    "true, 4, node-0004, false, true, YES",
+    "false, 4, rotated, false, true, YES",
+    "false, 4, rotated, true, true, YES"
+  })
+  void onlyTheSameNodeIsBoundByAnEarlierBallot(
+      boolean isRemoved,
+      int memberIndex,
+      String keySeed,
+      boolean isDecidedBeforeChange,
+      boolean expectsRecordable,
+      Choice expectedEarlierChoice,
+      @TempDir Path directory)
+      throws IOException {
+    TestNetwork network = TestNetwork.createModelled(30, 30, 30, 30, 5);
+    String nodeId = TestNetwork.getNodeId(4);
+    NodeInfo keys = network.createNode(keySeed, TestNetwork.getMemberId(memberIndex), 5, "east");
+    var holder =
+        new NodeInfo(
+            nodeId,
+            keys.memberId(),
+            keys.weight(),
+            keys.region(),
+            keys.address(),
+            keys.blsKey(),
+            keys.proofOfPossession(),
+            keys.ed25519Key(),
+            keys.tlsKeyHash());
+    SignedProposal proposal;
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      Digest batch = chain.openBatch(proposal);
+      chain.vote(batch, "y", 4);
+      passChange(chain, ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "31");
+      if (isDecidedBeforeChange) {
+        chain.vote(batch, "y", 0, 1, 2, 3);
+      }
+      if (isRemoved) {
+        passChange(chain, ProposalType.NODE_BAN, nodeId, "\"transfer\"");
+      }
+      passChange(
+          chain,
+          ProposalType.MEMBERSHIP_CHANGE,
+          nodeId,
+          isRemoved
+              ? TestNetwork.formatNodeAddition(holder)
+              : "{\"action\":\"update_node\",\"node\":{\"ed25519_key\":\"%s\"}}"
+                  .formatted(holder.ed25519Key()));
+      if (!isDecidedBeforeChange) {
+        chain.vote(batch, "y", 0, 1, 2, 3);
+      }
+    }
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      DecidedProposals.Decision decision =
+          DecidedProposals.create(storage.getArchive(), nodeId, holder.ed25519Key())
+              .find(proposal.id())
+              .orElseThrow();
+      assertEquals(expectsRecordable, decision.canRecordBallot());
+      assertEquals(expectedEarlierChoice, decision.earlierChoice());
+    }
+  }
+
+  private static void passChange(TestChain chain, String type, String key, String value) {
+    long epochNumber = chain.getState().epoch().number();
+    chain.approveProposals(chain.createProposal(type, key, value));
+    chain.commitEmptyBlock();
+    assertEquals(epochNumber + 1, chain.getState().epoch().number());
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A new node signed the choice of its ID's previous holder
+
+**Found by** an independent model-run test of operator procedures. A node voted yes and was banned. Another member's node took its ID, and recorded a late yes
+against its own policy. A regression of [the search for earlier ballots](image-checkpoint-changes-choice.md).
+
+**Cause.** `DecidedProposals` found this node in earlier epochs by its ID alone. That also refused the successor's differing manual vote, and acknowledged a late vote
+that readers ignore, because the deciding epoch had the ID under another member.
+
+**Fix.** `NodeLineage` starts from an epoch with this node's key. It goes back through key rotations and through readmissions with the same key, and through nothing else.
+A replacement by the same member within one boundary [cannot be told from a rotation](reused-id-late-vote.md).
+
+**Test.** Seen failing without the fix: the four successor cases of `DecidedProposalsTest.onlyTheSameNodeIsBoundByAnEarlierBallot`. One rerun with real processes passed.
+
+**Cost.** One epoch lookup per boundary between the outcome and this node's present key, or the latest epoch if none holds it. Not measured.
