@@ -25,17 +25,23 @@ class AtomicBacklogTest extends ClusterTest {
   private SignedProposal plain;
 
   private void voteOnBacklog(int atomicCount) {
+    voteOnBacklog(atomicCount, 1_100, 0);
+  }
+
+  /** All atomic proposals but the first have a deadline that is {@code extensionMs} later. */
+  private void voteOnBacklog(int atomicCount, int changeCount, long extensionMs) {
     start(
         createOptions(1, 4).setRegionIndexes(index -> index % 3).setVotePattern((_, _) -> choice));
     plain = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(2));
     long deadlineMs = plain.proposal().deadlineMs();
     advanceSeconds(1);
     List<KeyChange> changes =
-        IntStream.range(0, 1_100)
+        IntStream.range(0, changeCount)
             .mapToObj(index -> new KeyChange(ProposalType.DISPATCH_RULE, "k" + index, "1"))
             .toList();
     for (int index = 0; index < atomicCount; index++) {
-      Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+      Duration lifetime =
+          Duration.ofMillis(deadlineMs + (index == 0 ? 0 : extensionMs) - cluster.getWallTimeMs());
       atomicProposals.add(client.submit(client.createProposal(0, changes, "r" + index, lifetime)));
       cluster.advanceTime(Duration.ofMillis(200));
     }
@@ -54,13 +60,28 @@ class AtomicBacklogTest extends ClusterTest {
     assertTrue(getEntry(plain).index() < 10, "index " + getEntry(plain).index());
   }
 
+  private long countExpired() {
+    return atomicProposals.stream()
+        .filter(proposal -> getDecision(proposal).outcome() == Outcome.EXPIRED)
+        .count();
+  }
+
+  @Test
+  void hundredsOfAtomicProposalsPassWithinTheMargin() {
+    voteOnBacklog(300);
+    assertEquals(0, countExpired());
+  }
+
+  @Test
+  void anOldProposalDoesNotExpireBehindABacklogWithLaterDeadlines() {
+    voteOnBacklog(200, 1_100, 600_000);
+    assertEquals(0, countExpired());
+  }
+
   @Test
   @Tag("known-issue")
-  void knownIssueAtomicProposalsExpireDespiteTheMargin() {
-    voteOnBacklog(300);
-    assertTrue(
-        atomicProposals.stream()
-            .anyMatch(proposal -> getDecision(proposal).outcome() == Outcome.EXPIRED),
-        "fixed: expect that none expires, and rename this test");
+  void knownIssueAMillionChangesExpireDespiteTheMargin() {
+    voteOnBacklog(500, 2_048, 0);
+    assertTrue(countExpired() > 0, "fixed: expect that none expires, and rename this test");
   }
 }

@@ -281,6 +281,8 @@ public final class BallotPool {
     dueSets.sort(
         Comparator.comparingLong(
             pooled -> -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)));
+    // Sets on expiring batches have their own limit, so that the rest of a backlog cannot use it.
+    int[] expiringBallotCounts = new int[peers.size()];
     int[] backlogBallotCounts = new int[peers.size()];
     int byteCount = 0;
     List<BallotSet> takenSets = new ArrayList<>();
@@ -295,7 +297,11 @@ public final class BallotPool {
       }
       for (PooledSet pooled : PooledSet.verifySignatures(context, chunk)) {
         if (byteCount < MAX_SET_BYTES_PER_BLOCK
-            && takeSet(builder, tip, pooled, backlogBallotCounts)) {
+            && takeSet(
+                builder,
+                tip,
+                pooled,
+                pooled.hasExpiringBatch ? expiringBallotCounts : backlogBallotCounts)) {
           byteCount +=
               pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().getLeafCount();
           takenSets.add(pooled.getSet());

@@ -23,6 +23,15 @@ final class BallotTuning {
   /** Spreads the decisions on a backlog over many blocks, which then stay quick to execute. */
   static final int MAX_BACKLOG_BALLOTS_PER_BLOCK = 2_048;
 
+  /**
+   * The extra work of one signer's ballots on expiring batches, per set and per block. The rest of
+   * {@link BallotLimits#MAX_EXTRA_WORK_PER_BLOCK} is for its other ballots.
+   */
+  static final int MAX_EXPIRING_WORK_PER_BLOCK = 6 * MAX_BACKLOG_BALLOTS_PER_BLOCK;
+
+  /** Twice the margin with which a ballot must count. */
+  private static final long EXPIRY_HORIZON_MS = 10_000;
+
   /** Ballots on the open proposals of a batch of this age count as backlog. */
   private static final long BACKLOG_AGE_MS = 6_000;
 
@@ -57,9 +66,17 @@ final class BallotTuning {
     return opening.timestampMs() < tip.timestampMs() - BACKLOG_AGE_MS;
   }
 
-  /** Returns whether a batch with extra work is old enough to wait for the plain ones. */
+  /**
+   * Returns whether a batch is old enough to wait for expiring ones and, if it has extra work, for
+   * plain ones.
+   */
   static boolean isCostlyBacklog(BlockHeader opening, long nextBlockTimeMs) {
     return opening.timestampMs() < nextBlockTimeMs - DENSE_BACKLOG_AGE_MS;
+  }
+
+  /** Returns whether a batch's ballots can miss its first deadline if they wait in a backlog. */
+  static boolean isExpiring(long firstDeadlineMs, long nextBlockTimeMs) {
+    return firstDeadlineMs <= nextBlockTimeMs + EXPIRY_HORIZON_MS;
   }
 
   /** Returns the sum of {@link Batch#getExtraWork} over the ballots of {@code choices}. */
@@ -86,12 +103,17 @@ final class BallotTuning {
   }
 
   /**
-   * A ballot on a proposal with extra work counts that much more, at any age. The age runs until
-   * the next block, since the tip of an idle chain is as old as the batches.
+   * A ballot on a proposal with extra work counts that much more, at any age, or a fraction of it
+   * in an expiring batch. The age runs until the next block, since the tip of an idle chain is as
+   * old as the batches.
    */
   static int countBacklogBallots(Batch batch, SparseChoices choices, long nextBlockTimeMs) {
     long ageMs = nextBlockTimeMs - batch.openingHeader().timestampMs();
-    return sumExtraWork(batch, choices)
+    int workPerBallot =
+        isExpiring(batch.getFirstDeadlineMs(), nextBlockTimeMs)
+            ? MAX_EXPIRING_WORK_PER_BLOCK / MAX_BACKLOG_BALLOTS_PER_BLOCK
+            : 1;
+    return Math.ceilDiv(sumExtraWork(batch, choices), workPerBallot)
         + (ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
             ? batch.countOpenBallots(choices)
             : 0);

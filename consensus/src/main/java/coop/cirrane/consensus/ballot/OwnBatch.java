@@ -19,6 +19,9 @@ final class OwnBatch {
           .reversed()
           .thenComparing(own -> own.openingHash);
 
+  static final Comparator<OwnBatch> EARLIEST_DEADLINE_FIRST =
+      Comparator.<OwnBatch>comparingLong(own -> own.firstDeadlineMs).thenComparing(NEWEST_FIRST);
+
   final BlockHeader header;
   final Digest openingHash;
   final PackedBatch proposals;
@@ -51,6 +54,9 @@ final class OwnBatch {
 
   /** When this node executed the opening block, while that is not final. */
   long openedMs;
+
+  /** {@link Batch#getFirstDeadlineMs} when the oldest unsigned choice was made. */
+  long firstDeadlineMs;
 
   boolean isPolicyAsked;
   boolean hasDeferredChoices;

@@ -38,6 +38,7 @@ final class PooledSet {
   boolean isUseful;
 
   int backlogBallotCount;
+  boolean hasExpiringBatch;
   boolean isJudged;
 
   private final int signatureHash;

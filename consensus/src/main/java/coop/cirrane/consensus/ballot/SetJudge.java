@@ -71,6 +71,8 @@ final class SetJudge {
     pooled.isUseful = false;
     pooled.isJudged = true;
     pooled.backlogBallotCount = 0;
+    pooled.hasExpiringBatch = false;
+    long blockTimeMs = context.replica.getBlockTimeMs(state);
     // Reading a tally per leaf would cost a leader as much as executing the set.
     boolean areBallotsNew =
         set.getLeafCount() > SharedSet.MAX_SHARE_COUNT
@@ -95,8 +97,8 @@ final class SetJudge {
             areBallotsNew
                 ? choices.countBallots()
                 : batch.countNewBallots(pooled.signerIndex, set.leaves().get(index));
-        pooled.backlogBallotCount +=
-            BallotTuning.countBacklogBallots(batch, choices, context.replica.getBlockTimeMs(state));
+        pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, choices, blockTimeMs);
+        pooled.hasExpiringBatch |= BallotTuning.isExpiring(batch.getFirstDeadlineMs(), blockTimeMs);
       }
       int byteCount = choices.getByteCount();
       int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);

@@ -53,6 +53,13 @@ final class SetSigner {
   /** Those of {@link #unsignedBatches} without extra work. */
   private final NavigableSet<OwnBatch> plainBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
 
+  /** These two divide {@link #unsignedBatches}. */
+  private final NavigableSet<OwnBatch> plainByDeadline =
+      new TreeSet<>(OwnBatch.EARLIEST_DEADLINE_FIRST);
+
+  private final NavigableSet<OwnBatch> costlyByDeadline =
+      new TreeSet<>(OwnBatch.EARLIEST_DEADLINE_FIRST);
+
   /** The batches that the journal must learn of before its floor passes them. */
   private final NavigableSet<OwnBatch> unreservedBatches = new TreeSet<>(OwnBatch.NEWEST_FIRST);
 
@@ -81,7 +88,14 @@ final class SetSigner {
       unreservedBatches.add(own);
     }
     if (own.chosen.fillsBlankOf(own.signed)) {
-      unsignedBatches.add(own);
+      if (unsignedBatches.add(own)) {
+        own.firstDeadlineMs =
+            tree.getTipState()
+                .findBatch(own.openingHash)
+                .map(Batch::getFirstDeadlineMs)
+                .orElse(Long.MAX_VALUE);
+        getDeadlineQueue(own).add(own);
+      }
       if (own.isUrgent) {
         urgentBatches.add(own);
       }
@@ -106,15 +120,27 @@ final class SetSigner {
     unsignedBatches.remove(own);
     urgentBatches.remove(own);
     plainBatches.remove(own);
+    getDeadlineQueue(own).remove(own);
   }
 
-  /** New batches go first. In a backlog, urgent ones precede plain ones, and those the rest. */
+  private NavigableSet<OwnBatch> getDeadlineQueue(OwnBatch own) {
+    return own.hasExtraWork ? costlyByDeadline : plainByDeadline;
+  }
+
+  /** New batches go first. In a backlog the order is: expiring, urgent, plain, other. */
   private OwnBatch selectNextBatch(LedgerState tip) {
     OwnBatch next = unsignedBatches.first();
-    if (next.hasExtraWork
-        && !plainBatches.isEmpty()
-        && BallotTuning.isCostlyBacklog(next.header, context.replica.getBlockTimeMs(tip))) {
-      next = plainBatches.first();
+    long blockTimeMs = context.replica.getBlockTimeMs(tip);
+    if (BallotTuning.isCostlyBacklog(next.header, blockTimeMs)) {
+      for (NavigableSet<OwnBatch> queue : List.of(plainByDeadline, costlyByDeadline)) {
+        if (!queue.isEmpty()
+            && BallotTuning.isExpiring(queue.first().firstDeadlineMs, blockTimeMs)) {
+          return queue.first();
+        }
+      }
+      if (next.hasExtraWork && !plainBatches.isEmpty()) {
+        next = plainBatches.first();
+      }
     }
     return urgentBatches.isEmpty() || !BallotTuning.isBacklog(next.header, tip)
         ? next
@@ -274,6 +300,7 @@ final class SetSigner {
     isolatedBatchCount = Math.max(0, isolatedBatchCount - 1);
     int byteCount = 0;
     int load = 0;
+    int extraWork = 0;
     int backlogBallotCount = 0;
     while (!unsignedBatches.isEmpty()
         && choicesByBatch.size() < maxLeafCount
@@ -287,7 +314,10 @@ final class SetSigner {
         SparseChoices sparse = SparseChoices.of(choices);
         byteCount += sparse.getByteCount();
         load += batch.map(Batch::getLoad).orElse(Limits.MAX_BATCH_SIZE);
-        if (byteCount > BallotSet.MAX_CHOICE_BYTES || load > BallotTuning.MAX_LOAD_PER_SET) {
+        extraWork += batch.map(known -> BallotTuning.sumExtraWork(known, sparse)).orElse(0);
+        if (byteCount > BallotSet.MAX_CHOICE_BYTES
+            || load > BallotTuning.MAX_LOAD_PER_SET
+            || extraWork > BallotTuning.MAX_EXPIRING_WORK_PER_BLOCK) {
           break;
         }
         choicesByBatch.put(own, choices);
