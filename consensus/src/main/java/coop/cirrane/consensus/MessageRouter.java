@@ -59,10 +59,12 @@ final class MessageRouter {
       case Message.ClockQuery query -> shared.clockProbe.onQuery(peerId, query);
       case Message.BarrierQuery query ->
           instance.answerBarrier(query).ifPresent(reply -> sendReply(context, peerId, reply));
-      case Message.RecoveryQuery query ->
-          instance
-              .answerRecovery(senderIndex, query)
-              .ifPresent(reply -> sendReply(context, peerId, reply));
+      case Message.RecoveryQuery query -> {
+        instance
+            .answerRecovery(senderIndex, query)
+            .ifPresent(reply -> sendReply(context, peerId, reply));
+        claimRouter.onPeerStarted(peerId);
+      }
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {
           routeCurrentMessage(instance, senderIndex, message);

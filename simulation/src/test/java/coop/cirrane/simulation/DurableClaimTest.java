@@ -399,6 +399,10 @@ class DurableClaimTest extends ClusterTest {
       byteCounts.add(MemoryInvariant.measure(holder).byteCount());
     }
     assertTrue(byteCounts.getLast() - byteCounts.get(1) < 16 << 10, "bytes: " + byteCounts);
+    assertNoForwarding();
+  }
+
+  private void assertNoForwarding() {
     cluster
         .getNetwork()
         .setFilter(
@@ -407,6 +411,98 @@ class DurableClaimTest extends ClusterTest {
               return true;
             });
     advanceSeconds(40);
+  }
+
+  /** 400 proposals leave each node more old votes than it keeps. */
+  @ParameterizedTest(name = "closedEpochCount={0}, restartCount={1}, proposalCount={2}")
+  @CsvSource({"0, 0, 0", "0, 2, 0", "2, 2, 0", "0, 1, 400"})
+  void aVoteMeetsARivalThatComesMinutesLater(
+      int closedEpochCount, int restartCount, int proposalCount) {
+    long view = endWindow();
+    Message rival = signNotarize(view, adversary.drawDigest());
+    send(getFollowers().getFirst(), signNotarize(view, adversary.drawDigest()));
+    endWindow();
+    endWindow();
+    closeEpochs(closedEpochCount);
+    submitProposals(proposalCount);
+    replaceLogGenerations(restartCount);
+    assertEquals(List.of(), listOffenseKinds());
+    send(getFollowers().getLast(), rival);
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  @Test
+  void aVoteReachesTheRestartedHolderOfARivalThatAgreesWithTheChain() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message rival = sendAgreeingVote(holder);
+    holder.crash();
+    send(cluster.getHonestNodes().getLast(), rival);
+    advanceSeconds(90);
+    assertEquals(List.of(), listOffenseKinds());
+    holder.start();
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  @Test
+  void knownIssueLaterBlocksDisplaceAVoteThatAgreesWithTheChain() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message rival = sendAgreeingVote(holder);
+    submitProposals(400);
+    advanceSeconds(40);
+    send(holder, rival);
+    assertStillUnproved();
+  }
+
+  @Test
+  void knownIssueAVoteMissesThePartitionedHolderOfARivalThatAgreesWithTheChain() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message rival = sendAgreeingVote(holder);
+    cluster.getNetwork().partition(List.of(holder));
+    send(cluster.getHonestNodes().getLast(), rival);
+    advanceSeconds(90);
+    cluster.getNetwork().heal();
+    assertStillUnproved();
+  }
+
+  /** Sends a vote for a final block, which no certificate holds, and returns a rival. */
+  private Message sendAgreeingVote(SimulatedNode holder) {
+    cluster.getNetwork().setFilter((sender, _, _) -> sender.isHonest());
+    assertProposalPasses();
+    Block block = cluster.getInvariants().getBlocks().getLast();
+    advanceSeconds(1);
+    cluster.getNetwork().heal();
+    send(holder, signNotarize(block.view(), block.hash()));
+    for (int count = 0; count < 3; count++) {
+      endWindow();
+    }
+    return signNotarize(block.view(), adversary.drawDigest());
+  }
+
+  private void submitProposals(int proposalCount) {
+    for (int count = 0; count < proposalCount; count++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(40));
+    }
+  }
+
+  @Test
+  void aVoteOfAClosedEpochIsNotForwardedForever() {
+    send(getFollowers().getFirst(), signNotarize(endWindow(), adversary.drawDigest()));
+    closeEpochs(1);
+    advanceSeconds(70);
+    assertNoForwarding();
+  }
+
+  /** Returns the window's last view, which is skipped. */
+  private long endWindow() {
+    long window = Views.getWindow(cluster.getLeader().getStatus().view());
+    rotateLeaderUntil(
+        leader -> leader.isHonest() && Views.getWindow(leader.getStatus().view()) > window);
+    return Views.getLastView(window);
+  }
+
+  private Message signNotarize(long view, Digest blockHash) {
+    return adversary.signVote(new Statement(VoteKind.NOTARIZE, view, blockHash));
   }
 
   private void sendPadding(SimulatedNode holder, int setCount) {

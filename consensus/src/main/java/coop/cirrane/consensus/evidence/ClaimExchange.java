@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,8 @@ public final class ClaimExchange {
   private final SequencedMap<Integer, Deque<OfVote>> uncheckedVotesBySender = new LinkedHashMap<>();
 
   private final int[] checkedCountsBySender;
+  private final int[] lateCountsBySender;
+  private final Map<Integer, Long> resendTimesMsByPeer = new HashMap<>();
   private Function<Digest, @Nullable PendingBlock> findPendingBlock;
   private int checkedClaimCount;
   private int checkedNullifyCount;
@@ -134,6 +137,7 @@ public final class ClaimExchange {
                                 .map(Batch::size)));
     earlyVotes = new EarlyVotes(context, services.clock, reporter, detector);
     recentSets = new RecentSets(context, ballotClaims);
+    lateCountsBySender = new int[context.getNodeCount()];
     checkedCountsBySender = new int[context.getNodeCount()];
   }
 
@@ -171,12 +175,18 @@ public final class ClaimExchange {
   /** Keeps a vote for evidence, and returns whether it is near enough to count. */
   public boolean holdVote(int senderIndex, Message.Vote message) {
     Statement statement = message.statement();
-    if (statement.kind() == VoteKind.PROPOSE
-        || (statement.window() < certificates.getCurrentWindow() - 1
-            && !detector.isRetained(statement.window()))) {
+    if (statement.kind() == VoteKind.PROPOSE) {
       return false;
     }
     OfVote vote = new OfVote(statement, context.toAttestation(senderIndex, message.signature()));
+    if (statement.window() < certificates.getCurrentWindow() - 1
+        && !detector.isRecent(statement.window())) {
+      if (lateCountsBySender[senderIndex]++ < MAX_FORWARDED_VOTE_COUNT
+          || detector.provesNewOffense(senderIndex, vote)) {
+        detector.addVote(senderIndex, vote);
+      }
+      return false;
+    }
     if (isEarly(vote)) {
       deferVote(new EarlyVote(senderIndex, vote, message));
       return false;
@@ -234,11 +244,15 @@ public final class ClaimExchange {
   }
 
   Stream<ClaimRecord> streamOldRecords() {
-    return ballotClaims.streamOldRecords();
+    return Stream.concat(detector.streamOldRecords(), ballotClaims.streamOldRecords());
+  }
+
+  boolean hasRecentSets() {
+    return !recentSets.isEmpty();
   }
 
   boolean hasRecentBallots() {
-    return !recentSets.isEmpty() || ballotClaims.hasRecentBallots();
+    return hasRecentSets() || ballotClaims.hasRecentBallots();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -408,6 +422,26 @@ public final class ClaimExchange {
     }
   }
 
+  /**
+   * Sends a started peer the votes that it may have missed. Nobody forwards a rival that agrees
+   * with the chain, and the peer can be its only holder, unless it is a proposal.
+   */
+  void resendOldVotes(String peerId) {
+    int peerIndex = context.epoch.snapshot().indexOf(peerId);
+    Long resendMs = resendTimesMsByPeer.get(peerIndex);
+    if (peerIndex < 0 || (resendMs != null && !services.clock.hasExpired(resendMs))) {
+      return;
+    }
+    resendTimesMsByPeer.put(peerIndex, services.clock.getTimeMs());
+    List<OfVote> votes =
+        detector
+            .streamOldForwardedVotes()
+            .filter(vote -> vote.statement().kind() != VoteKind.PROPOSE)
+            .toList();
+    Lists.partition(votes, Message.MAX_CLAIM_COUNT)
+        .forEach(part -> send(IntStream.of(peerIndex), part));
+  }
+
   /** Returns verified votes of one node, for its recovery. They fit into one message. */
   public List<SignedClaim> findVotes(int signerIndex) {
     return detector.findHighestVotes(signerIndex).stream()
@@ -439,6 +473,7 @@ public final class ClaimExchange {
       findPendingBlock = _ -> null;
     }
     Arrays.fill(checkedCountsBySender, 0);
+    Arrays.fill(lateCountsBySender, 0);
     checkedClaimCount = 0;
     checkedNullifyCount = 0;
     releaseEarlyVotes();
@@ -497,6 +532,7 @@ public final class ClaimExchange {
                 Comparator.<HeldVote>comparingLong(held -> held.forwardedMs)
                     // An honest node that timed out alone also disagrees with the chain.
                     .thenComparing(held -> held.statement.kind() == VoteKind.NULLIFY)
+                    .thenComparing(held -> !detector.isRecent(held.statement.window()))
                     .thenComparing(held -> !detector.isAboutProposedBlock(held.statement)))
             .collect(
                 Collectors.groupingBy(

@@ -227,12 +227,15 @@ public final class ClaimLog {
         && replica.getNowMs() - checkpointMs >= CHECKPOINT_INTERVAL_MS;
   }
 
-  /** Requires that every held claim is in {@code pending} or in an earlier {@link #addRecord}. */
-  public void writeCheckpoint(List<ClaimRecord.Arrival> pending) {
+  /**
+   * Requires that every held claim is in {@code pending} or in an earlier {@link #addRecord}.
+   * {@code isTransient} requests another checkpoint, even without an arrival.
+   */
+  public void writeCheckpoint(List<ClaimRecord.Arrival> pending, boolean isTransient) {
     unwrittenArrivals.clear();
     flush();
     checkpointMs = replica.getNowMs();
-    hasPendingClaims = !pending.isEmpty();
+    hasPendingClaims = isTransient;
     isCheckpointInProgress = true;
     replica
         .host()

@@ -109,6 +109,10 @@ public final class ClaimRouter {
     }
   }
 
+  public void onPeerStarted(String peerId) {
+    streamExchanges().forEach(exchange -> exchange.resendOldVotes(peerId));
+  }
+
   private void reopenEpoch(long epochNumber) {
     createClosedExchange
         .apply(epochNumber)
@@ -153,7 +157,9 @@ public final class ClaimRouter {
     }
     var _ =
         takeLaterClaims(
-            claim -> clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
+            claim ->
+                claim.arrival.epoch() > getEpochNumber() + 1
+                    && clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
             Integer.MAX_VALUE);
     getOldEpochs()
         .values()
@@ -176,7 +182,7 @@ public final class ClaimRouter {
               exchange.streamPendingClaims().forEach(pending::add);
             });
     laterClaims.forEach(claim -> pending.add(claim.arrival));
-    log.writeCheckpoint(pending);
+    log.writeCheckpoint(pending, streamExchanges().anyMatch(ClaimExchange::hasRecentSets));
   }
 
   private Stream<ClaimExchange> streamExchanges() {

@@ -17,6 +17,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,23 +27,39 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Holds the votes and certificates that this node has seen recently, and turns conflicting pairs
- * into evidence. A vote from its signer has an uncompressed signature, and is checked only when it
+ * Holds the votes and certificates that this node has seen, and turns conflicting pairs into
+ * evidence. A vote from its signer has an uncompressed signature, and is checked only when it
  * conflicts or is passed on. Every other form that is held has been verified.
+ *
+ * <p>A window is old once it has ended and has been unused for the retention period. The newest old
+ * windows stay whole. Earlier ones keep each signer's newest votes that the chain contradicts.
  */
 public final class EquivocationDetector {
   /** Two statements of one kind and view prove an offense, so a third adds nothing. */
   private static final int MAX_RIVAL_COUNT = 2;
 
+  /** The claims of whole old windows. Each generation of the log repeats them. */
+  private static final int MAX_OLD_CLAIM_COUNT = 512;
+
+  /** The votes of reduced windows, divided equally among the signers. */
+  private static final int MAX_OLD_VOTE_COUNT = 4_096;
+
+  private static final int MAX_OLD_VOTE_COUNT_IF_CLOSED = 1_024;
+
   /** Names a held vote, with the time at which it was last passed on. */
   static final class HeldVote {
     final int signerIndex;
     final Statement statement;
+    final long retentionStartMs;
     long forwardedMs = ReplicaContext.NEVER_MS;
 
-    HeldVote(int signerIndex, Statement statement) {
+    HeldVote(int signerIndex, Statement statement, long retentionStartMs) {
+      this.retentionStartMs = retentionStartMs;
       this.signerIndex = signerIndex;
       this.statement = statement;
     }
@@ -50,13 +67,13 @@ public final class EquivocationDetector {
 
   /** Statements conflict only within a window. */
   private static final class WindowClaims {
-    final Map<Integer, SignerVotes> votesBySigner = new LinkedHashMap<>();
+    Map<Integer, SignerVotes> votesBySigner = new LinkedHashMap<>();
 
     /** The statements of the held votes, each mapped to the instance that its votes share. */
     final Map<Statement, Statement> votedStatements = new HashMap<>();
 
     /** The held votes that are not known to name a committed block. */
-    final List<HeldVote> unconfirmedVotes = new ArrayList<>();
+    List<HeldVote> unconfirmedVotes = new ArrayList<>();
 
     final Map<Statement, OfVote> certificates = new LinkedHashMap<>();
     final Map<Long, Set<Digest>> proposalsByView = new HashMap<>();
@@ -65,7 +82,24 @@ public final class EquivocationDetector {
     /** The highest view with a finalization or a committed block. */
     long lastFinalView = Views.BASE_VIEW;
 
+    final long firstUsedMs;
     long lastUsedMs;
+    boolean isOld;
+
+    WindowClaims(long firstUsedMs) {
+      this.firstUsedMs = firstUsedMs;
+    }
+
+    /** Returns false if the window has been reduced, or was created by a vote that came late. */
+    boolean knowsChain() {
+      return !certificates.isEmpty() || !committedHashesByView.isEmpty();
+    }
+
+    int countClaims() {
+      return certificates.size()
+          + committedHashesByView.size()
+          + votesBySigner.values().stream().mapToInt(SignerVotes::countVotes).sum();
+    }
   }
 
   private final EpochContext context;
@@ -88,16 +122,39 @@ public final class EquivocationDetector {
   public boolean addVote(int signerIndex, OfVote vote) {
     boolean isNew = holdVote(signerIndex, vote);
     if (isNew) {
-      long epochNumber = context.getEpochNumber();
-      log.addRecord(
-          findUnverifiedSignature(vote)
-              .<ClaimRecord>map(
-                  signature ->
-                      new ClaimRecord.UnverifiedVote(
-                          epochNumber, signerIndex, vote.statement(), signature))
-              .orElseGet(() -> new ClaimRecord.VerifiedVote(epochNumber, vote)));
+      log.addRecord(toRecord(signerIndex, vote));
     }
     return isNew;
+  }
+
+  private ClaimRecord toRecord(int signerIndex, OfVote vote) {
+    long epochNumber = context.getEpochNumber();
+    return findUnverifiedSignature(vote)
+        .<ClaimRecord>map(
+            signature ->
+                new ClaimRecord.UnverifiedVote(
+                    epochNumber, signerIndex, vote.statement(), signature))
+        .orElseGet(() -> new ClaimRecord.VerifiedVote(epochNumber, vote));
+  }
+
+  /** Returns the records of the windows that began before the retention period. */
+  Stream<ClaimRecord> streamOldRecords() {
+    return windows.values().stream()
+        .filter(window -> clock.hasExpired(window.firstUsedMs))
+        .mapMulti(this::emitRecords);
+  }
+
+  private void emitRecords(WindowClaims window, Consumer<ClaimRecord> sink) {
+    long epochNumber = context.getEpochNumber();
+    window.committedHashesByView.forEach(
+        (view, hash) ->
+            sink.accept(new ClaimRecord.Commit(epochNumber, view, hash, view == boundaryView)));
+    for (OfVote certificate : window.certificates.values()) {
+      sink.accept(new ClaimRecord.VerifiedVote(epochNumber, certificate));
+    }
+    window.votesBySigner.forEach(
+        (signerIndex, held) ->
+            held.streamVotes().map(vote -> toRecord(signerIndex, vote)).forEach(sink));
   }
 
   /** Like {@link #addVote}, for a vote that is in the log already. */
@@ -123,7 +180,7 @@ public final class EquivocationDetector {
     if (isKept) {
       held.putVote(
           window.votedStatements.computeIfAbsent(statement, _ -> statement), vote.attestation());
-      window.unconfirmedVotes.add(new HeldVote(signerIndex, statement));
+      window.unconfirmedVotes.add(new HeldVote(signerIndex, statement, clock.getTimeMs()));
     }
     if (isKept && statement.kind() == VoteKind.PROPOSE) {
       window
@@ -135,8 +192,9 @@ public final class EquivocationDetector {
     return isKept;
   }
 
-  boolean isRetained(long window) {
-    return windows.containsKey(window);
+  boolean isRecent(long windowNumber) {
+    WindowClaims window = windows.get(windowNumber);
+    return window != null && !window.isOld && window.knowsChain();
   }
 
   /** Returns whether this node lacks a verified vote of the signer for {@code statement}. */
@@ -293,7 +351,8 @@ public final class EquivocationDetector {
   }
 
   /**
-   * Returns the held votes that the chain contradicts, in the views that are committed or skipped.
+   * Returns the recent votes that the chain contradicts, in the views that are committed or
+   * skipped.
    */
   List<HeldVote> listDissentingVotes(CertificateStore certificates) {
     long committedView = certificates.getCommittedView();
@@ -312,7 +371,7 @@ public final class EquivocationDetector {
             !context.isOpen()
                 || view <= committedView
                 || (view > notarizedView && view < certificates.getCurrentView());
-        if (isSettled && isDissenting(held.statement, window)) {
+        if (isSettled && !isOld(held, window) && isDissenting(held.statement, window)) {
           dissentingVotes.add(held);
         }
       }
@@ -320,10 +379,23 @@ public final class EquivocationDetector {
     return dissentingVotes;
   }
 
+  private boolean isOld(HeldVote held, WindowClaims window) {
+    return window.isOld && clock.hasExpired(held.retentionStartMs);
+  }
+
+  /** Returns the votes that this node has forwarded, and forwards no more. They are verified. */
+  Stream<OfVote> streamOldForwardedVotes() {
+    return windows.values().stream()
+        .flatMap(window -> window.unconfirmedVotes.stream().filter(held -> isOld(held, window)))
+        .filter(held -> held.forwardedMs != ReplicaContext.NEVER_MS)
+        .flatMap(held -> findVote(held.signerIndex, held.statement).stream());
+  }
+
   private boolean isDissenting(Statement statement, WindowClaims window) {
     if (statement.kind() == VoteKind.NULLIFY) {
       // Finalize votes for committed blocks and tail blocks are not passed on, so their rivals are.
       return statement.view() <= window.lastFinalView
+          || !window.knowsChain()
           || statement.window() >= Views.getWindow(boundaryView);
     }
     Digest committedHash = window.committedHashesByView.get(statement.view());
@@ -353,16 +425,57 @@ public final class EquivocationDetector {
         .toList();
   }
 
-  /** Drops the windows that have ended and were last used before the retention period. */
+  /** Applies the size limits to the old windows. */
   public void prune(long currentWindow) {
-    windows
-        .headMap(currentWindow - 1)
-        .values()
-        .removeIf(window -> clock.hasExpired(window.lastUsedMs));
+    int maxCount = context.isOpen() ? MAX_OLD_VOTE_COUNT : MAX_OLD_VOTE_COUNT_IF_CLOSED;
+    int maxCountPerSigner = Math.ceilDiv(maxCount, context.getNodeCount());
+    int claimCount = 0;
+    int[] voteCounts = new int[context.getNodeCount()];
+    Collection<WindowClaims> ended =
+        (context.isOpen() ? windows.headMap(currentWindow - 1, false) : windows)
+            .descendingMap()
+            .values();
+    for (WindowClaims window : ended) {
+      window.isOld = clock.hasExpired(window.lastUsedMs);
+      claimCount += window.isOld && window.knowsChain() ? window.countClaims() : 0;
+      if (window.isOld && (claimCount > MAX_OLD_CLAIM_COUNT || !window.knowsChain())) {
+        reduceWindow(
+            window,
+            held -> !isOld(held, window) || ++voteCounts[held.signerIndex] <= maxCountPerSigner);
+      }
+    }
+    ended.removeIf(
+        window -> window.isOld && !window.knowsChain() && window.votesBySigner.isEmpty());
+  }
+
+  /** Keeps only the dissenting votes that satisfy {@code isKept}. */
+  private void reduceWindow(WindowClaims window, Predicate<HeldVote> isKept) {
+    boolean isChanged =
+        window.unconfirmedVotes.removeIf(
+            held -> !isDissenting(held.statement, window) || !isKept.test(held));
+    if (!isChanged && !window.knowsChain() && !window.unconfirmedVotes.isEmpty()) {
+      return;
+    }
+    Map<Integer, SignerVotes> keptVotes = new LinkedHashMap<>();
+    window.votedStatements.clear();
+    for (HeldVote held : window.unconfirmedVotes) {
+      window.votedStatements.put(held.statement, held.statement);
+      keptVotes
+          .computeIfAbsent(held.signerIndex, index -> new SignerVotes(context, index))
+          .putVote(
+              held.statement,
+              findVote(held.signerIndex, held.statement).orElseThrow().attestation());
+    }
+    window.votesBySigner = keptVotes;
+    window.unconfirmedVotes = new ArrayList<>(window.unconfirmedVotes);
+    window.certificates.clear();
+    window.proposalsByView.clear();
+    window.committedHashesByView.clear();
   }
 
   private WindowClaims getWindow(long windowNumber) {
-    WindowClaims window = windows.computeIfAbsent(windowNumber, _ -> new WindowClaims());
+    WindowClaims window =
+        windows.computeIfAbsent(windowNumber, _ -> new WindowClaims(clock.getTimeMs()));
     window.lastUsedMs = clock.getTimeMs();
     return window;
   }

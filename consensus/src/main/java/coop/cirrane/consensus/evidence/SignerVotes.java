@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One node's votes in one window, in the order of arrival. A collector holds thousands of votes per
@@ -34,6 +36,14 @@ final class SignerVotes {
   Optional<OfVote> findVote(Statement statement) {
     int index = statements.indexOf(statement);
     return index < 0 ? Optional.empty() : Optional.of(getVote(index));
+  }
+
+  int countVotes() {
+    return statements.size();
+  }
+
+  Stream<OfVote> streamVotes() {
+    return IntStream.range(0, statements.size()).mapToObj(this::getVote);
   }
 
   /** Returns how many votes of the kind and view of {@code statement} are held. */
