@@ -16,10 +16,11 @@
  * @typedef {{ledger_size: number, ledger_root: string, epoch: number, head: Head | null}} HeadResponse
  * @typedef {{name: string, threshold_percent: number}} Type
  * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[]}, transitions: Transition[]}} EpochResponse
- * @typedef {{value: string, version: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
+ * @typedef {{value: string, version: number, ledger_index: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
  * @typedef {{type: string, key: string, in_force: KeyVersion | null, latest: KeyVersion | null}} Key
- * @typedef {{versions: {value: string, ledger_index: number, effective_ms: number}[], is_complete: boolean}} Schedule
+ * @typedef {{versions: {value: string, version: number, ledger_index: number, effective_ms: number}[], is_complete: boolean}} Schedule
  * @typedef {object} HistoryVersion
+ * @property {number} version
  * @property {number} ledger_index
  * @property {"scheduled" | "in_force" | "replaced" | "cancelled"} status
  * @property {number} start_ms
@@ -46,6 +47,7 @@ const ANSWER_TIMEOUT_MS = 4000;
 const BODY_TIMEOUT_MS = 60_000;
 const NEWEST = Number.MAX_SAFE_INTEGER;
 const MAX_SCHEDULE_COUNT = 512;
+const MAX_SCHEDULED_VERSION_COUNT = 100;
 const MAX_CACHED_EPOCH_COUNT = 32;
 /** Omits every epoch transition from an answer. */
 const WITHOUT_TRANSITIONS = { known_epoch: Number.MAX_SAFE_INTEGER };
@@ -129,7 +131,9 @@ export async function fetchSchedules(keys) {
   while (schedules.length < keys.length) {
     const part = keys.slice(schedules.length, schedules.length + MAX_SCHEDULE_COUNT);
     const body = JSON.stringify(part.map(({ type, key }) => ({ type, key })));
-    const options = { method: "POST", headers: { "content-type": "application/json" }, body };
+    // A browser sends this header across origins only after a preflight request, which a node refuses.
+    const headers = { "content-type": "application/json", "x-requested-with": "cirrane-explorer" };
+    const options = { method: "POST", headers, body };
     schedules.push(...(await fetchJson("schedules", {}, options)).schedules);
   }
   return schedules;
@@ -142,8 +146,36 @@ export async function fetchSchedules(keys) {
 export async function fetchKeys(parameters) {
   const page = await fetchJson("keys", parameters);
   const scheduledKeys = page.keys.filter((/** @type {Key} */ { latest }) => latest);
-  (await fetchSchedules(scheduledKeys)).forEach((schedule, index) => (scheduledKeys[index].schedule = schedule));
+  const laterSchedules = await fetchSchedules(scheduledKeys);
+  const schedules = await Promise.all(laterSchedules.map((later, index) => alignSchedule(scheduledKeys[index], later)));
+  schedules.forEach((schedule, index) => (scheduledKeys[index].schedule = schedule));
   return page;
+}
+
+/**
+ * Returns the schedule at the time of `item`. The history has the values and times of the missing versions.
+ *
+ * @param {Key} item
+ * @param {Schedule} later lacks the versions that have come into force or been cancelled since `item` was read
+ * @returns {Promise<Schedule>}
+ */
+async function alignSchedule({ type, key, in_force, latest }, later) {
+  if (!latest?.effective_ms) return { versions: [], is_complete: true };
+  const inForceVersion = in_force?.version ?? 0;
+  /** @type {Schedule["versions"]} */
+  let versions = [{ ...latest, effective_ms: latest.effective_ms }];
+  if (later.versions.at(-1)?.version === latest.version) {
+    versions = later.versions.filter(({ version }) => version > inForceVersion);
+    if (!later.is_complete) return { versions, is_complete: false };
+  }
+  const missingCount = versions[0].version - inForceVersion - 1;
+  if (missingCount <= 0) return { versions, is_complete: true };
+  const limit = Math.min(missingCount, MAX_SCHEDULED_VERSION_COUNT);
+  const history = await fetchHistory({ type, key, before: versions[0].ledger_index, limit });
+  for (const each of history.versions) {
+    if (each.start_ms < versions[0].effective_ms) versions.unshift({ ...each, effective_ms: each.start_ms });
+  }
+  return { versions, is_complete: history.versions.length === missingCount };
 }
 
 /**

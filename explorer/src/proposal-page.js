@@ -66,7 +66,7 @@ export function createProposalPage(query, signal) {
 async function createCancellationNotice({ receipt, open_ballots }) {
   if (open_ballots) {
     const changes = listChanges(open_ballots.proposal);
-    const version = { value: "", ledger_index: 0, effective_ms: open_ballots.proposal.effective_ms ?? 0 };
+    const version = { value: "", version: 0, ledger_index: 0, effective_ms: open_ballots.proposal.effective_ms ?? 0 };
     const rows = (await fetchSchedules(changes))
       .map((schedule, index) => ({
         ...changes[index],

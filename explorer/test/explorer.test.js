@@ -1,7 +1,9 @@
 // The tests share one devnet and one tab, and run in order. CIRRANE_SCREENSHOTS names a directory for a picture of each.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, request as sendRequest } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
@@ -15,6 +17,7 @@ const ESCAPED_MARKUP_KEY = MARKUP_KEY.replace("\u202e", "\\u{202e}");
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--host-resolver-rules=MAP proxy.test 127.0.0.1", "--no-proxy-server"],
 });
 after(() => browser.close());
 const devnet = await startDevnet();
@@ -442,6 +445,37 @@ test("lists every scheduled value, and names a cancelled one before and after th
   await openPage("key?type=tariff_parameter&key=season");
   await findRow("0.24").waitFor();
   assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["scheduled", "cancelled", "scheduled"]);
+});
+
+test("keeps a value that comes into force before the schedules are read", async (context) => {
+  context.after(() => page.unroute("**/v1/schedules*"));
+  await page.route("**/v1/schedules*", (route) =>
+    route.fulfill({ json: { schedules: [{ versions: [], is_complete: true }] } }),
+  );
+  await loadPage("keys?part=season");
+  const row = findRow("0.22 from 2130-04-01");
+  await row.getByText("0.23 from 2130-06-01").waitFor();
+  assert.doesNotMatch(await row.innerText(), /0\.24/);
+});
+
+test("shows schedules behind a plain HTTP proxy that replaces Host", async (context) => {
+  const proxy = createServer((request, response) => {
+    const options = { method: request.method, headers: { ...request.headers, host: new URL(devnet.url).host } };
+    request.pipe(
+      sendRequest(devnet.url + request.url, options, (answer) =>
+        answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers)),
+      ).on("error", () => response.destroy()),
+    );
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  const proxyPage = await browser.newPage();
+  context.after(async () => {
+    await proxyPage.close();
+    proxy.close().closeAllConnections();
+  });
+  const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
+  await proxyPage.goto(`http://proxy.test:${port}/explorer/#/keys?part=season`);
+  await proxyPage.getByText("0.22 from 2130-04-01").first().waitFor({ timeout: 60_000 });
 });
 
 test("shows right-to-left writing in its order, with its lines, joiners and emoji", async () => {

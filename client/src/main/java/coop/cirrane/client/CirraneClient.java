@@ -21,7 +21,6 @@ import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.api.ValueResponse;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
@@ -72,16 +71,6 @@ public final class CirraneClient implements AutoCloseable {
 
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
-
-  /** An outcome is newer than any open tally, and ballots are only added. */
-  private static final Comparator<Tally> TALLY_ORDER =
-      Comparator.<Tally, Boolean>comparing(tally -> tally.outcome() != null)
-          .thenComparingLong(Tally::epoch)
-          .thenComparingLong(
-              tally ->
-                  tally.votes().stream()
-                      .filter(vote -> vote.choice() != Choice.BLANK || vote.lateChoice() != null)
-                      .count());
 
   private final ClientContext context;
   private final List<URI> distinctNodes;
@@ -475,8 +464,7 @@ public final class CirraneClient implements AutoCloseable {
             TallyResponse.class,
             timeout,
             (TallyResponse answer) -> answers.verifyTally(answer, proposalId),
-            Confirmation.selectNewest(Comparator.comparing(TallyResponse::tally, TALLY_ORDER))
-                .withRefutation(answer -> answer.tally().outcome() != null));
+            TallyRules.CONFIRMATION);
     return unwrapFailure(response.thenApply(select));
   }
 

@@ -66,9 +66,14 @@ record Confirmation<T>(
 
   /** For answers that are proved but can be stale. */
   static <T> Confirmation<T> selectNewest(Comparator<T> order) {
+    return selectFromAllNodes(BinaryOperator.maxBy(order).andThen(Optional::of));
+  }
+
+  /** {@code selectNewer} is empty for two answers that contradict each other. */
+  static <T> Confirmation<T> selectFromAllNodes(BiFunction<T, T, Optional<T>> selectNewer) {
     return new Confirmation<>(
         _ -> true,
-        BinaryOperator.maxBy(order).andThen(Optional::of),
+        selectNewer,
         (_, _, _) -> Optional.empty(),
         (_, _) -> false,
         _ -> true,

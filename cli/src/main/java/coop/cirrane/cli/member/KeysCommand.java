@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
@@ -10,7 +11,6 @@ import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.KeySchedule;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,27 +64,13 @@ public final class KeysCommand implements Callable<Integer> {
   private PageOptions.Page<String> readPage(ClientSession session, String cursor, int pageSize) {
     KeyList page =
         session.call((client, timeout) -> client.listKeys(type, prefix, cursor, pageSize, timeout));
-    Map<KeySchedule.Key, KeySchedule> schedules =
-        Schedules.fetchSchedules(
-            session,
-            page.keys().stream()
-                .filter(item -> item.latest() != null)
-                .map(KeysCommand::toKey)
-                .toList(),
-            session.getRemainingTime(),
-            output);
     return new PageOptions.Page<>(
-        page.keys().stream()
-            .map(
-                item ->
-                    List.of(
-                        describeKey(item, schedules.getOrDefault(toKey(item), KeySchedule.EMPTY))))
+        Streams.zip(
+                page.keys().stream(),
+                PageSchedules.fetchSchedules(session, page, output).stream(),
+                (item, schedule) -> List.of(describeKey(item, schedule)))
             .toList(),
         page.nextCursor());
-  }
-
-  private static KeySchedule.Key toKey(KeyList.Item item) {
-    return new KeySchedule.Key(item.type(), item.key());
   }
 
   private ObjectNode describeKey(KeyList.Item item, KeySchedule schedule) {

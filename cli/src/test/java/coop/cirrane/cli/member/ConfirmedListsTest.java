@@ -195,6 +195,30 @@ class ConfirmedListsTest {
   }
 
   @Test
+  void keepsAValueThatComesIntoForceBeforeTheSchedulesAreRead() {
+    JsonNode expected = runQuery(cluster.getUrl(1), KEYS_QUERY);
+    firstProxy.editAnswers(
+        SCHEDULES_PATH, page -> page.withArray("/schedules/0/versions").remove(0));
+    assertEquals(expected, runQuery(firstProxy.getUrl(), KEYS_QUERY));
+  }
+
+  @Test
+  void ignoresACommitBetweenTheKeysAndTheirSchedules() {
+    setValue("joined").join();
+    for (int year : List.of(2130, 2133, 2131, 2132)) {
+      runAsMember(
+          "propose --type=dispatch_rule --key=joined --value=%d --effective=%<d-01-01"
+              .formatted(year));
+    }
+    JsonNode expected = runQuery(cluster.getUrl(1), "keys --prefix=joined");
+    assertEquals(
+        List.of("2130", "2131", "2132"),
+        expected.at("/keys/0/scheduled").findValuesAsText("value"));
+    firstProxy.editAnswers(KEYS_PATH, _ -> setValue("joined").join());
+    assertEquals(expected, runQuery(firstProxy.getUrl(), "keys --prefix=joined"));
+  }
+
+  @Test
   void failsIfOnlyTwoNodesAnswerAndContradictEachOther() {
     firstProxy.editAnswers(KEYS_PATH, page -> page.putArray("keys"));
     // The decisions that could explain the difference are unavailable too.
@@ -388,7 +412,9 @@ class ConfirmedListsTest {
         };
     firstProxy.editAnswers(SCHEDULES_PATH, omitVersion);
     secondProxy.editAnswers(SCHEDULES_PATH, omitVersion);
-    assertEquals(9, runQuery(joinProxyUrls(), "keys --prefix=gap").at("/keys/0/scheduled").size());
+    List<KeySchedule.Key> keys = List.of(new KeySchedule.Key("dispatch_rule", "gap"));
+    KeySchedule.Page page = createProxyClient().getSchedules(keys, TIMEOUT).join();
+    assertEquals(9, page.schedules().getFirst().versions().size());
   }
 
   @Test

@@ -43,11 +43,13 @@ final class AccessPolicy {
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     // A browser sends Origin for the explorer's scripts, and a reverse proxy may have replaced
-    // Host.
+    // Host. It sends Sec-Fetch-Site only to HTTPS and localhost. Another origin's page can set
+    // X-Requested-With only after a preflight request, which lacks that header and is refused.
     if (origin != null
         && !path.startsWith("/explorer/")
         && !path.startsWith("/verifier-js/")
         && !"same-origin".equals(headers.get("sec-fetch-site"))
+        && !"cirrane-explorer".equals(headers.get("x-requested-with"))
         && !origin.equalsIgnoreCase("http://" + host)
         && !origin.equalsIgnoreCase("https://" + host)) {
       throw new ApiException(
