@@ -1,6 +1,7 @@
 package coop.cirrane.node.disk;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class BlockLog implements AutoCloseable {
   private final Deque<Path> freeSegments = new ArrayDeque<>();
   private @Nullable ActiveSegment active;
   private long endOffset;
+  private boolean isLastPageCopied;
 
   private record ActiveSegment(Path file, FileChannel channel, long salt) {}
 
@@ -60,6 +63,13 @@ public final class BlockLog implements AutoCloseable {
    */
   public List<SignedBlock> load() throws IOException {
     DurableFiles.createDirectories(directory);
+    LastPage.restorePage(
+        directory,
+        (_, file) ->
+            Set.copyOf(
+                Lists.transform(
+                    decodeSegment(ByteBuffer.wrap(Files.readAllBytes(file))),
+                    signed -> signed.block().header().computeHash())));
     List<SignedBlock> blocks = new ArrayList<>();
     List<Path> files;
     try (Stream<Path> paths = Files.list(directory)) {
@@ -72,7 +82,7 @@ public final class BlockLog implements AutoCloseable {
       // The replica treats loaded blocks as durable, also if only the page cache held them. A sync
       // skips the pages of a sync that failed, so the segment that was active is written again.
       if (file.toFile().lastModified() == lastWriteMs) {
-        Files.write(file, content, StandardOpenOption.WRITE);
+        DurableFiles.replace(file, content);
       }
       DurableFiles.sync(file);
       lastViews.put(file, EpochView.FIRST);
@@ -110,6 +120,7 @@ public final class BlockLog implements AutoCloseable {
 
   /** Writes {@code blocks} with one sync. */
   public void append(List<SignedBlock> blocks) throws IOException {
+    copyLastPage();
     ActiveSegment segment = active == null || endOffset >= SEGMENT_BYTES ? startSegment() : active;
     for (SignedBlock block : blocks) {
       ByteBuffer record = RECORD_BUFFER.take().writeLong(0).write(block).asByteBuffer();
@@ -121,6 +132,18 @@ public final class BlockLog implements AutoCloseable {
       recordView(segment.file(), block);
     }
     segment.channel().force(false);
+    isLastPageCopied = false;
+  }
+
+  /**
+   * Syncs a copy of the page that the next {@link #append} rewrites. That append does so itself
+   * unless this was called.
+   */
+  public void copyLastPage() throws IOException {
+    if (active != null && !isLastPageCopied) {
+      LastPage.readPage(active.file(), endOffset).writeCopy();
+      isLastPageCopied = true;
+    }
   }
 
   /** Releases the segments whose blocks are all before {@code floor}. */

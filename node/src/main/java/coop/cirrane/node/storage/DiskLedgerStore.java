@@ -102,6 +102,7 @@ public final class DiskLedgerStore implements LedgerStore {
             manifest.tip().height(),
             Long.MAX_VALUE,
             Long.MAX_VALUE);
+    log.protectLastPage(tipAppender);
     recoveredHeight = tipAppender.getNextHeight() - 1;
     if (manifest.gap().isPresent()) {
       markGapEnd();

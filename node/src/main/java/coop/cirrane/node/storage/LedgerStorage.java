@@ -121,6 +121,7 @@ public final class LedgerStorage implements Closeable {
     try {
       log = new SegmentLog(dataDirectory.resolve(SEGMENTS_DIRECTORY), maxSegmentByteCount);
       DurableFiles.sync(dataDirectory);
+      log.restoreLastPage();
       LedgerStorage storage = new LedgerStorage(rocksDatabase, log, genesis, scheme, onFailure);
       storage.flushThread.scheduleWithFixedDelay(
           storage::flushPeriodically,

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.io.MoreFiles;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -12,6 +11,7 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ class BlockLogTest {
 
   private List<Path> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
+      return files.filter(file -> file.toString().endsWith(".log")).toList();
     }
   }
 
@@ -123,14 +123,57 @@ class BlockLogTest {
   }
 
   @Test
+  void aTornAppendLosesNoSyncedBlock() throws IOException {
+    List<SignedBlock> blocks = new ArrayList<>();
+    for (int blockCount = 1; blockCount <= 12; blockCount++) {
+      List<Path> oldSegments = listSegments();
+      try (BlockLog log = new BlockLog(directory)) {
+        log.load();
+        for (int index = 0; index < blockCount; index++) {
+          blocks.add(createBlock(blocks.size(), index));
+          log.append(List.of(blocks.getLast()));
+        }
+        Path segment =
+            listSegments().stream()
+                .filter(file -> !oldSegments.contains(file))
+                .findAny()
+                .orElseThrow();
+        long syncedLength = Files.size(segment);
+        log.append(List.of(createBlock(blocks.size(), 1)));
+        TestFiles.scramblePage(segment, syncedLength);
+      }
+      assertEquals(blocks, load());
+    }
+  }
+
+  @Test
+  void aStaleOrTornPageCopyChangesNoSegment() throws IOException {
+    Path copyFile = directory.resolve("last-page");
+    try (BlockLog log = new BlockLog(directory)) {
+      log.append(List.of(createBlock(1, 0), createBlock(2, 0)));
+      log.append(List.of(createBlock(3, 0)));
+    }
+    List<SignedBlock> blocks = List.of(createBlock(9, 0));
+    try (BlockLog log = new BlockLog(directory)) {
+      log.load();
+      log.prune(new EpochView(0, 9));
+      log.append(blocks);
+    }
+    assertEquals(1, listSegments().size());
+    assertEquals(blocks, load());
+    TestFiles.scramblePage(copyFile, 0);
+    assertEquals(blocks, load());
+    Files.write(copyFile, new byte[0]);
+    assertEquals(blocks, load());
+  }
+
+  @Test
   void writesTheLastSegmentAgainWhenItLoads() throws IOException {
     List<SignedBlock> blocks = List.of(createBlock(1, 1));
     try (BlockLog log = new BlockLog(directory)) {
       log.append(blocks);
     }
-    Path file =
-        Files.setLastModifiedTime(
-            MoreFiles.listFiles(directory).getFirst(), FileTime.fromMillis(1_000));
+    Path file = Files.setLastModifiedTime(listSegments().getFirst(), FileTime.fromMillis(1_000));
     byte[] content = Files.readAllBytes(file);
 
     assertEquals(blocks, new BlockLog(directory).load());

@@ -72,6 +72,28 @@ class LedgerRecoveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aTornAppendLosesNoSyncedBlock(long seed) throws IOException {
+    long syncedHeight = new Random(seed).nextLong(1, sample.getHeight());
+    Path segmentDirectory = directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.copyTo(storage.getLedger(), syncedHeight);
+      storage.sync();
+      TestFiles.copyDirectory(segmentDirectory, directory.resolve("image"));
+    }
+    TestFiles.copyDirectory(directory.resolve("image"), segmentDirectory);
+    Path segment = TestFiles.listSegments(directory).getLast();
+    TestFiles.scramblePage(segment, Files.size(segment));
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      assertEquals(syncedHeight, storage.getLedger().getFinalizedState().height());
+      sample.copyTo(storage.getLedger(), sample.getHeight());
+    }
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+  }
+
   @Test
   void logRecoversFromACutAtEveryOffset() throws IOException {
     Path original = directory.resolve("original");

@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -27,6 +29,15 @@ public final class TestFiles {
     byte[] bytes = Files.readAllBytes(file);
     bytes[(int) offset] ^= 0x10;
     Files.write(file, bytes);
+  }
+
+  /** Overwrites the 4 KiB page that holds {@code offset} with random bytes. */
+  public static void scramblePage(Path file, long offset) throws IOException {
+    byte[] page = new byte[4_096];
+    new Random(offset).nextBytes(page);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(page), offset - offset % page.length);
+    }
   }
 
   static void truncateFile(Path file, long length) throws IOException {

@@ -56,15 +56,17 @@ public final class SegmentFile implements Closeable {
     return String.format(Locale.ROOT, "%016d.seg", firstHeight);
   }
 
+  static long parseFirstHeight(Path path) {
+    return Long.parseLong(path.getFileName().toString().substring(0, 16));
+  }
+
   /** Returns the segment files of {@code directory} by first height. */
   public static NavigableMap<Long, Path> listFiles(Path directory) throws IOException {
     NavigableMap<Long, Path> files = new TreeMap<>();
     try (Stream<Path> paths = Files.list(directory)) {
       paths
           .filter(path -> NAME.matcher(path.getFileName().toString()).matches())
-          .forEach(
-              path ->
-                  files.put(Long.parseLong(path.getFileName().toString().substring(0, 16)), path));
+          .forEach(path -> files.put(parseFirstHeight(path), path));
     }
     return files;
   }

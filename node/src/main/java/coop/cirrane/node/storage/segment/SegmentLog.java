@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.EvictingQueue;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.disk.LastPage;
 import coop.cirrane.node.disk.PageCache;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -28,6 +29,8 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +62,7 @@ public final class SegmentLog implements Closeable {
   private final Queue<Path> cachedSealedPaths = EvictingQueue.create(2 * CACHED_FILE_COUNT);
   private boolean hasUnsyncedNames = true;
   private @Nullable IOException syncFailure;
+  private @Nullable Appender protectedAppender;
 
   public SegmentLog(Path directory, int maxSegmentByteCount) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -173,6 +177,32 @@ public final class SegmentLog implements Closeable {
     return appender;
   }
 
+  /**
+   * Repairs the page that {@link #protectLastPage} has copied. It must precede {@link #recover}.
+   */
+  public void restoreLastPage() throws IOException {
+    LastPage.restorePage(
+        directory,
+        (logFile, version) -> {
+          try (SegmentFile file = new SegmentFile(version, SegmentFile.parseFirstHeight(logFile))) {
+            int[] offsets = file.scan().offsets();
+            return IntStream.range(0, offsets.length)
+                .filter(index -> offsets[index] != SegmentFile.MISSING_OFFSET)
+                .boxed()
+                .collect(Collectors.toSet());
+          }
+        });
+  }
+
+  /** Makes each sync copy the page that the next record of {@code appender} rewrites. */
+  public void protectLastPage(Appender appender) throws IOException {
+    synchronized (this) {
+      protectedAppender = appender;
+      appender.hasUnsyncedRecords = true;
+    }
+    sync();
+  }
+
   public synchronized Appender createAppender(long nextHeight) {
     Appender appender = new Appender();
     appender.skipTo(nextHeight);
@@ -275,6 +305,7 @@ public final class SegmentLog implements Closeable {
     List<RandomAccessFile> sealedFiles;
     List<RandomAccessFile> openFiles = new ArrayList<>();
     boolean syncsDirectory;
+    LastPage lastPage = null;
     synchronized (this) {
       sealedFiles = List.copyOf(unsyncedSealedFiles);
       unsyncedSealedFiles.clear();
@@ -282,6 +313,9 @@ public final class SegmentLog implements Closeable {
         if (appender.file != null && appender.hasUnsyncedRecords) {
           openFiles.add(appender.file);
           appender.hasUnsyncedRecords = false;
+          if (appender.equals(protectedAppender)) {
+            lastPage = findLastPage(appender);
+          }
         }
       }
       syncsDirectory = hasUnsyncedNames;
@@ -295,8 +329,22 @@ public final class SegmentLog implements Closeable {
     for (RandomAccessFile file : openFiles) {
       file.getFD().sync();
     }
+    if (lastPage != null) {
+      lastPage.writeCopy();
+    }
     if (syncsDirectory) {
       DurableFiles.sync(directory);
+    }
+  }
+
+  /** A file that is missing or unreadable is repaired from peers, and must not fail the sync. */
+  private @Nullable LastPage findLastPage(Appender appender) {
+    Path path = getPath(appender.firstHeight);
+    try {
+      return LastPage.readPage(path, appender.endOffset);
+    } catch (IOException e) {
+      LOG.warn("Cannot copy the last page of {}: {}", path, e.toString());
+      return null;
     }
   }
 
@@ -326,6 +374,13 @@ public final class SegmentLog implements Closeable {
         for (RandomAccessFile file : unsyncedSealedFiles) {
           file.close();
         }
+        if (protectedAppender != null
+            && !protectedAppender.hasUnsyncedRecords
+            && unsyncedSealedFiles.isEmpty()
+            && syncFailure == null) {
+          LastPage.deleteCopy(directory); // No write is left that could tear.
+        }
+        protectedAppender = null;
       }
     }
   }

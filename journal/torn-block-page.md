@@ -1,0 +1,25 @@
+# A torn page on every node destroyed committed blocks
+
+**Found by** a search for the cause of [the torn journal sector](torn-journal-sector.md) in other files.
+
+**Symptom.** Four real nodes were killed, and the last 4 KiB page of one file was zeroed on each.
+
+| File | Result |
+| --- | --- |
+| The block log, with the ledger's writes for the last commit undone | No node became ready in 30 s. Without the zeroed page, all did. |
+| The newest segment, after the index had been flushed | The nodes were ready, but `/v1/entries` answered 503, and no peer had the blocks. |
+
+**Cause.** An append rewrites the page that holds the previous records. Both logs left that damage to peers. But all nodes append the
+same block at the same time, so one power loss can destroy all copies.
+
+**Fix.** After a sync, each log syncs the used part of its last page to the file `last-page` in its directory. A start puts that page back if it adds
+intact records and removes none, so a stale copy does no harm. A clean stop deletes the segment's copy. A start also replaces the last file of the
+block log through a rename; it rewrote that file in place.
+
+**Cost.** One more sync per write to the block log. It follows the completion of that write, so it delays only a block that arrives meanwhile.
+One more sync per sync of the ledger, in the background.
+
+**Not covered.** These still depend on a peer's copy: the segment of a backfill, the unindexed blocks that a start writes again in place, and a segment page that the kernel
+writes back, and tears, while its copy is torn too. From reading the code, a torn page in the claim files can drop other nodes' latest signatures, and one in `manual-votes.db` is reported at the start.
+
+**Tests.** `aTornAppendLosesNoSyncedBlock` in `BlockLogTest` and `LedgerRecoveryTest`, both seen failing without the fix. With it, each four-node case served all entries in two of two runs.

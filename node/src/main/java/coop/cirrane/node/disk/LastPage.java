@@ -1,0 +1,140 @@
+package coop.cirrane.node.disk;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.DecodingException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The synced bytes in the last page of a log file, which a torn append can destroy. The log's
+ * records must have checksums. See journal/torn-block-page.md.
+ */
+public final class LastPage {
+  /** The file that holds the copy, in the directory of the log's files. */
+  private static final String FILE_NAME = "last-page";
+
+  private static final int PAGE_BYTES = DoublewriteRecord.PAGE_BYTES;
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_NAME_BYTES = 255;
+
+  /** With a constant size, a sync needs no metadata write. */
+  private static final int FILE_BYTES = 2 * PAGE_BYTES;
+
+  private final Path logFile;
+  private final long endOffset;
+  private final byte[] bytes;
+
+  /** Finds the intact records of a log file. */
+  public interface RecordScanner {
+    /** Returns a key for each one in {@code version}, which is {@code logFile} or its repair. */
+    Set<?> scanRecords(Path logFile, Path version) throws IOException;
+  }
+
+  private LastPage(Path logFile, long endOffset, byte[] bytes) {
+    this.logFile = logFile;
+    this.endOffset = endOffset;
+    this.bytes = bytes;
+  }
+
+  /** Reads the part of {@code logFile} from the last page boundary to {@code endOffset}. */
+  public static LastPage readPage(Path logFile, long endOffset) throws IOException {
+    byte[] bytes = new byte[(int) (endOffset % PAGE_BYTES)];
+    try (RandomAccessFile input = new RandomAccessFile(logFile.toFile(), "r")) {
+      input.seek(endOffset - bytes.length);
+      input.readFully(bytes);
+    }
+    return new LastPage(logFile, endOffset, bytes);
+  }
+
+  /** Overwrites and syncs the copy. Requires that the log is synced up to {@link #endOffset}. */
+  public void writeCopy() throws IOException {
+    byte[] payload =
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeString(logFile.getFileName().toString())
+            .writeLong(endOffset)
+            .writeBytes(bytes)
+            .toBytes();
+    ByteBuffer content =
+        ByteBuffer.allocate(FILE_BYTES)
+            .put(payload)
+            .putInt(Checksums.computeCrc32c(ByteBuffer.wrap(payload)));
+    Path file = logFile.resolveSibling(FILE_NAME);
+    boolean isNew = !Files.exists(file);
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      DurableFiles.writeFully(channel, content.rewind(), 0);
+      channel.force(false);
+    }
+    if (isNew) {
+      DurableFiles.syncParent(file);
+    }
+  }
+
+  public static void deleteCopy(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(FILE_NAME));
+  }
+
+  private static Optional<LastPage> readCopy(Path directory) {
+    try {
+      ByteReader reader = new ByteReader(Files.readAllBytes(directory.resolve(FILE_NAME)));
+      int version = reader.readByte();
+      String name = reader.readString(MAX_NAME_BYTES);
+      long endOffset = reader.readLong();
+      byte[] bytes = reader.readBytes(PAGE_BYTES);
+      return version == FORMAT_VERSION
+              && Checksums.computeCrc32c(ByteBuffer.wrap(reader.copySince(0))) == reader.readInt()
+          ? Optional.of(new LastPage(directory.resolve(name), endOffset, bytes))
+          : Optional.empty();
+    } catch (IOException | DecodingException _) {
+      return Optional.empty(); // The copy is missing, or it was the torn write.
+    }
+  }
+
+  /**
+   * Atomically puts the copied page back into its file, if that adds intact records and removes
+   * none. A stale copy therefore does no harm.
+   */
+  public static void restorePage(Path directory, RecordScanner scanner) throws IOException {
+    LastPage copy = readCopy(directory).filter(LastPage::differsFromLog).orElse(null);
+    if (copy == null) {
+      return;
+    }
+    byte[] content;
+    try {
+      content = Files.readAllBytes(copy.logFile);
+    } catch (IOException _) {
+      return; // The log's own recovery handles an unreadable file.
+    }
+    ByteBuffer.wrap(content).put((int) copy.endOffset - copy.bytes.length, copy.bytes);
+    Path candidate = Files.write(directory.resolve(FILE_NAME + ".repair.tmp"), content);
+    Set<?> oldRecords = scanner.scanRecords(copy.logFile, copy.logFile);
+    Set<?> newRecords = scanner.scanRecords(copy.logFile, candidate);
+    if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
+      DurableFiles.sync(candidate);
+      Files.move(candidate, copy.logFile, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(directory);
+    } else {
+      Files.delete(candidate);
+    }
+  }
+
+  /** A file that is missing or ends before {@link #endOffset} was not damaged by an append. */
+  private boolean differsFromLog() {
+    try {
+      return !Arrays.equals(bytes, readPage(logFile, endOffset).bytes);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
