@@ -98,10 +98,13 @@ public interface Ledger {
   void markChecked(long height);
 
   /**
-   * Returns evidence for the choices of a queued block that contradict a late record or a ballot of
-   * another epoch. Requires that {@link #findLatestHead} covers the block. It reads stored blocks,
-   * skips those that this node lacks, and throws {@code DamagedBlockException} for a damaged one.
-   * Thread-safe.
+   * Returns evidence for the ballots and outcomes of a queued block that contradict a late record
+   * or a ballot of another epoch. Requires that {@link #findLatestHead} covers the block. It reads
+   * stored blocks, skips those that this node lacks, and throws {@code DamagedBlockException} for a
+   * damaged one. Thread-safe.
    */
   List<Evidence> findChoiceConflicts(long height);
+
+  /** Like {@link #findChoiceConflicts}, for one signer's late records in the block. */
+  List<Evidence> findRecordConflicts(long height, int signerIndex);
 }

@@ -69,6 +69,9 @@ public class ChoiceConflictTest {
           long height = block.block().header().height();
           if (chain.ledger().findUncheckedHeight(height - 1).isPresent()) {
             found.addAll(chain.ledger().findChoiceConflicts(height));
+            for (LateBallots record : block.block().getBody().lateBallots()) {
+              found.addAll(chain.ledger().findRecordConflicts(height, record.signerIndex()));
+            }
           }
         });
     proposal = chain.createProposal(DISPATCH_RULE, "key", "1");
@@ -190,6 +193,9 @@ public class ChoiceConflictTest {
         "pass close late_both",
         "pass close similar_id late_yes late_no",
         "pass late_no yes",
+        "pass late_no group_yes",
+        "restart pass late_no yes",
+        "pass late_no shift_indexes yes",
         "pass late_no restart boundary yes",
         "late_no yes pass",
         "create late_no open yes pass",

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
@@ -22,10 +23,11 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,8 +45,12 @@ class ChangedChoiceTest extends ClusterTest {
 
   @BeforeEach
   void startCluster() {
+    startCluster(createOptions(1, 7));
+  }
+
+  private void startCluster(ClusterOptions options) {
     start(
-        createOptions(1, 7)
+        options
             .setRulesVersion(RulesVersion.THIRD)
             .setBehavior(0, SCRIPTED)
             .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
@@ -90,9 +96,19 @@ class ChangedChoiceTest extends ClusterTest {
   }
 
   private void recordMessage(Message message) {
+    recordMessage(adversary, message);
+  }
+
+  private void recordMessage(Adversary sender, Message message) {
     long previousCount = countOffenderItems();
-    adversary.sendToLeader(message);
-    cluster.runUntil("the choice is recorded", TIMEOUT, () -> countOffenderItems() > previousCount);
+    // A leader whose time is over hands over without a block.
+    for (int attempt = 0; countOffenderItems() == previousCount; attempt++) {
+      assertTrue(attempt < 1_000, "no block records the message");
+      if (attempt % 200 == 0) {
+        sender.sendToLeader(message);
+      }
+      cluster.advanceTime(Duration.ofMillis(1));
+    }
   }
 
   private Message.Ballots signBallot(SignedProposal proposal, Choice choice) {
@@ -102,12 +118,20 @@ class ChangedChoiceTest extends ClusterTest {
   }
 
   private Message signLateNo(SignedProposal proposal) {
-    List<LateBallots.Item> items = List.of(new LateBallots.Item(proposal.id(), Choice.NO));
-    int sequence = lateRecordCount++;
+    return signLateRecord(adversary, lateRecordCount++, proposal, Choice.NO);
+  }
+
+  private Message signLateRecord(
+      Adversary signer, int sequence, SignedProposal proposal, Choice choice) {
+    List<LateBallots.Item> items = List.of(new LateBallots.Item(proposal.id(), choice));
     byte[] message = LateBallots.toSignedBytes(getEpoch().id(), sequence, items);
     return new Message.LateVote(
         getEpoch().number(),
-        new LateBallots(0, sequence, items, adversary.process().getKeys().ed25519().sign(message)));
+        new LateBallots(
+            signer.getIndex(),
+            sequence,
+            items,
+            signer.process().getKeys().ed25519().sign(message)));
   }
 
   private SignedProposal passProposal(String type, String key, String value) {
@@ -165,24 +189,28 @@ class ChangedChoiceTest extends ClusterTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueAnOffenseEntryWaitsForTheSearchesOfEarlierRecords() {
+  void anOffenseEntryWaitsForOneRecordOfAnotherSigner() {
+    startCluster(createOptions(1, 10).setBehavior(9, SCRIPTED));
     SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
     recordMessage(signBallot(proposal, Choice.YES));
-    List<SignedProposal> others =
-        IntStream.range(0, 8)
-            .mapToObj(index -> passProposal(ProposalType.DISPATCH_RULE, "other" + index, "1"))
-            .toList();
-    cluster.getHonestNodes().forEach(node -> node.getProcess().setSearchDelayMs(2_000));
-    others.forEach(other -> recordMessage(signLateNo(other)));
+    cluster.getNodes().forEach(node -> node.getProcess().setSearchDelayMs(2_000));
+    Adversary other = new Adversary(cluster.getNode(9).getProcess());
+    for (int sequence = 0; sequence < 12; sequence++) {
+      System.out.println(
+          +sequence
+              + " "
+              + getCommittedHeight()
+              + " "
+              + other.getIndex()
+              + " "
+              + other.getStatus()
+              + cluster.getLeader().getId());
+      recordMessage(other, signLateRecord(other, sequence, proposal, Choice.YES));
+      rotateLeaderUntil(SimulatedNode::isHonest);
+    }
     recordMessage(signLateNo(proposal));
 
     advanceSeconds(10);
-    assertEquals(
-        List.of(),
-        cluster.getInvariants().getOffenses(),
-        "once this bug is fixed, expect the offense");
-    advanceSeconds(20);
     assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 

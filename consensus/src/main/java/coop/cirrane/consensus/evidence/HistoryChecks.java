@@ -1,10 +1,19 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.DamagedBlockException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -12,19 +21,41 @@ import java.util.function.Supplier;
  * Works off the ledger's queue of blocks whose choices can contradict a late record or a ballot of
  * another epoch. A block leaves the queue only when its search ends without new evidence, so no
  * crash, damaged block or refused submission loses an offense. A block that stays delays no other.
+ *
+ * <p>The ballots of each block come first. Late records cost far more, so their signers take turns.
  */
 public final class HistoryChecks {
+  private static final int MAX_STARTED_BLOCK_COUNT = 65_536;
+
   private final ReplicaContext replica;
   private final Consumer<Evidence> onEvidence;
 
-  /** The last block that has had its first search. */
-  private long startedHeight;
+  /** By signer, in the order of their turns, the blocks whose late records await a search. */
+  private final SequencedMap<Integer, Queue<StartedBlock>> blocksBySigner = new LinkedHashMap<>();
 
-  /** The last block that has had a repeated search. It cycles through those that stay queued. */
+  private final NavigableSet<Long> startedHeights = new TreeSet<>();
+
+  /** The highest block that has been started. */
+  private long lastStartedHeight;
+
+  /** The last block that has been started again. It cycles through those that stay queued. */
   private long retriedHeight;
 
-  private boolean isChecking;
-  private boolean isRetrying;
+  private boolean isSearching;
+  private boolean isRetryDue;
+
+  private static final class StartedBlock {
+    final long height;
+    int remainingSearchCount = 1;
+    boolean staysQueued;
+
+    StartedBlock(long height) {
+      this.height = height;
+    }
+  }
+
+  /** {@code nextSigners} have late records in the block that this search has left out. */
+  private record SearchResult(List<Evidence> evidence, List<Integer> nextSigners) {}
 
   public HistoryChecks(ReplicaContext replica, Consumer<Evidence> onEvidence) {
     this.replica = replica;
@@ -32,67 +63,113 @@ public final class HistoryChecks {
   }
 
   public void runMaintenance() {
-    if (!isRetrying) {
-      retryNextBlock();
-    }
-    if (!isChecking) {
-      checkNextBlock();
+    isRetryDue = true;
+    if (!isSearching) {
+      startNextSearch();
     }
   }
 
-  private void checkNextBlock() {
-    long height = findUncheckedHeight(startedHeight);
-    isChecking =
-        height <= replica.ledger().findLatestHead().map(head -> head.header().height()).orElse(0L);
-    if (isChecking) {
-      searchBlock(
-          height,
-          _ -> {
-            startedHeight = height;
-            checkNextBlock();
-          });
-    }
+  private void startNextSearch() {
+    isSearching = tryRestartBlock() || tryStartBlock() || trySearchRecords();
   }
 
-  /** Goes on until a block stays in the queue again. */
-  private void retryNextBlock() {
+  private boolean tryRestartBlock() {
+    if (!isRetryDue) {
+      return false;
+    }
+    isRetryDue = false;
     long height = findUncheckedHeight(retriedHeight);
-    isRetrying = height <= startedHeight;
-    retriedHeight = isRetrying ? height : 0;
-    if (isRetrying) {
-      searchBlock(
-          height,
-          isChecked -> {
-            isRetrying = false;
-            if (isChecked) {
-              retryNextBlock();
-            }
-          });
+    if (height > (startedHeights.isEmpty() ? lastStartedHeight : startedHeights.first() - 1)) {
+      retriedHeight = 0;
+      return false;
     }
+    retriedHeight = height;
+    searchBallots(height);
+    return true;
+  }
+
+  private boolean tryStartBlock() {
+    long height = findUncheckedHeight(lastStartedHeight);
+    if (height > replica.ledger().findLatestHead().map(head -> head.header().height()).orElse(0L)
+        || startedHeights.size() >= MAX_STARTED_BLOCK_COUNT) {
+      return false;
+    }
+    lastStartedHeight = height;
+    searchBallots(height);
+    return true;
   }
 
   private long findUncheckedHeight(long afterHeight) {
     return replica.ledger().findUncheckedHeight(afterHeight).orElse(Long.MAX_VALUE);
   }
 
-  /** {@code onDone} receives whether the block has left the queue. */
-  private void searchBlock(long height, Consumer<Boolean> onDone) {
+  private void searchBallots(long height) {
+    Ledger ledger = replica.ledger();
+    startedHeights.add(height);
+    runSearch(
+        new StartedBlock(height),
+        () -> {
+          List<Integer> signers =
+              ledger.findBlock(height).stream()
+                  .flatMap(block -> block.getBody().lateBallots().stream())
+                  .map(LateBallots::signerIndex)
+                  .distinct()
+                  .toList();
+          return new SearchResult(ledger.findChoiceConflicts(height), signers);
+        });
+  }
+
+  private boolean trySearchRecords() {
+    Map.Entry<Integer, Queue<StartedBlock>> turn = blocksBySigner.pollFirstEntry();
+    if (turn == null) {
+      return false;
+    }
+    int signerIndex = turn.getKey();
+    StartedBlock block = turn.getValue().remove();
+    if (!turn.getValue().isEmpty()) {
+      blocksBySigner.put(signerIndex, turn.getValue());
+    }
+    Ledger ledger = replica.ledger();
+    runSearch(
+        block,
+        () -> new SearchResult(ledger.findRecordConflicts(block.height, signerIndex), List.of()));
+    return true;
+  }
+
+  private void runSearch(StartedBlock block, Supplier<SearchResult> search) {
     replica
         .host()
         .offloadSearch(
-            () -> readIfIntact(() -> replica.ledger().findChoiceConflicts(height)),
-            found -> {
-              List<Evidence> evidence =
-                  found.orElse(List.of()).stream()
-                      .filter(replica.getFinalizedState()::isNewEvidence)
-                      .toList();
-              evidence.forEach(onEvidence);
-              boolean isChecked = found.isPresent() && evidence.isEmpty();
-              if (isChecked) {
-                replica.ledger().markChecked(height);
+            () -> readIfIntact(search),
+            result -> {
+              result.ifPresentOrElse(
+                  found -> applyResult(block, found), () -> block.staysQueued = true);
+              if (--block.remainingSearchCount == 0) {
+                finishBlock(block);
               }
-              onDone.accept(isChecked);
+              startNextSearch();
             });
+  }
+
+  private void applyResult(StartedBlock block, SearchResult result) {
+    for (int signerIndex : result.nextSigners()) {
+      blocksBySigner.computeIfAbsent(signerIndex, _ -> new ArrayDeque<>()).add(block);
+      block.remainingSearchCount++;
+    }
+    for (Evidence evidence : result.evidence()) {
+      if (replica.getFinalizedState().isNewEvidence(evidence)) {
+        block.staysQueued = true;
+        onEvidence.accept(evidence);
+      }
+    }
+  }
+
+  private void finishBlock(StartedBlock block) {
+    startedHeights.remove(block.height);
+    if (!block.staysQueued) {
+      replica.ledger().markChecked(block.height);
+      isRetryDue |= block.height == retriedHeight;
+    }
   }
 
   private static <T> Optional<T> readIfIntact(Supplier<T> read) {

@@ -64,7 +64,8 @@ public final class StateMachine implements Ledger {
   }
 
   private ChoiceConflictFinder createConflictFinder(StateContext context) {
-    return new ChoiceConflictFinder(context, hash -> findPackedBatch(hash).isPresent());
+    return new ChoiceConflictFinder(
+        context, finalizedState.height(), hash -> findPackedBatch(hash).isPresent());
   }
 
   private static ChainState loadState(StateContext context) {
@@ -290,7 +291,12 @@ public final class StateMachine implements Ledger {
 
   @Override
   public List<Evidence> findChoiceConflicts(long height) {
-    return conflictFinder.findEvidence(height);
+    return conflictFinder.findBallotEvidence(height);
+  }
+
+  @Override
+  public List<Evidence> findRecordConflicts(long height, int signerIndex) {
+    return conflictFinder.findRecordEvidence(height, signerIndex);
   }
 
   @Override

@@ -2,10 +2,8 @@ package coop.cirrane.ledger.offense;
 
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
@@ -55,21 +53,31 @@ final class BlockSearch {
     context = finder.context;
   }
 
-  List<Evidence> findEvidence(long height) {
+  List<Evidence> findBallotEvidence(long height) {
     history.findBlock(height).ifPresent(this::checkBlock);
+    return List.copyOf(evidenceByOffender.values());
+  }
+
+  List<Evidence> findRecordEvidence(long height, int signerIndex) {
+    history.findBlock(height).ifPresent(stored -> checkRecords(stored.block(), signerIndex));
     return List.copyOf(evidenceByOffender.values());
   }
 
   private void checkBlock(ChainHistory.FinalBlock stored) {
     Block block = stored.block();
-    listVotedPositions(block.getBody())
-        .forEach((openingHash, positions) -> checkBallots(block, openingHash, positions));
+    listVotedBatches(block.getBody()).forEach(openingHash -> checkBallots(block, openingHash));
     for (Entry entry : stored.entries()) {
-      if (entry.content() instanceof Entry.Decision decision) {
-        checkEarlierRecords(block, decision.proposalId(), true);
+      if (entry.content() instanceof Entry.Decision) {
+        checkEarlierRecords(block, entry);
       }
     }
+  }
+
+  private void checkRecords(Block block, int signerIndex) {
     for (LateBallots record : block.getBody().lateBallots()) {
+      if (record.signerIndex() != signerIndex) {
+        continue;
+      }
       for (LateBallots.Item item : record.items()) {
         history
             .findDecision(item.proposalId())
@@ -78,43 +86,84 @@ final class BlockSearch {
     }
   }
 
-  private static Map<Digest, BitSet> listVotedPositions(BlockBody body) {
-    Map<Digest, BitSet> positionsByBatch = new TreeMap<>();
-    for (BatchBallots batch : body.ballots()) {
-      BitSet positions = positionsByBatch.computeIfAbsent(batch.openingHash(), _ -> new BitSet());
-      batch
-          .records()
-          .forEach(item -> positions.or(SparseChoices.of(item.choices()).listPositions()));
-    }
+  private static Set<Digest> listVotedBatches(BlockBody body) {
+    Set<Digest> openingHashes = new TreeSet<>();
+    body.ballots().forEach(batch -> openingHashes.add(batch.openingHash()));
     for (BallotSet set : body.ballotSets()) {
       for (int index = 0; index < set.getLeafCount(); index++) {
-        positionsByBatch
-            .computeIfAbsent(set.getOpeningHash(index), _ -> new BitSet())
-            .or(set.getChoices(index).listPositions());
+        openingHashes.add(set.getOpeningHash(index));
       }
     }
-    return positionsByBatch;
+    return openingHashes;
   }
 
-  private boolean mayFollowRecord(ChainHistory.Opening opening) {
-    return opening.header().height() <= finder.prematureRecordHeight;
+  private void checkBallots(Block block, Digest openingHash) {
+    BlockHeader header = findOpeningHeader(openingHash).orElse(null);
+    if (header == null) {
+      return;
+    }
+    if (header.epoch() < block.header().epoch()) {
+      // The index omits a block whose ballots on the batch count for nothing.
+      findBatch(openingHash).ifPresent(batch -> addBlock(batch, block));
+    }
+    Map<String, BitSet> recorded =
+        finder.recordedPositions.getPositions(
+            header.height(), () -> readRecordedPositions(openingHash));
+    if (recorded.isEmpty()) {
+      return;
+    }
+    BatchChoices.visitBallots(
+        block,
+        openingHash,
+        header.batchSize(),
+        (choices, signerIndex) -> {
+          String nodeId = getNodeId(block.header().epoch(), signerIndex);
+          recorded.getOrDefault(nodeId, new BitSet()).stream()
+              .filter(position -> choices.get(position) != Choice.BLANK)
+              .forEach(position -> checkFirstRecords(openingHash, position, nodeId));
+        });
   }
 
-  private void checkBallots(Block block, Digest openingHash, BitSet positions) {
+  private Map<String, BitSet> readRecordedPositions(Digest openingHash) {
+    Map<String, BitSet> positionsByNodeId = new TreeMap<>();
+    ChainHistory.Opening opening = history.findOpening(openingHash).orElse(null);
+    for (int position = 0; opening != null && position < opening.header().batchSize(); position++) {
+      Digest proposalId = opening.getProposalId().apply(position);
+      LateRow row = history.findLateRow(proposalId, new LateRow(0, 0, 0)).orElse(null);
+      while (row != null) {
+        positionsByNodeId
+            .computeIfAbsent(getNodeId(row.epoch(), row.signerIndex()), _ -> new BitSet())
+            .set(position);
+        LateRow next = new LateRow(row.epoch(), row.signerIndex() + 1, 0);
+        row = history.findLateRow(proposalId, next).orElse(null);
+      }
+    }
+    return positionsByNodeId;
+  }
+
+  /** Checks the node's first late record in each epoch, with which its others are compared. */
+  private void checkFirstRecords(Digest openingHash, int position, String nodeId) {
     ChainHistory.Opening opening = history.findOpening(openingHash).orElse(null);
     if (opening == null) {
       return;
     }
-    if (opening.header().epoch() < block.header().epoch()) {
-      // The index omits a block whose ballots on the batch count for nothing.
-      findBatch(openingHash).ifPresent(batch -> addBlock(batch, block));
-    }
-    if (mayFollowRecord(opening)) {
-      positions.get(0, opening.header().batchSize()).stream()
-          .forEach(
-              position ->
-                  checkEarlierRecords(block, opening.getProposalId().apply(position), false));
-    }
+    Digest proposalId = opening.getProposalId().apply(position);
+    history
+        .findDecision(proposalId)
+        .ifPresent(
+            entry ->
+                listFirstRows(proposalId, nodeId, opening.header().epoch())
+                    .forEach(row -> checkRow(row, entry)));
+  }
+
+  private Optional<BlockHeader> findOpeningHeader(Digest openingHash) {
+    return Optional.ofNullable(
+        finder
+            .openingHeaders
+            .asMap()
+            .computeIfAbsent(
+                openingHash,
+                hash -> history.findOpening(hash).map(ChainHistory.Opening::header).orElse(null)));
   }
 
   /** Returns the choices of all indexed blocks, and reports the conflicts that are new in them. */
@@ -124,7 +173,7 @@ final class BlockSearch {
       return Optional.of(cached);
     }
     return Optional.ofNullable(cached)
-        .or(() -> history.findOpening(openingHash).map(found -> new BatchChoices(found.header())))
+        .or(() -> findOpeningHeader(openingHash).map(BatchChoices::new))
         .map(this::addIndexedBlocks);
   }
 
@@ -190,27 +239,28 @@ final class BlockSearch {
   }
 
   /**
-   * Checks the late records on a proposal up to {@code block}: all of them, or each signer's first
-   * in each epoch. The others have been compared with that first one once the proposal is decided.
+   * Checks the late records up to {@code block}, whose own searches can have preceded {@code
+   * entry}.
    */
-  private void checkEarlierRecords(Block block, Digest proposalId, boolean checksRepeats) {
+  private void checkEarlierRecords(Block block, Entry entry) {
+    Digest proposalId = getDecision(entry).proposalId();
     LateRow row = history.findLateRow(proposalId, new LateRow(0, 0, 0)).orElse(null);
     while (row != null) {
-      Entry entry =
-          row.height() > block.header().height()
-              ? null
-              : history.findDecision(proposalId).orElse(null);
-      if (entry != null) {
-        for (LateBallots record : readRecords(row, proposalId)) {
-          checkRecord(row.epoch(), record, entry);
-        }
+      boolean isEarlier = row.height() <= block.header().height();
+      if (isEarlier) {
+        checkRow(row, entry);
       }
       LateRow next =
-          checksRepeats
+          isEarlier
               ? new LateRow(row.epoch(), row.signerIndex(), row.height() + 1)
               : new LateRow(row.epoch(), row.signerIndex() + 1, 0);
       row = history.findLateRow(proposalId, next).orElse(null);
     }
+  }
+
+  private void checkRow(LateRow row, Entry entry) {
+    readRecords(row, getDecision(entry).proposalId())
+        .forEach(record -> checkRecord(row.epoch(), record, entry));
   }
 
   private List<LateBallots> readRecords(LateRow row, Digest proposalId) {
@@ -229,10 +279,10 @@ final class BlockSearch {
     if (batch == null || epoch < batch.opening.epoch()) {
       return;
     }
+    String nodeId = getNodeId(epoch, record.signerIndex());
     if (acceptsBallots) {
-      finder.prematureRecordHeight = Math.max(finder.prematureRecordHeight, batch.opening.height());
+      finder.recordedPositions.addPosition(batch.opening.height(), nodeId, decision.position());
     }
-    String nodeId = getEpoch(epoch).snapshot().getNode(record.signerIndex()).nodeId();
     Digest proposalId = decision.proposalId();
     List<Choice> choices = record.listChoices(proposalId);
     List<Candidate> others = new ArrayList<>();
@@ -324,6 +374,10 @@ final class BlockSearch {
             .proveInclusion(entry.index(), head.header().ledgerSize())
             .map(path -> new ChoiceConflict.DecisionProof(entry, path, head))
             .orElse(null);
+  }
+
+  private String getNodeId(long epoch, int nodeIndex) {
+    return getEpoch(epoch).snapshot().getNode(nodeIndex).nodeId();
   }
 
   private Epoch getEpoch(long number) {

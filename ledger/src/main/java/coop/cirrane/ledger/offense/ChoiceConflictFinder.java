@@ -2,16 +2,22 @@ package coop.cirrane.ledger.offense;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.state.StateContext;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Implements {@link Ledger#findChoiceConflicts}, and holds what one search leaves to the next. */
+/**
+ * Implements {@link Ledger#findChoiceConflicts} and {@link Ledger#findRecordConflicts}, and holds
+ * what one search leaves to the next.
+ */
 public final class ChoiceConflictFinder {
   private static final int MAX_CACHED_BYTES = 16 << 20;
+  private static final int MAX_CACHED_HEADER_COUNT = 8_192;
 
   final StateContext context;
   final Predicate<Digest> acceptsBallots;
@@ -23,30 +29,35 @@ public final class ChoiceConflictFinder {
           .<Digest, BatchChoices>weigher((_, batch) -> batch.getByteCount())
           .build();
 
-  /**
-   * The last opening height of a batch that may have had a late record on a decided proposal while
-   * it still accepted ballots. Only the batches up to it can gain a ballot after that record's
-   * search. An honest node signs no such record, but the blocks before the first search are
-   * unknown.
-   */
-  long prematureRecordHeight = -1;
+  final Cache<Digest, BlockHeader> openingHeaders =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_HEADER_COUNT).build();
+
+  final RecordedPositions recordedPositions;
 
   /**
    * {@code acceptsBallots} tells whether the finalized state holds a batch, by its opening hash.
    */
-  public ChoiceConflictFinder(StateContext context, Predicate<Digest> acceptsBallots) {
+  public ChoiceConflictFinder(
+      StateContext context, long finalizedHeight, Predicate<Digest> acceptsBallots) {
     this.context = context;
     this.acceptsBallots = acceptsBallots;
+    recordedPositions = new RecordedPositions(finalizedHeight);
   }
 
-  public synchronized List<Evidence> findEvidence(long height) {
-    if (prematureRecordHeight < 0) {
-      prematureRecordHeight = context.store.findLatestHead().orElseThrow().header().height();
-    }
+  public List<Evidence> findBallotEvidence(long height) {
+    return runSearch(search -> search.findBallotEvidence(height));
+  }
+
+  public List<Evidence> findRecordEvidence(long height, int signerIndex) {
+    return runSearch(search -> search.findRecordEvidence(height, signerIndex));
+  }
+
+  private synchronized List<Evidence> runSearch(
+      Function<BlockSearch, List<Evidence>> findEvidence) {
     return context
         .store
         .openHistory()
-        .map(history -> new BlockSearch(this, history).findEvidence(height))
+        .map(history -> findEvidence.apply(new BlockSearch(this, history)))
         .orElse(List.of());
   }
 }

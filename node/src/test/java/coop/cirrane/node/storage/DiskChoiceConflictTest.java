@@ -61,9 +61,9 @@ class DiskChoiceConflictTest extends ChoiceConflictTest {
     try (LedgerStorage storage = openStorage(dataDirectory, network)) {
       Ledger ledger = storage.getLedger();
       TestFiles.flipBit(file, 40);
-      assertThrows(HistoryUnavailableException.class, () -> ledger.findChoiceConflicts(5));
+      assertThrows(HistoryUnavailableException.class, () -> ledger.findRecordConflicts(5, 4));
       TestFiles.flipBit(file, 40);
-      assertEquals(1, ledger.findChoiceConflicts(5).size());
+      assertEquals(1, ledger.findRecordConflicts(5, 4).size());
     }
   }
 

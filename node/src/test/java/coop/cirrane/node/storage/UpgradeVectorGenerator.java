@@ -163,7 +163,7 @@ final class UpgradeVectorGenerator {
     LateBallots record =
         chain.network().signLateBallots(chain.getState().epoch(), 1, 0, proposal.id(), Choice.NO);
     chain.commitBlock(builder -> checkState(builder.addLateBallots(record)));
-    evidence.add(chain.ledger().findChoiceConflicts(chain.getState().height()).getLast());
+    evidence.add(chain.ledger().findRecordConflicts(chain.getState().height(), 1).getLast());
     List<Entry> offenses =
         chain
             .commitBlock(builder -> evidence.forEach(item -> checkState(builder.addEvidence(item))))

@@ -24,7 +24,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
-record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Processor processor)
+record MeteredLedger(
+    Ledger ledger,
+    SimulatedDisk disk,
+    CostModel costs,
+    Processor processor,
+    Runnable onRecordSearch)
     implements Ledger {
   @Override
   public LedgerState getFinalizedState() {
@@ -139,6 +144,13 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   public List<Evidence> findChoiceConflicts(long height) {
     checkIntact(height);
     return ledger.findChoiceConflicts(height);
+  }
+
+  @Override
+  public List<Evidence> findRecordConflicts(long height, int signerIndex) {
+    checkIntact(height);
+    onRecordSearch.run();
+    return ledger.findRecordConflicts(height, signerIndex);
   }
 
   @Override

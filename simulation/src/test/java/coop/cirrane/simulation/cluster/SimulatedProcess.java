@@ -63,6 +63,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
   private boolean isSignerBusy;
   private int searchDelayMs;
+  private int pendingSearchDelayMs;
 
   /** The first copy of a block for each node is no peer's doing. */
   private long firstCopyByteCount;
@@ -88,7 +89,8 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
                 cluster.getGenesis(), scheme, disk.getStore(), node.getLatestRulesVersion()),
             disk,
             costs,
-            processor);
+            processor,
+            () -> pendingSearchDelayMs = searchDelayMs);
     policy = new SimulatedPolicy(cluster, node, options.votePattern);
     replica =
         new Replica(
@@ -268,7 +270,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return processor.getMaxTaskCheckCount();
   }
 
-  /** Makes each later search of the history take that much longer. */
+  /** Makes each later search for a late record take that much longer. */
   public void setSearchDelayMs(int searchDelayMs) {
     this.searchDelayMs = searchDelayMs;
   }
@@ -277,9 +279,15 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
     offload(
         work,
-        searchDelayMs == 0
-            ? onResult
-            : result -> processor.schedule(searchDelayMs * 1_000L, () -> onResult.accept(result)));
+        result -> {
+          int delayMs = pendingSearchDelayMs;
+          pendingSearchDelayMs = 0;
+          if (delayMs == 0) {
+            onResult.accept(result);
+          } else {
+            processor.schedule(delayMs * 1_000L, () -> onResult.accept(result));
+          }
+        });
   }
 
   @Override
