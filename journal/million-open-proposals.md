@@ -12,7 +12,11 @@
 | 256 withdrawals in random batches | 0.18 s | 68 KB | 76 MB |
 | An epoch change | 0.27 s | 1 KB | 77 MB |
 
-That refutes the suspicion for the state machine and its storage. Running nodes, whose policies also read the proposals, were not tried.
+That refutes the suspicion for the state machine and its storage.
+
+Four real nodes with the default heap of 1 GB then ran once at `624828cc`, with 200,000 such proposals (3.3 GB each); the disk had no room for a million.
+One node missed the second half, another was killed, and a weight change carried the backlog over. Resident memory stayed between 0.58 and 0.75 GB.
+A reloaded policy then closed all of them in under three minutes, at up to 1.5 GB resident. No node exited.
 
 The disk holds one copy of the backlog, which retention cannot prune before its outcomes, at most 30 days later. The members' byte budgets limit how fast it grows.
 They also limit the rate of new keys, whose total has no bound.

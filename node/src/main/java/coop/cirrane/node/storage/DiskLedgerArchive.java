@@ -100,9 +100,21 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public OptionalLong findDecisionIndex(Digest proposalId) {
     byte[] value = store.getIndex().getState(IndexKeys.forProposal(proposalId));
-    return value == null || IndexKeys.readLastLong(value) >= getLedgerSize()
+    long ledgerIndex = value == null ? Long.MAX_VALUE : IndexKeys.readLastLong(value);
+    return ledgerIndex >= getLedgerSize() || decidesOtherProposal(ledgerIndex, proposalId)
         ? OptionalLong.empty()
-        : OptionalLong.of(IndexKeys.readLastLong(value));
+        : OptionalLong.of(ledgerIndex);
+  }
+
+  /** An index row has only a prefix of the ID. An unreadable entry fails the caller's own read. */
+  private boolean decidesOtherProposal(long ledgerIndex, Digest proposalId) {
+    try {
+      return new EntryReader(store).getEntry(ledgerIndex).content()
+              instanceof Entry.Decision decision
+          && !decision.proposalId().equals(proposalId);
+    } catch (HistoryUnavailableException _) {
+      return false;
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.ChainHistory.LateRow;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -53,8 +54,20 @@ final class LateBallotReader {
     decision = (Entry.Decision) entry.content();
     opening = entryReader.getOpeningBlock(decision.openingHash());
     decidingHeight = entryReader.getBlockOfEntry(entry.index()).height();
+    checkNoLaterGap();
     readBatchBallots();
     readLateRecords();
+  }
+
+  /** Late ballots are found through index rows, which the blocks of a gap lack. */
+  private void checkNoLaterGap() {
+    Manifest manifest = store.getManifest();
+    if (decidingHeight < manifest.getLastMissing().height()) {
+      throw new HistoryUnavailableException(
+          "the blocks after "
+              + manifest.getContiguous().height()
+              + " can hold late ballots, and are not backfilled yet");
+    }
   }
 
   /**

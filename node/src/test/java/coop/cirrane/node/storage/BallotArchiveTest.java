@@ -2,6 +2,7 @@ package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -321,6 +322,40 @@ class BallotArchiveTest {
     TestFiles.flipBit(file, 40);
     try (LedgerStorage storage = openStorage(network)) {
       assertEquals(1, storage.getLedger().readBallots(0, selection, height).claims().size());
+    }
+  }
+
+  @Test
+  void findsNoDecisionForAnIdWithAnotherLastDigit() throws IOException {
+    Digest proposalId;
+    try (LedgerStorage storage = openStorage(network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      chain.vote(chain.openBatch(proposal), "y", 0, 1, 2, 3);
+      proposalId = proposal.id();
+    }
+    String hex = proposalId.toHex();
+    Digest otherId = Digest.fromHex(hex.substring(0, 63) + (hex.endsWith("0") ? "1" : "0"));
+    try (LedgerStorage storage = openStorage(network)) {
+      assertEquals(OptionalLong.of(0), storage.getArchive().findDecisionIndex(proposalId));
+      assertEquals(OptionalLong.empty(), storage.getArchive().findDecisionIndex(otherId));
+    }
+  }
+
+  @Test
+  void refusesLateBallotsWhileAGapFollowsTheDecision() throws Exception {
+    SampleLedger sample = SampleLedger.createModelled();
+    sample.addRandomBatches(new Random(1), 2, 5);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.copyTo(storage.getLedger(), sample.getHeight());
+    }
+    sample.addRandomBatches(new Random(2), 2, 5);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      assertDoesNotThrow(() -> storage.getArchive().readLateBallots(0));
+      sample.importCheckpoint(storage);
+      assertEquals(1, storage.getArchive().readEntries(0, 1).size());
+      assertThrows(
+          HistoryUnavailableException.class, () -> storage.getArchive().readLateBallots(0));
     }
   }
 
