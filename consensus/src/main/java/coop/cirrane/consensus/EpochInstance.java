@@ -264,6 +264,7 @@ final class EpochInstance {
       }
       case Message.Ballots ballots -> onBallots(senderIndex, ballots);
       case Message.LateVote vote -> {
+        claimExchange.onLateRecord(senderIndex, vote.record());
         ballotPool.addLateBallots(senderIndex, vote.record());
         proposeSoon();
       }
@@ -311,6 +312,7 @@ final class EpochInstance {
       return;
     }
     if (!input.lateBallots().isEmpty()) {
+      claimExchange.onLateRecord(senderIndex, input.lateBallots().getFirst());
       ballotPool.addEscalatedLateBallots(
           senderIndex, input.lateBallots().getFirst(), tree.getTipState());
       proposeSoon();

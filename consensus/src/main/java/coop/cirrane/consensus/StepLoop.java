@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.ChainConflicts;
+import coop.cirrane.consensus.evidence.ChoiceSearches;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.evidence.HistoryChecks;
@@ -58,7 +59,11 @@ final class StepLoop {
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
     claimRouter =
-        new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
+        new ClaimRouter(
+            shared.retentionClock,
+            shared.claimLog,
+            new ChoiceSearches(replica, shared.outbox::addOwnEvidence),
+            this::createClosedExchange);
     router = new MessageRouter(shared, committer, claimRouter);
     pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
     historyChecks = new HistoryChecks(replica, shared.outbox::addOwnEvidence);
@@ -67,6 +72,7 @@ final class StepLoop {
             shared.retentionClock,
             shared.claimLog,
             shared.outbox::addOwnEvidence,
+            claimRouter::onCommitted,
             () -> getInstance().getUpcomingLeaderIds());
     instance = createInstance(EpochInstance.CarriedState.createInitial());
   }

@@ -97,6 +97,9 @@ public interface Ledger {
 
   void markChecked(long height);
 
+  /** Like {@link #findChoiceConflicts}, for choices that no block needs to hold. */
+  UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices);
+
   /**
    * Returns evidence for the ballots and outcomes of a queued block that contradict a late record
    * or a ballot of another epoch. Requires that {@link #findLatestHead} covers the block. It reads

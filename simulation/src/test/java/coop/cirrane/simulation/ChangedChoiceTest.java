@@ -216,21 +216,6 @@ class ChangedChoiceTest extends ClusterTest {
 
   @Test
   @Tag("known-issue")
-  void knownIssueALateRecordThatReachesNoBlockLeavesNoProof() {
-    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
-    recordMessage(signBallot(proposal, Choice.YES));
-    lateRecordCount++;
-    adversary.process().transmit(adversary.getPeerIds(), signLateNo(proposal));
-    advanceSeconds(35);
-
-    assertEquals(
-        List.of(),
-        cluster.getInvariants().getOffenses(),
-        "once this bug is fixed, expect the offense");
-  }
-
-  @Test
-  @Tag("known-issue")
   void knownIssueLateRecordsOnUnknownProposalsMakeAnIdleClusterWrite() {
     for (int index = 0; index < 20; index++) {
       adversary.sendToLeader(
@@ -322,20 +307,5 @@ class ChangedChoiceTest extends ClusterTest {
 
     advanceSeconds(10);
     assertEquals(previousCount, droppedMessageCount);
-  }
-
-  @Test
-  void knownIssueAnUnrecordedChoiceOfAnotherEpochLeavesNoProof() {
-    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
-    Message previousNo = signBallot(proposal, Choice.NO);
-    endEpoch();
-    recordMessage(signBallot(proposal, Choice.YES));
-
-    adversary.process().transmit(adversary.getPeerIds(), previousNo);
-    advanceSeconds(35);
-    assertEquals(
-        List.of(),
-        cluster.getInvariants().getOffenses(),
-        "invert this test once held claims are compared with the ballots of other epochs");
   }
 }

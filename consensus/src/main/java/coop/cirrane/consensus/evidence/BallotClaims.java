@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.evidence.ChoiceSearches.Search;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -25,6 +26,7 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.UnrecordedChoices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -576,6 +578,45 @@ final class BallotClaims {
         .map(held -> held.ballots);
   }
 
+  /** Follows a block of a later epoch with ballots on the batch. */
+  void onBatchChanged(Digest openingHash, long height) {
+    ListMultimap<Integer, Part> parts = partsByBatch.get(openingHash);
+    if (parts != null) {
+      parts.values().forEach(part -> part.searchProgress.onChanged(height));
+    }
+  }
+
+  /** Follows a block with a late record of the signer. */
+  void onSignerChanged(int signerIndex, long height) {
+    Stream.ofNullable(budgetsBySigner.get(signerIndex))
+        .flatMap(SignerBudgets::streamItems)
+        .flatMap(held -> held.parts.stream())
+        .forEach(part -> part.searchProgress.onChanged(height));
+  }
+
+  Stream<Search> streamDueSearches(long headHeight) {
+    return listHeld().stream()
+        .flatMap(held -> held.parts.stream())
+        .filter(part -> part.searchProgress.isDue(headHeight))
+        .map(
+            part ->
+                new Search(
+                    part.getSignerIndex(),
+                    part.searchProgress,
+                    () -> findVerifiedChoices(part),
+                    () -> {}));
+  }
+
+  private Optional<UnrecordedChoices> findVerifiedChoices(Part part) {
+    return findVerifiedClaim(part)
+        .map(
+            claim ->
+                new UnrecordedChoices.OfBallots(
+                    context.getEpochNumber(),
+                    part.getSignerIndex(),
+                    (SignedClaim.OfBallots) claim));
+  }
+
   private List<HeldBallots> listHeld() {
     return budgetsBySigner.values().stream().flatMap(SignerBudgets::streamItems).toList();
   }
@@ -608,6 +649,7 @@ final class BallotClaims {
     int signerIndex = held.ballots.signerIndex();
     ListMultimap<Integer, Part> parts = partsByBatch.get(part.openingHash);
     part.isCompared = true;
+    part.searchProgress.cancelSearches();
     if (parts == null || !parts.remove(signerIndex, part)) {
       return;
     }

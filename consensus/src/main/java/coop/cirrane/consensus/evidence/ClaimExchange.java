@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.evidence.BallotClaims.Source;
 import coop.cirrane.consensus.evidence.EarlyVotes.EarlyVote;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
@@ -12,9 +13,11 @@ import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
@@ -85,6 +88,7 @@ public final class ClaimExchange {
       RetentionClock clock,
       ClaimLog log,
       Consumer<Evidence> onEvidence,
+      Consumer<ExecutedBlock> onCommitted,
       Supplier<List<String>> getAggregatorIds) {}
 
   public final EpochContext context;
@@ -93,6 +97,7 @@ public final class ClaimExchange {
   private final Services services;
   private final BallotClaims ballotClaims;
   private final RecentSets recentSets;
+  private final LateRecordClaims lateRecords;
   private final List<OfVote> claimsToBroadcast = new ArrayList<>();
   private final EarlyVotes earlyVotes;
 
@@ -136,6 +141,7 @@ public final class ClaimExchange {
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
     earlyVotes = new EarlyVotes(context, services.clock, reporter, detector);
+    lateRecords = new LateRecordClaims(context, services.log);
     recentSets = new RecentSets(context, ballotClaims);
     lateCountsBySender = new int[context.getNodeCount()];
     checkedCountsBySender = new int[context.getNodeCount()];
@@ -221,6 +227,39 @@ public final class ClaimExchange {
     sets.forEach(shared -> recentSets.addSet(shared, senderIndex, nowMs));
   }
 
+  public void onLateRecord(int senderIndex, LateBallots record) {
+    if (provesChangedChoices() && senderIndex != context.selfIndex) {
+      lateRecords.addRecord(senderIndex, record);
+    }
+  }
+
+  private boolean provesChangedChoices() {
+    return context.epoch.rulesVersion() >= RulesVersion.THIRD;
+  }
+
+  Stream<ChoiceSearches.Search> streamDueSearches(long headHeight) {
+    return provesChangedChoices()
+        ? Stream.concat(
+            lateRecords.streamDueSearches(headHeight), ballotClaims.streamDueSearches(headHeight))
+        : Stream.empty();
+  }
+
+  /** Marks the held claims that a block of this or a later epoch may contradict. */
+  void markChangedClaims(ExecutedBlock executed) {
+    long height = executed.block().header().height();
+    for (LateBallots record : executed.block().getBody().lateBallots()) {
+      String nodeId = executed.epoch().snapshot().getNode(record.signerIndex()).nodeId();
+      int signerIndex = context.epoch.snapshot().indexOf(nodeId);
+      lateRecords.onSignerChanged(signerIndex, height);
+      ballotClaims.onSignerChanged(signerIndex, height);
+    }
+    if (executed.epoch().number() != context.getEpochNumber()) {
+      executed
+          .addedBallots()
+          .forEach(added -> ballotClaims.onBatchChanged(added.openingHash(), height));
+    }
+  }
+
   /** What this node sends to itself is its own, or was written when it arrived. */
   private void logArrival(int senderIndex, Message message) {
     if (senderIndex != context.selfIndex) {
@@ -234,7 +273,8 @@ public final class ClaimExchange {
 
   /** Returns the claims that this node holds and that {@link #logBallots} does not write. */
   Stream<ClaimRecord.Arrival> streamPendingClaims() {
-    return Stream.concat(
+    return Streams.concat(
+        lateRecords.streamArrivals(false),
         recentSets.mapSets(
             (senderIndex, shared) ->
                 createArrival(
@@ -244,7 +284,10 @@ public final class ClaimExchange {
   }
 
   Stream<ClaimRecord> streamOldRecords() {
-    return Stream.concat(detector.streamOldRecords(), ballotClaims.streamOldRecords());
+    return Streams.concat(
+        lateRecords.streamArrivals(true),
+        detector.streamOldRecords(),
+        ballotClaims.streamOldRecords());
   }
 
   boolean hasRecentSets() {
@@ -252,7 +295,7 @@ public final class ClaimExchange {
   }
 
   boolean hasRecentBallots() {
-    return hasRecentSets() || ballotClaims.hasRecentBallots();
+    return hasRecentSets() || ballotClaims.hasRecentBallots() || lateRecords.hasUnsearchedRecords();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -264,6 +307,8 @@ public final class ClaimExchange {
     services.log.addRecord(commit);
     detector.onCommitted(commit);
     recentSets.onCommitted(block.getBody());
+    block.getBody().lateBallots().forEach(lateRecords::onRecorded);
+    services.onCommitted.accept(executed);
     if (block.header().closesEpoch()) {
       recentSets.passOnAllSets();
       ballotClaims.compareWithFinalTallies();
@@ -279,8 +324,10 @@ public final class ClaimExchange {
     return message instanceof Message.Vote
         || message instanceof Message.Ballots
         || message instanceof Message.Claims
+        || message instanceof Message.LateVote
         || (message instanceof Message.Escalation escalation
-            && escalation.input().ballotSets().size() == 1);
+            && escalation.input().ballotSets().size() + escalation.input().lateBallots().size()
+                == 1);
   }
 
   /** Takes the claims of a message. A sender that is ignored can still incriminate itself. */
@@ -299,6 +346,12 @@ public final class ClaimExchange {
               ballots.sets().stream()
                   .filter(shared -> isAccepted.test(shared.set().signerIndex()))
                   .toList());
+      case Message.LateVote vote when isAccepted.test(vote.record().signerIndex()) ->
+          onLateRecord(senderIndex, vote.record());
+      case Message.Escalation escalation when !escalation.input().lateBallots().isEmpty() ->
+          holdClaims(
+              peerId,
+              new Message.LateVote(message.epoch(), escalation.input().lateBallots().getFirst()));
       case Message.Escalation escalation ->
           holdClaims(
               peerId,
@@ -480,6 +533,7 @@ public final class ClaimExchange {
     detector.prune(certificates.getCurrentWindow());
     recentSets.runMaintenance(areBallotsLate);
     ballotClaims.runMaintenance();
+    lateRecords.runMaintenance();
     if (context.isOpen() && context.isReplaying()) {
       // The blocks that remain to be replayed record nearly all of the claims.
       return;

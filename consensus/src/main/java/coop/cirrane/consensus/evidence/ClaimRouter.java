@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.ledger.ExecutedBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -35,6 +36,7 @@ public final class ClaimRouter {
 
   private final RetentionClock clock;
   private final ClaimLog log;
+  private final ChoiceSearches searches;
   private final LongFunction<Optional<ClaimExchange>> createClosedExchange;
   private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
   private final List<LaterClaim> laterClaims = new ArrayList<>();
@@ -47,9 +49,11 @@ public final class ClaimRouter {
   public ClaimRouter(
       RetentionClock clock,
       ClaimLog log,
+      ChoiceSearches searches,
       LongFunction<Optional<ClaimExchange>> createClosedExchange) {
     this.clock = clock;
     this.log = log;
+    this.searches = searches;
     this.createClosedExchange = createClosedExchange;
     log.setOldRecordSource(() -> streamExchanges().flatMap(ClaimExchange::streamOldRecords));
   }
@@ -107,6 +111,10 @@ public final class ClaimRouter {
         closed.exchange.holdClaims(peerId, message);
       }
     }
+  }
+
+  public void onCommitted(ExecutedBlock executed) {
+    streamExchanges().forEach(exchange -> exchange.markChangedClaims(executed));
   }
 
   public void onPeerStarted(String peerId) {
@@ -167,6 +175,9 @@ public final class ClaimRouter {
             closed ->
                 clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots());
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
+    if (!getCurrentExchange().context.isReplaying()) {
+      searches.runMaintenance(streamExchanges());
+    }
     if (log.isCheckpointDue()) {
       writeCheckpoint();
     }

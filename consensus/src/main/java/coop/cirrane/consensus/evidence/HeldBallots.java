@@ -34,6 +34,8 @@ final class HeldBallots {
     /** Where its comparison with the stored blocks continues. */
     long nextReadHeight;
 
+    final ChoiceSearches.Progress searchProgress = new ChoiceSearches.Progress();
+
     private Part(int index) {
       this.index = index;
       openingHash = ballots.getOpeningHash(index);

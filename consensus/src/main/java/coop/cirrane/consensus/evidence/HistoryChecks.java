@@ -172,7 +172,7 @@ public final class HistoryChecks {
     }
   }
 
-  private static <T> Optional<T> readIfIntact(Supplier<T> read) {
+  static <T> Optional<T> readIfIntact(Supplier<T> read) {
     try {
       return Optional.of(read.get());
     } catch (DamagedBlockException e) {

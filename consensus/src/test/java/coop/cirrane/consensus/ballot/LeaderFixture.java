@@ -64,7 +64,7 @@ final class LeaderFixture {
             new CertificateStore(-1),
             _ -> null,
             new ClaimExchange.Services(
-                clock, new ClaimLog(replica, clock, Stream::empty), _ -> {}, List::of));
+                clock, new ClaimLog(replica, clock, Stream::empty), _ -> {}, _ -> {}, List::of));
   }
 
   /** Returns whether the pool's ballots need the block. */

@@ -30,6 +30,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.offense.ChoiceConflictFinder;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
@@ -309,6 +310,11 @@ public final class StateMachine implements Ledger {
             StateKeys.forUncheckedBlock(Long.MAX_VALUE),
             (key, _) -> !heights.add(StateKeys.readHeight(key)));
     return heights.stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  @Override
+  public UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices) {
+    return conflictFinder.compareWithChain(choices);
   }
 
   @Override

@@ -45,7 +45,7 @@ final class BlockSearch {
   private record Offender(long epoch, int nodeIndex) {}
 
   /** A recorded choice whose signature is read only for a conflict. */
-  private record Candidate(long epoch, Supplier<Optional<LateBallot>> readSignature) {}
+  record Candidate(long epoch, Supplier<Optional<LateBallot>> readSignature) {}
 
   BlockSearch(ChoiceConflictFinder finder, ChainHistory history) {
     this.finder = finder;
@@ -55,12 +55,12 @@ final class BlockSearch {
 
   List<Evidence> findBallotEvidence(long height) {
     history.findBlock(height).ifPresent(this::checkBlock);
-    return List.copyOf(evidenceByOffender.values());
+    return listEvidence();
   }
 
   List<Evidence> findRecordEvidence(long height, int signerIndex) {
     history.findBlock(height).ifPresent(stored -> checkRecords(stored.block(), signerIndex));
-    return List.copyOf(evidenceByOffender.values());
+    return listEvidence();
   }
 
   private void checkBlock(ChainHistory.FinalBlock stored) {
@@ -167,7 +167,7 @@ final class BlockSearch {
   }
 
   /** Returns the choices of all indexed blocks, and reports the conflicts that are new in them. */
-  private Optional<BatchChoices> findBatch(Digest openingHash) {
+  Optional<BatchChoices> findBatch(Digest openingHash) {
     BatchChoices cached = finder.batches.getIfPresent(openingHash);
     if (!scannedBatches.add(openingHash) && cached != null) {
       return Optional.of(cached);
@@ -207,7 +207,7 @@ final class BlockSearch {
   }
 
   /** Prefers the node's ballots in {@code block}, which the index can omit. */
-  private Candidate createCandidate(
+  Candidate createCandidate(
       BatchChoices batch, int position, String nodeId, long epoch, @Nullable Block block) {
     return new Candidate(
         epoch,
@@ -263,7 +263,7 @@ final class BlockSearch {
         .forEach(record -> checkRecord(row.epoch(), record, entry));
   }
 
-  private List<LateBallots> readRecords(LateRow row, Digest proposalId) {
+  List<LateBallots> readRecords(LateRow row, Digest proposalId) {
     return history.findBlock(row.height()).stream()
         .flatMap(stored -> stored.block().getBody().lateBallots().stream())
         .filter(record -> record.signerIndex() == row.signerIndex())
@@ -272,7 +272,7 @@ final class BlockSearch {
   }
 
   /** Compares a late record with its signer's ballots, and with its first records in each epoch. */
-  private void checkRecord(long epoch, LateBallots record, Entry entry) {
+  void checkRecord(long epoch, LateBallots record, Entry entry) {
     Entry.Decision decision = getDecision(entry);
     boolean acceptsBallots = finder.acceptsBallots.test(decision.openingHash());
     BatchChoices batch = findBatch(decision.openingHash()).orElse(null);
@@ -304,23 +304,31 @@ final class BlockSearch {
     }
     Candidate own = createCandidate(epoch, record);
     for (Candidate other : others) {
-      boolean isFirst = other.epoch() <= epoch;
-      reportConflict(
-          batch.opening,
-          decision.position(),
-          nodeId,
-          isFirst ? other : own,
-          isFirst ? own : other,
-          entry);
+      reportUnordered(batch.opening, decision.position(), nodeId, own, other, entry);
     }
   }
 
-  private static Candidate createCandidate(long epoch, LateBallots record) {
+  void reportUnordered(
+      BlockHeader opening,
+      int position,
+      String nodeId,
+      Candidate own,
+      Candidate other,
+      @Nullable Entry entry) {
+    boolean isFirst = other.epoch() <= own.epoch();
+    reportConflict(opening, position, nodeId, isFirst ? other : own, isFirst ? own : other, entry);
+  }
+
+  List<Evidence> listEvidence() {
+    return List.copyOf(evidenceByOffender.values());
+  }
+
+  static Candidate createCandidate(long epoch, LateBallots record) {
     return new Candidate(epoch, () -> Optional.of(new LateBallot(epoch, null, record)));
   }
 
   /** Returns the node's first row in each epoch from {@code firstEpoch} on. */
-  private List<LateRow> listFirstRows(Digest proposalId, String nodeId, long firstEpoch) {
+  List<LateRow> listFirstRows(Digest proposalId, String nodeId, long firstEpoch) {
     List<LateRow> rows = new ArrayList<>();
     Optional<LateRow> next = history.findLateRow(proposalId, new LateRow(firstEpoch, 0, 0));
     while (next.isPresent()) {
@@ -376,7 +384,7 @@ final class BlockSearch {
             .orElse(null);
   }
 
-  private String getNodeId(long epoch, int nodeIndex) {
+  String getNodeId(long epoch, int nodeIndex) {
     return getEpoch(epoch).snapshot().getNode(nodeIndex).nodeId();
   }
 
@@ -384,7 +392,7 @@ final class BlockSearch {
     return context.epochs.getEpoch(number);
   }
 
-  private static Entry.Decision getDecision(Entry entry) {
+  static Entry.Decision getDecision(Entry entry) {
     return (Entry.Decision) entry.content();
   }
 }

@@ -6,6 +6,8 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.UnrecordedChoices;
+import coop.cirrane.ledger.UnrecordedChoices.Comparison;
 import coop.cirrane.ledger.state.StateContext;
 import java.util.List;
 import java.util.function.Function;
@@ -59,5 +61,19 @@ public final class ChoiceConflictFinder {
         .openHistory()
         .map(history -> findEvidence.apply(new BlockSearch(this, history)))
         .orElse(List.of());
+  }
+
+  public synchronized Comparison compareWithChain(UnrecordedChoices choices) {
+    return context
+        .store
+        .findLatestHead()
+        .flatMap(
+            head ->
+                context
+                    .store
+                    .openHistory()
+                    .map(history -> new UnrecordedSearch(this, history, head.header())))
+        .map(search -> search.compareWithChain(choices))
+        .orElse(new Comparison(List.of(), UnrecordedChoices.Status.INCOMPLETE));
   }
 }

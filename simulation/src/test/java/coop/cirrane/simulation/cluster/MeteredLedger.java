@@ -18,6 +18,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
+import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.archive.DamagedBlockException;
 import java.util.List;
 import java.util.Optional;
@@ -156,6 +157,11 @@ record MeteredLedger(
   @Override
   public OptionalLong findUncheckedHeight(long afterHeight) {
     return ledger.findUncheckedHeight(afterHeight);
+  }
+
+  @Override
+  public UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices) {
+    return ledger.compareWithChain(choices);
   }
 
   @Override

@@ -1,0 +1,136 @@
+package coop.cirrane.consensus.evidence;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import coop.cirrane.consensus.evidence.ChoiceSearches.Search;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.ledger.UnrecordedChoices;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Holds the late records that this node has received, until the chain has their choices or their
+ * signer's later ones displace them.
+ */
+final class LateRecordClaims {
+  /** Two of the largest records. An honest node has one in flight. */
+  private static final int MAX_BYTES_PER_SIGNER = 18 << 10;
+
+  private static final int OVERHEAD_BYTES = 256;
+
+  /** A record as its signer would send it, which is compact. */
+  private static final class HeldRecord {
+    final int signerIndex;
+    final ClaimRecord.Arrival arrival;
+    final long receivedMs;
+    final ChoiceSearches.Progress progress = new ChoiceSearches.Progress();
+
+    /** A block records nearly all before they are overdue. The others leave the pending file. */
+    boolean isOverdue;
+
+    HeldRecord(int signerIndex, ClaimRecord.Arrival arrival, long receivedMs) {
+      this.signerIndex = signerIndex;
+      this.arrival = arrival;
+      this.receivedMs = receivedMs;
+    }
+
+    int getByteCount() {
+      return OVERHEAD_BYTES + arrival.getByteCount();
+    }
+  }
+
+  private final EpochContext context;
+  private final ClaimLog log;
+  private final ListMultimap<Integer, HeldRecord> recordsBySigner =
+      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+
+  LateRecordClaims(EpochContext context, ClaimLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** Verifies a record that another node sends, so that only its signer can fill its budget. */
+  void addRecord(int senderIndex, LateBallots record) {
+    int signerIndex = record.signerIndex();
+    if (signerIndex >= context.getNodeCount()) {
+      return;
+    }
+    HeldRecord added = new HeldRecord(signerIndex, toArrival(record), context.getNowMs());
+    List<HeldRecord> records = recordsBySigner.get(signerIndex);
+    if (records.stream().anyMatch(held -> held.arrival.equals(added.arrival))) {
+      return;
+    }
+    if (senderIndex != signerIndex && !record.verify(context.replica.scheme(), context.epoch)) {
+      context.ignoreNode(senderIndex, "invalid signature on another node's late ballots");
+      return;
+    }
+    while (records.stream().mapToInt(HeldRecord::getByteCount).sum()
+        > MAX_BYTES_PER_SIGNER - added.getByteCount()) {
+      records.remove(
+          records.stream()
+              .filter(held -> held.progress.isSearched())
+              .findFirst()
+              .orElse(records.getLast()));
+    }
+    records.add(added);
+    log.addArrival(added.arrival);
+  }
+
+  private ClaimRecord.Arrival toArrival(LateBallots record) {
+    return new ClaimRecord.Arrival(
+        context.getNodeId(record.signerIndex()),
+        new Message.LateVote(context.getEpochNumber(), record));
+  }
+
+  void onRecorded(LateBallots record) {
+    recordsBySigner
+        .get(record.signerIndex())
+        .removeIf(held -> held.arrival.equals(toArrival(record)));
+  }
+
+  void onSignerChanged(int signerIndex, long height) {
+    recordsBySigner.get(signerIndex).forEach(held -> held.progress.onChanged(height));
+  }
+
+  void runMaintenance() {
+    for (HeldRecord held : recordsBySigner.values()) {
+      if (!held.isOverdue
+          && context.getNowMs() - held.receivedMs >= Tuning.CLAIM_FORWARD_DELAY_MS) {
+        held.isOverdue = true;
+        log.addRecord(held.arrival);
+      }
+    }
+  }
+
+  boolean hasUnsearchedRecords() {
+    return recordsBySigner.values().stream().anyMatch(held -> !held.progress.isSearched());
+  }
+
+  Stream<ClaimRecord.Arrival> streamArrivals(boolean isOverdue) {
+    return recordsBySigner.values().stream()
+        .filter(held -> held.isOverdue == isOverdue)
+        .map(held -> held.arrival);
+  }
+
+  Stream<Search> streamDueSearches(long headHeight) {
+    return recordsBySigner.values().stream()
+        .filter(held -> held.isOverdue && held.progress.isDue(headHeight))
+        .map(
+            held ->
+                new Search(
+                    held.signerIndex,
+                    held.progress,
+                    () -> findVerified(held),
+                    () -> recordsBySigner.remove(held.signerIndex, held)));
+  }
+
+  private Optional<UnrecordedChoices> findVerified(HeldRecord held) {
+    return Optional.of(((Message.LateVote) held.arrival.decodeMessage()).record())
+        .filter(record -> record.verify(context.replica.scheme(), context.epoch))
+        .map(record -> new UnrecordedChoices.OfLateRecord(context.getEpochNumber(), record));
+  }
+}
