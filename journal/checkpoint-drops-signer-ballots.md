@@ -11,7 +11,16 @@ The journal's sheets become retained sheets, which bind the node and are never s
 
 **Test.** Seen failing without the fix: `CheckpointChoicesTest.anEmptyDataDirectoryKeepsTheSignersUnrecordedBallots`.
 
-**Cost.** One index lookup per unresolved hash every 5 s; that of an abandoned block stays until a restart, or for 30 days. Not measured. No format changed.
+**Cost.** One index lookup per unresolved hash every 5 s. Not measured. No format changed.
 
-**Still open.** The hashes are only in memory, so a restart before the backfill reaches their blocks still drops the ballots
-(`knownIssueARestartDuringTheBackfillDropsTheSignersUnrecordedBallots`). Storing them needs a new row type in `policy-questions`, which was not tried.
+## A restart during the backfill
+
+The hashes were only in memory, and the first new floor released their sheets. With real processes, one SIGKILL during the backfill lost all of four signed ballots and four questions.
+
+**Fix.** The journal keeps a sheet until the policy has stored its row, and every start derives the hashes again. A hash is given up only when its view is final and no block is missing.
+Retained sheets could not serve, since they omit a batch without a choice.
+
+**Tests.** Seen failing without the fix: `CheckpointChoicesTest.aRestartDuringTheBackfillKeepsTheSignersUnrecordedBallots`.
+`OwnBallotsTest.theJournalKeepsAClosedBatchWhileThePolicyNeedsItsSheet` covers the release. One rerun recorded all eight.
+
+**Cost.** Those sheets stay in the journal during the backfill. No format changed.

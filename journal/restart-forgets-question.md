@@ -13,8 +13,7 @@ The same run, with a SIGTERM and then a SIGKILL, now records the no.
 **Tests.** Seen failing without the fix, in `WebhookTest`: `aQuestionOnADecidedProposalSurvivesRestarts`,
 `aDecidedProposalAwaitsAValidPolicyAcrossARestart` and `aStoredQuestionIsDroppedIfTheJournalOrTheChainHoldsAChoice`.
 
-**Limit.** The file follows the index every 500 ms. During a catch-up a batch can be decided and leave the state within that interval,
-so a second stop in those 500 ms still loses its question. No choice has been made or acknowledged at that point.
+**Related.** [A stop before the write](crash-loses-late-ballot.md).
 
 **Cost.** Up to two synced writes a second on the policy thread, only while an answer is over 5 s late. One read of a batch's ballots per
 restored position. Speed was not measured.

@@ -20,8 +20,7 @@ and the second case of `aBatchThatClosesDuringTheReplayGoesToTheWebhook`.
 
 **Cost.** A node that defers sends its signer one request per batch, where it sent two a second. No format or protocol changed.
 
-**Limits**, by reading. A crash between the replay of a batch's closing and the write of `policy-questions` loses its questions. A signed, unrecorded yes
-is not sent again if a process stores a later epoch and ends before it signs, and the batch closes before the next process is ready.
+**Related.** [Two crashes that lost a late ballot](crash-loses-late-ballot.md).
 
 **`not_awaiting` without a ballot**, from the same test, was not reproduced in three runs. Of 349 such results, 322 were for proposals that never got an entry.
 For the other 27, no client had seen the proposal open before the request.

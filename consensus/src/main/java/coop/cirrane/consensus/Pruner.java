@@ -78,7 +78,8 @@ final class Pruner {
       return Optional.empty();
     }
     journalFloor = floor;
-    SigningRequest request = ownBallots.raiseFloor(floor, replica.getFinalizedState());
+    SigningRequest request =
+        ownBallots.raiseFloor(floor, replica.getFinalizedState(), replica.policy()::needsSheet);
     ownBallots.storeChoices(replica.host());
     return Optional.of(request);
   }

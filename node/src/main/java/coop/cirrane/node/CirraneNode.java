@@ -195,6 +195,7 @@ public final class CirraneNode implements AutoCloseable {
         new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
     transport.setKeyChangeListener(this::onPeerKeyChanged);
     SigningHistory history = new SigningHistory(journalRecords);
+    policy.restoreJournalBatches(history);
     new PeerBootstrap(config, storage, transport, replicaThread)
         .start(
             history.isUsable(),

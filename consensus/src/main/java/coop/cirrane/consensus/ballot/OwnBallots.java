@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -376,8 +377,9 @@ public final class OwnBallots {
   }
 
   /** Returns the request that prunes the journal. It must follow {@link #storeChoices}. */
-  public SigningRequest.RaiseFloor raiseFloor(EpochView floor, LedgerState finalized) {
-    List<Digest> released = takeReleasedBatches(floor, finalized);
+  public SigningRequest.RaiseFloor raiseFloor(
+      EpochView floor, LedgerState finalized, Predicate<Digest> needsSheet) {
+    List<Digest> released = takeReleasedBatches(floor, finalized, needsSheet);
     recordedLateChoices.removeIf(
         choice ->
             choice.deadlineMs() < finalized.timestampMs()
@@ -389,7 +391,8 @@ public final class OwnBallots {
   }
 
   /** Returns the batches below {@code floor} whose sheets the journal no longer needs. */
-  List<Digest> takeReleasedBatches(EpochView floor, LedgerState finalized) {
+  List<Digest> takeReleasedBatches(
+      EpochView floor, LedgerState finalized, Predicate<Digest> needsSheet) {
     List<Digest> released = new ArrayList<>();
     if (finalized.needsUpgrade()) {
       return released; // The upgrade carries over batches that are void under rules version 1.
@@ -400,6 +403,9 @@ public final class OwnBallots {
             candidate -> {
               boolean isBelowFloor = candidate.getValue().isBefore(floor);
               if (isBelowFloor && finalized.findBatch(candidate.getKey()).isEmpty()) {
+                if (needsSheet.test(candidate.getKey())) {
+                  return false;
+                }
                 journalBatches.remove(candidate.getKey());
                 released.add(candidate.getKey());
                 if (!settledBatches.remove(candidate.getKey())) {

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.host;
 
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
@@ -26,4 +27,12 @@ public interface BallotPolicy {
    * deferred choice.
    */
   default void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {}
+
+  /**
+   * Returns whether the signing journal must keep the sheet of a closed batch, because the policy
+   * has yet to store which of its positions need a ballot.
+   */
+  default boolean needsSheet(Digest openingHash) {
+    return false;
+  }
 }

@@ -29,9 +29,22 @@ class OwnBallotsTest {
     ballots.onJournaled(batch, EpochView.FIRST);
 
     assertTrue(chain.getState().findBatch(batch).isEmpty());
-    assertEquals(List.of(), ballots.takeReleasedBatches(new EpochView(1, 0), chain.getState()));
+    assertEquals(
+        List.of(), ballots.takeReleasedBatches(new EpochView(1, 0), chain.getState(), _ -> false));
     chain.commitEmptyBlock();
     assertTrue(chain.getState().findBatch(batch).isPresent());
+  }
+
+  @Test
+  void theJournalKeepsAClosedBatchWhileThePolicyNeedsItsSheet() {
+    var state = new TestChain(TestNetwork.createModelled(10, 10, 10, 10)).getState();
+    OwnBallots ballots = new OwnBallots(JournalRecord.NEW_JOURNAL);
+    ballots.onJournaled(Digest.ZERO, EpochView.FIRST);
+    var floor = new EpochView(0, 32);
+
+    assertEquals(List.of(), ballots.raiseFloor(floor, state, _ -> true).releasedHashes());
+    assertEquals(
+        List.of(Digest.ZERO), ballots.raiseFloor(floor, state, _ -> false).releasedHashes());
   }
 
   /**
@@ -50,11 +63,12 @@ class OwnBallotsTest {
     ballots.onLateChoiceRecorded(proposal.id());
 
     assertEquals(
-        List.of(), ballots.raiseFloor(new EpochView(0, 32), chain.getState()).releasedHashes());
+        List.of(),
+        ballots.raiseFloor(new EpochView(0, 32), chain.getState(), _ -> false).releasedHashes());
     chain.advanceTime(11_000);
     chain.commitEmptyBlock();
     assertEquals(
         List.of(proposal.id()),
-        ballots.raiseFloor(new EpochView(0, 64), chain.getState()).releasedHashes());
+        ballots.raiseFloor(new EpochView(0, 64), chain.getState(), _ -> false).releasedHashes());
   }
 }

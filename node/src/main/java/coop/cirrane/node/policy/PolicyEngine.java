@@ -103,16 +103,29 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   }
 
   /**
+   * Takes over the journal's batches whose ballots an earlier process may have left unrecorded.
+   * Must precede a checkpoint and the replica's start.
+   */
+  public void restoreJournalBatches(SigningHistory history) {
+    storeJournalRows(history, List.of(), /* importsCheckpoint= */ false);
+  }
+
+  /**
    * Stores the journal's positions that may still need a ballot, since a checkpoint skips the
    * closing of their batches. Must precede the checkpoint and {@link #start}.
    *
    * @param unfinalizedHeaders those of the block log, which can be ahead of the ledger
    */
   public void storeUnrecordedBatches(SigningHistory history, List<BlockHeader> unfinalizedHeaders) {
+    storeJournalRows(history, unfinalizedHeaders, /* importsCheckpoint= */ true);
+  }
+
+  private void storeJournalRows(
+      SigningHistory history, List<BlockHeader> unfinalizedHeaders, boolean importsCheckpoint) {
+    var batches = new UnrecordedBatches(replica, history, importsCheckpoint);
     storedQuestions.addRows(
-        UnrecordedBatches.listRows(
-            replica.finalizedState().get(), unfinalizedHeaders, history, nodeId));
-    storedQuestions.setOpeningResolver(new OpeningResolver(replica, history, unfinalizedHeaders));
+        batches.listRows(replica.finalizedState().get(), unfinalizedHeaders, nodeId));
+    storedQuestions.setOpeningResolver(new OpeningResolver(replica, history, batches::findRow));
   }
 
   /** Starts reloading and retrying. */
@@ -142,6 +155,11 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     addFinalBatch(new BlankPositions(batch, castChoices), replica.finalizedState().get());
   }
 
+  @Override
+  public boolean needsSheet(Digest openingHash) {
+    return storedQuestions.needsSheet(openingHash);
+  }
+
   private void addFinalBatch(BlankPositions blanks, LedgerState finalized) {
     ledger.updateTime(finalized);
     Batch current = finalized.findBatch(blanks.batch.openingHash).orElse(null);
@@ -152,6 +170,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       blanks.batch.uncheckedPositions.or(blanks.batch.decidedPositions);
     }
     if (!blanks.positions.isEmpty()) {
+      storedQuestions.markUnstored(blanks.batch.openingHash);
       long ledgerSize = finalized.ledgerSize();
       thread.execute(
           () -> {
@@ -181,6 +200,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     }
     BlankPositions opened = speculativeBlanks.get(state.blockHash());
     speculativeBlanks.values().removeIf(blanks -> blanks.batch.height <= state.height());
+    if (opened != null) {
+      storedQuestions.markUnstored(opened.batch.openingHash);
+    }
     if (opened != null || !entries.isEmpty()) {
       thread.execute(
           () -> {
@@ -201,8 +223,8 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
               ruleFailures.clearLatest();
               deferred.replaceRules(newRules);
             });
+    storedQuestions.storeQuestions(); // Must see a batch before the tick removes it.
     deferred.onTick();
-    storedQuestions.storeQuestions();
     scanner.scanSome();
     status = deferred.getStatus();
     thread.schedule(this::onTick, TICK_INTERVAL_MS);

@@ -14,6 +14,7 @@ import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.BatchProposals;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.Namespaces;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +38,7 @@ import java.util.function.Supplier;
  * @param findOpeningHeader looks up a stored final block by its batch's opening hash; thread-safe
  * @param isBatchClosed whether the block at a height is final and its batch has left the state;
  *     thread-safe
+ * @param isBackfilling whether the store lacks blocks that a checkpoint skipped; thread-safe
  * @param castBallots passes choices to the replica; thread-safe
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
  *     of {@code castBallots}; waits for the replica thread
@@ -54,6 +56,7 @@ public record ReplicaAccess(
     LongFunction<List<SignedProposal>> readProposals,
     Function<Digest, Optional<BlockHeader>> findOpeningHeader,
     LongPredicate isBatchClosed,
+    BooleanSupplier isBackfilling,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
     Function<DeferredChoice, Choice> getKnownChoice,
@@ -103,6 +106,7 @@ public record ReplicaAccess(
         height ->
             height <= ledger.getFinalizedState().height()
                 && ledger.findPackedBatch(height).isEmpty(),
+        () -> Namespaces.read(store).backfill() != 0,
         castBallots,
         hasChoice,
         getKnownChoice,

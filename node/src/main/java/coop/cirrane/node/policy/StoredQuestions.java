@@ -20,13 +20,16 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries the decided proposals that await the rules or the webhook across a restart. The replica
- * asks again only about the batches in its state. The policy thread owns this object.
+ * asks again only about the batches in its state. Until the file has a batch's row, the signing
+ * journal keeps its sheet, from which the next process derives that row. The policy thread owns
+ * this object.
  */
 final class StoredQuestions {
   private static final Logger LOG = LoggerFactory.getLogger(StoredQuestions.class);
@@ -54,7 +57,10 @@ final class StoredQuestions {
   /** The restored batches share one decoded block. Any thread reads it. */
   private volatile CachedBlock cachedBlock = new CachedBlock(-1, List.of());
 
-  private @Nullable OpeningResolver openingResolver;
+  /** The batches that went to the index, until each has a row or needs none. Any thread uses it. */
+  private final Set<Digest> unstoredHashes = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable OpeningResolver openingResolver;
   private boolean isStoreScheduled;
 
   private record CachedBlock(long height, List<SignedProposal> proposals) {}
@@ -83,6 +89,18 @@ final class StoredQuestions {
 
   void setOpeningResolver(OpeningResolver resolver) {
     openingResolver = resolver;
+  }
+
+  /** Thread-safe. Must precede the task that adds the batch to the index. */
+  void markUnstored(Digest openingHash) {
+    unstoredHashes.add(openingHash);
+  }
+
+  /** Thread-safe. */
+  boolean needsSheet(Digest openingHash) {
+    OpeningResolver resolver = openingResolver;
+    return unstoredHashes.contains(openingHash)
+        || (resolver != null && resolver.isUnresolved(openingHash));
   }
 
   /** Runs {@link #storeQuestions} once, after the queued tasks. */
@@ -117,7 +135,18 @@ final class StoredQuestions {
       answeredHashes.remove(row.openingHash());
     }
     file.replaceRows(Set.copyOf(rows.values()));
+    for (AwaitingBatch batch : deferred.index.listClosedBatches()) {
+      if (unstoredHashes.contains(batch.openingHash)
+          && hasAllQuestions(rows.get(batch.openingHash), batch)) {
+        unstoredHashes.remove(batch.openingHash);
+      }
+    }
     return answeredHashes;
+  }
+
+  private boolean hasAllQuestions(@Nullable Row row, AwaitingBatch batch) {
+    return deferred.findAutomaticPositions(batch).stream()
+        .allMatch(position -> row != null && row.positions().get(position));
   }
 
   private static Map<Digest, Row> mergeRows(Iterable<Row> rows) {
@@ -152,9 +181,10 @@ final class StoredQuestions {
    * its batch is in the state, or while this node lacks its history.
    */
   void restoreQuestions() {
-    if (openingResolver != null) {
-      addRows(openingResolver.takeResolvedRows());
-      if (openingResolver.isComplete()) {
+    OpeningResolver resolver = openingResolver;
+    if (resolver != null) {
+      resolver.resolveBatches(this::addRows);
+      if (resolver.isComplete()) {
         openingResolver = null;
       }
     }
@@ -166,10 +196,11 @@ final class StoredQuestions {
     long blockTimeMs = replica.finalizedState().get().timestampMs();
     while (!roundRows.isEmpty()) {
       Row row = roundRows.remove();
-      if (deferred.index.findBatch(row.openingHash()).isPresent()
+      boolean isClosed = replica.isBatchClosed().test(row.height());
+      if ((!isClosed && deferred.index.findBatch(row.openingHash()).isPresent())
           || row.openedMs() + Limits.MAX_DEADLINE_INTERVAL_MS < blockTimeMs) {
         inheritedRows.remove(row);
-      } else if (replica.isBatchClosed().test(row.height())) {
+      } else if (isClosed) {
         var batch =
             new AwaitingBatch(
                 createProposalView(row),

@@ -16,50 +16,81 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the positions of the journal's batches that may need a late ballot once they close. */
+/**
+ * Finds, at a start, the positions of the journal's batches that may need a late ballot which the
+ * replica would not cast by itself.
+ */
 final class UnrecordedBatches {
-  private UnrecordedBatches() {}
+  private final SigningHistory history;
+  private final long storedHeight;
+  private final boolean wasBackfilling;
+  private final boolean importsCheckpoint;
 
-  static List<Row> listRows(
-      LedgerState state,
-      List<BlockHeader> unfinalizedHeaders,
-      SigningHistory history,
-      String nodeId) {
+  UnrecordedBatches(ReplicaAccess replica, SigningHistory history, boolean importsCheckpoint) {
+    this.history = history;
+    this.importsCheckpoint = importsCheckpoint;
+    storedHeight = replica.finalizedState().get().height();
+    wasBackfilling = replica.isBackfilling().getAsBoolean();
+  }
+
+  List<Row> listRows(LedgerState state, List<BlockHeader> unfinalizedHeaders, String nodeId) {
     int nodeIndex = state.epoch().snapshot().indexOf(nodeId);
     if (nodeIndex < 0 || state.needsUpgrade()) {
       return List.of();
     }
     return Stream.concat(
             Streams.stream(state.iterateBatchesNewestFirst())
-                .filter(batch -> isJournaled(batch.openingHeader(), history))
+                .filter(batch -> isJournaled(batch.openingHeader()))
+                .filter(
+                    batch ->
+                        importsCheckpoint || batch.openingHeader().epoch() < state.epoch().number())
                 .map(batch -> createRow(batch, batch.getRecordedChoices(nodeIndex))),
             unfinalizedHeaders.stream()
-                .flatMap(header -> findLaterRow(header, state.height(), history).stream()))
+                .filter(header -> header.height() > storedHeight)
+                .flatMap(header -> findRow(header).stream()))
         .filter(row -> !row.positions().isEmpty())
         .toList();
   }
 
-  /** Returns all positions of a journaled batch that was opened above {@code storedHeight}. */
-  static Optional<Row> findLaterRow(BlockHeader header, long storedHeight, SigningHistory history) {
-    return header.height() > storedHeight && isJournaled(header, history)
-        ? Optional.of(createRow(header, _ -> true))
-        : Optional.empty();
+  /**
+   * Requires a batch that the stored state lacked. If an earlier process saw it close, its yes
+   * choices are left out: they are nearly always recorded, and each check reads the batch's
+   * ballots.
+   */
+  Optional<Row> findRow(BlockHeader header) {
+    boolean isLater = header.height() > storedHeight;
+    if (!isJournaled(header) || (isLater && !importsCheckpoint)) {
+      return Optional.empty();
+    }
+    ChoiceVector signed = history.getBindingChoices(header.computeHash(), header.batchSize());
+    return Optional.of(
+            createRow(
+                header,
+                position -> isLater || wasBackfilling || signed.get(position) != Choice.YES))
+        .filter(row -> !row.positions().isEmpty());
   }
 
   /** Excludes a batch on which a lost journal may have held other choices. */
-  private static boolean isJournaled(BlockHeader header, SigningHistory history) {
+  private boolean isJournaled(BlockHeader header) {
     Digest openingHash = header.computeHash();
     return history.findAllChoices(openingHash).isPresent()
         && history.coversAllEpochs(header.epochView(), openingHash);
   }
 
-  /** Recorded dissent on an open proposal is due again if a boundary voids it. */
-  private static Row createRow(Batch batch, ChoiceVector recorded) {
+  /**
+   * The replica cannot tell whether a yes of an earlier epoch is recorded. After a checkpoint it
+   * also misses the other positions, and recorded dissent that a boundary voids.
+   */
+  private Row createRow(Batch batch, ChoiceVector recorded) {
+    ChoiceVector signed = history.getBindingChoices(batch.openingHash(), batch.size());
     return createRow(
         batch.openingHeader(),
         position ->
             recorded.get(position) == Choice.BLANK
-                || (recorded.get(position) != Choice.YES && !batch.isDecided(position)));
+                ? importsCheckpoint || signed.get(position) == Choice.YES
+                : importsCheckpoint
+                    && recorded.get(position) != Choice.YES
+                    && !batch.isDecided(position));
   }
 
   private static Row createRow(BlockHeader header, IntPredicate isIncluded) {

@@ -1,6 +1,8 @@
 package coop.cirrane.node.policy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node starts from a checkpoint with a data directory that is older than its last choices. */
 class CheckpointChoicesTest {
   @TempDir Path directory;
+  private final List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
   private PolicyFixture fixture;
 
   @BeforeEach
@@ -110,20 +113,19 @@ class CheckpointChoicesTest {
   }
 
   /**
-   * Starts without the opening header of a closed batch. The journal holds a no on its first
-   * proposal, and no choice on its second.
+   * Starts without the opening header of a closed batch. The journal holds {@code signed} on its
+   * first proposal, and no choice on its second.
    */
-  private List<SignedProposal> startWithOnlyAJournal() throws IOException {
+  private List<SignedProposal> startWithOnlyAJournal(Choice signed) throws IOException {
     List<SignedProposal> proposals = fixture.createProposals(2);
     ExecutedBlock block = fixture.receiveBlock(proposals);
     BlockHeader header = block.block().header();
-    List<JournalRecord> journal = new ArrayList<>(JournalRecord.NEW_JOURNAL);
     ChoiceVector choices =
-        ChoiceVector.create(2, position -> position == 0 ? Choice.NO : Choice.BLANK);
+        ChoiceVector.create(2, position -> position == 0 ? signed : Choice.BLANK);
     journal.add(
         new JournalRecord.SignedSheet(
             header.epochView(), new Sheet(header.computeHash(), choices)));
-    fixture.signedChoices.put(proposals.getFirst().id(), Choice.NO);
+    fixture.signedChoices.put(proposals.getFirst().id(), signed);
     for (int position = 0; position < proposals.size(); position++) {
       SignedProposal proposal = proposals.get(position);
       fixture.decisions.put(
@@ -146,27 +148,34 @@ class CheckpointChoicesTest {
         };
     fixture.isHistoryMissing = true;
     restartWithAbstainPolicy();
-    fixture.beforeEngineStart = () -> {};
+    fixture.beforeEngineStart =
+        () -> fixture.engine.restoreJournalBatches(new SigningHistory(journal));
     assertEquals(List.of(Choice.BLANK, Choice.BLANK), listBallots(proposals));
     return proposals;
   }
 
   @Test
   void anEmptyDataDirectoryKeepsTheSignersUnrecordedBallots() throws IOException {
-    List<SignedProposal> proposals = startWithOnlyAJournal();
+    List<SignedProposal> proposals = startWithOnlyAJournal(Choice.NO);
     fixture.isHistoryMissing = false;
     fixture.advanceTime(6_000);
 
     assertEquals(List.of(Choice.NO, Choice.ABSTAIN), listBallots(proposals));
   }
 
-  @Test
-  void knownIssueARestartDuringTheBackfillDropsTheSignersUnrecordedBallots() throws IOException {
-    SignedProposal proposal = startWithOnlyAJournal().getFirst();
-    fixture.isHistoryMissing = false;
+  @ParameterizedTest
+  @ValueSource(strings = {"NO", "YES"})
+  void aRestartDuringTheBackfillKeepsTheSignersUnrecordedBallots(Choice signed) throws IOException {
+    List<SignedProposal> proposals = startWithOnlyAJournal(signed);
+    Digest openingHash = ((JournalRecord.SignedSheet) journal.getLast()).sheet().openingHash();
+    assertTrue(fixture.engine.needsSheet(openingHash));
     restartWithAbstainPolicy();
+    assertTrue(fixture.engine.needsSheet(openingHash));
+    fixture.isHistoryMissing = false;
+    fixture.advanceTime(6_000);
 
-    assertEquals(Choice.BLANK, fixture.getBallot(proposal), "once this bug is fixed, expect NO");
-    assertEquals(Result.DECIDED, fixture.castVote(proposal, Choice.ABSTAIN));
+    assertEquals(List.of(signed, Choice.ABSTAIN), listBallots(proposals));
+    assertEquals(Result.DECIDED, fixture.castVote(proposals.getFirst(), Choice.ABSTAIN));
+    assertFalse(fixture.engine.needsSheet(openingHash));
   }
 }

@@ -162,6 +162,7 @@ final class PolicyFixture implements AutoCloseable {
                         ? Optional.empty()
                         : real.findOpeningHeader().apply(openingHash),
                 real.isBatchClosed(),
+                () -> isHistoryMissing,
                 real.castBallots(),
                 real.hasChoice(),
                 real.getKnownChoice(),

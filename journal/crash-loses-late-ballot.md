@@ -1,0 +1,22 @@
+# Two crashes lost a late ballot
+
+**Found by** a model's reading of [the fixes for unrecorded answers](unrecorded-webhook-answers.md).
+
+| Case | Shown |
+| --- | --- |
+| The process ends between the commit that closes a batch and the write of `policy-questions` | With five processes, where a failed write stopped the node. Its webhook's no was never recorded. |
+| A process stores a later epoch and ends before it signs its unrecorded yes again. The batch closes before the next one is ready. | In a unit test |
+
+**Cause.** A start took over only the batches of the stored state, and assumed that a yes of an earlier epoch was recorded. The journal could also release a sheet before the row was written.
+
+**Fix.** The journal keeps a sheet until the policy has stored its questions. Every start lists the unanswered and dissenting positions of the journal's closed batches, and the yes choices on
+earlier epochs' batches that the tallies lack. Each gets the usual checks against the journal and the chain.
+
+**Tests.** Seen failing without the fix, in `JournalBatchesTest`: `aCrashJustAfterABatchHasClosedLosesNoDissentAndNoQuestion`,
+`anUnrecordedYesOfAnEarlierEpochIsCastIfItsBatchClosesDuringTheReplay` and `aSheetIsNeededUntilItsQuestionsAreStored`. One rerun of the first case passed.
+
+**Cost.** After a start, one read of a batch's ballots per listed position, on the policy thread. After a stop just behind a boundary, that covers the decisions of up to 10 s and the open proposals.
+Not measured. No format changed.
+
+**Limit**, by reading. An unrecorded yes is omitted if the process ends between the commit that closes its batch and the journal's next sync. Checking those too would add
+a read for every recent decision to every start.
