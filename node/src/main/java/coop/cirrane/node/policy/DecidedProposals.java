@@ -23,7 +23,8 @@ public interface DecidedProposals {
    *
    * @param canRecordBallot whether the deciding epoch has this node's ID under its member, with no
    *     ballot from then on
-   * @param earlierChoice this node's ballot of an earlier epoch, which a boundary voided, or blank
+   * @param earlierChoice this node's last ballot of an earlier epoch, which a boundary voided, or
+   *     blank
    * @param isImplemented see {@link RuleSet#isImplemented}
    */
   record Decision(
@@ -68,7 +69,10 @@ public interface DecidedProposals {
     };
   }
 
-  /** A boundary empties the tallies, but a ballot of an earlier epoch still binds the node. */
+  /**
+   * A boundary empties the tallies, but the last ballot of an earlier epoch still binds the node.
+   * One before it can differ, after a lost journal.
+   */
   private static Choice readEarlierChoice(LedgerArchive archive, NodeLineage lineage, Entry entry) {
     var decision = (Entry.Decision) entry.content();
     BlockHeader opening =
@@ -76,7 +80,7 @@ public interface DecidedProposals {
             .createReceipt(entry.index(), archive.findLatestHead().orElseThrow(), entry.epoch())
             .openingHeader();
     Map<Long, Integer> indexesByEpoch = lineage.findIndexes(opening.epoch());
-    for (long epoch = opening.epoch(); epoch < entry.epoch(); epoch++) {
+    for (long epoch = entry.epoch() - 1; epoch >= opening.epoch(); epoch--) {
       int nodeIndex = indexesByEpoch.getOrDefault(epoch, -1);
       for (BallotProof ballot :
           archive.readBallots(opening, epoch, decision.position(), Long.MAX_VALUE)) {

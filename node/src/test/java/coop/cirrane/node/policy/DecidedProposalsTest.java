@@ -134,6 +134,28 @@ class DecidedProposalsTest {
     }
   }
 
+  /** A rejoin can excuse the change from the first choice, but no later change from the last. */
+  @Test
+  void theLastOfTwoEarlierBallotsBindsTheNode(@TempDir Path directory) throws IOException {
+    TestNetwork network = TestNetwork.createModelled(30, 30, 30, 30, 5);
+    SignedProposal proposal;
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      Digest batch = chain.openBatch(proposal);
+      chain.vote(batch, "n", 4);
+      passChange(chain, ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "31");
+      chain.vote(batch, "y", 4);
+      passChange(chain, ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "32");
+      chain.vote(batch, "y", 0, 1, 2, 3);
+    }
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      NodeInfo node = network.genesis().snapshot().getNode(4);
+      var decided = DecidedProposals.create(storage.getArchive(), node.nodeId(), node.ed25519Key());
+      assertEquals(Choice.YES, decided.find(proposal.id()).orElseThrow().earlierChoice());
+    }
+  }
+
   private static void passChange(TestChain chain, String type, String key, String value) {
     long epochNumber = chain.getState().epoch().number();
     chain.approveProposals(chain.createProposal(type, key, value));
