@@ -12,5 +12,5 @@ entries, and a member submitted proposals. The idle node had 34 descriptors, bef
 | 16,384 | 110,000 | 4,781 | The same |
 
 **Bounds.** `FileDescriptors` gives each listener a share of the limit, and reserves 640 descriptors and two per node. Peers with known keys were not run.
-By the code, a node's key holds at most five connections for more than 200 ms, and a retired or guest key four. That fits the 65,536 of the systemd unit many times.
+By the code, a node's key holds at most five connections for more than 200 ms, and a retired or guest key four. That fits the 65,536 of the systemd unit.
 With a limit near the minimum that the node accepts, many faulty peers together with full listeners could exceed the reserve.

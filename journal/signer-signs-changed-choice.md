@@ -6,17 +6,28 @@ the ledger recorded an offense. It asked for a late record under a false opening
 **Cause.** The signer holds no chain. It takes the node's word for the batch of a proposal ID, for the block time, and for which sheets it
 may drop. Its floor makes that safe for votes, and for ballots of one epoch. Rules version 3 added offenses that no floor covers.
 
-**Why it is open.** These designs were worked through, and none was built:
+**Why it is open.** Two rules were built within the present protocol and journal. Together they refuse both requests of the tests below, but neither was kept:
+
+| Rule | Result |
+| --- | --- |
+| Key late choices by proposal ID too | The signer still signed a yes in a sheet, a late no under a false opening hash, and after a release a late yes. A sheet names no IDs. |
+| Refuse a batch of an earlier epoch whose sheet may have been dropped | An honest node that lost its journal cannot vote on open proposals. `SingleChoiceTest.aNodeThatLostItsJournalChoosesAgainOnlyOnOpenProposals` got no outcome. |
+
+No rule on the present messages can work. A sheet comes with only the Merkle root of its batch, and a late choice with no path. So the signer cannot tell
+a late no on a proposal of that batch from an honest one on any other proposal. These designs were worked through, and not built:
 
 | Option | Why it fails |
 | --- | --- |
-| Key late choices by proposal ID too | A sheet names no IDs, so the counted yes is not found. |
 | Require the opening header and a batch path | The node can invent a header. An honest node may choose otherwise on a block that never became final. |
 | Ignore releases until the deadline | Two signatures are evidence at any time, so the node asks after the deadline. |
 | Keep every choice by ID for ever | About 200 million rows a year, and it refuses the honest second choice after an abandoned block. |
 
-A fix needs a signer that verifies epochs and heads, signs a late record only with its decision's proof, and refuses every batch whose sheet
-it may have dropped. That changes the signer's protocol and journal.
+A fix changes the signer's protocol and journal:
+
+1. The signer gets the genesis and each epoch's proof, and journals the latest snapshot.
+2. `SignLateBallots` and `StoreChoices` prove each proposal's final opening header and position.
+3. The journal records up to where sheets and late choices may have been dropped, and the signer refuses the unknown batches before that.
+4. Only the proof of this node's committed rejoin lifts that refusal, since the ledger then excuses a changed choice.
 
 **Effect.** The node that is accused is the compromised one. It could already choose its votes, and a second choice never counts twice.
 
