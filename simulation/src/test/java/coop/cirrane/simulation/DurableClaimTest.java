@@ -313,6 +313,21 @@ class DurableClaimTest extends ClusterTest {
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
+  @ParameterizedTest(name = "{0}, viewOffset={2}")
+  @CsvSource({
+    "NOTARIZE, DOUBLE_NOTARIZE, 0",
+    "NOTARIZE, DOUBLE_NOTARIZE, 32",
+    "FINALIZE, DOUBLE_FINALIZE, 1"
+  })
+  void votesForAViewThatAnIdleClusterNeverEndsMeet(
+      VoteKind voteKind, OffenseKind kind, int viewOffset) {
+    long view = cluster.getLeader().getStatus().view() + viewOffset;
+    for (SimulatedNode holder : getFollowers().subList(0, 2)) {
+      send(holder, adversary.signVote(new Statement(voteKind, view, adversary.drawDigest())));
+    }
+    assertProved(kind);
+  }
+
   @Test
   void aForgedEarlyVoteAccusesNobody() {
     Epoch epoch = getEpoch();

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.evidence;
 
+import coop.cirrane.consensus.host.Tuning;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -351,9 +352,8 @@ public final class EquivocationDetector {
   }
 
   /**
-   * Returns the recent votes that the chain contradicts, in the views that are committed or
-   * skipped.
-   */
+   * Returns the recent votes that the chain contradicts, or whose view does not end.
+*/
   List<HeldVote> listDissentingVotes(CertificateStore certificates) {
     long committedView = certificates.getCommittedView();
     long notarizedView = certificates.getNotarizedView();
@@ -371,7 +371,13 @@ public final class EquivocationDetector {
             !context.isOpen()
                 || view <= committedView
                 || (view > notarizedView && view < certificates.getCurrentView());
-        if (isSettled && !isOld(held, window) && isDissenting(held.statement, window)) {
+        // An idle cluster stays in its view. The rival of a nullify vote is forwarded in its place.
+        boolean isOverdue =
+            view >= certificates.getCurrentView()
+                && held.statement.kind() != VoteKind.NULLIFY
+                && clock.getTimeMs() - held.retentionStartMs >= Tuning.CLAIM_FORWARD_DELAY_MS
+                && !clock.hasExpired(held.retentionStartMs);
+        if ((isSettled || isOverdue) && !isOld(held, window) && isDissenting(held.statement, window)) {
           dissentingVotes.add(held);
         }
       }
