@@ -147,6 +147,32 @@ class ExtremeFieldTest extends ClusterTest {
                 .forEach(set -> sendSet(holder, set)));
   }
 
+  @ParameterizedTest(name = "isEpochClosed={0}")
+  @ValueSource(booleans = {false, true})
+  void onePeerCannotFillTheBudgetsOfOtherSigners(boolean isEpochClosed) {
+    int nodeCount = 40;
+    startCluster(nodeCount);
+    SimulatedNode holder = cluster.getNode(1);
+    if (isEpochClosed) {
+      client.submitWeightChange(holder, 11, LIFETIME);
+      runUntilEpoch(1);
+      advanceSeconds(5);
+    }
+    assertGrowthAtMost(
+        48 << 10,
+        holder,
+        () -> {
+          for (int count = 0; count < 100 * (nodeCount - 1); count++) {
+            BallotSet set = signSet(1 + count % (nodeCount - 1), 1, 0);
+            if (isEpochClosed) {
+              sendTo(holder, createBallots(set));
+            } else {
+              sendSet(holder, set);
+            }
+          }
+        });
+  }
+
   @Test
   void theMemoryOfAHeldSetDoesNotGrowWithItsPositions() {
     startCluster(4);

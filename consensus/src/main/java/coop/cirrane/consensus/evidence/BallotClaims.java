@@ -173,6 +173,10 @@ final class BallotClaims {
         }
       }
     }
+    // Only an open epoch's relays are too busy for this check. Their forgeries show in forwarding.
+    if ((source == Source.OTHER_HOLDER || !context.isOpen()) && held.mayBeForged() && !held.verify(context)) {
+      return;
+    }
     SignerBudgets budgets = budgetsBySigner.computeIfAbsent(signerIndex, this::createBudgets);
     boolean isConflicting =
         !budgets.conflicting.isFull()

@@ -224,7 +224,13 @@ public final class ClaimExchange {
   public void onSets(int senderIndex, List<SharedSet> sets) {
     long nowMs = context.getNowMs();
     logArrival(senderIndex, new Message.Ballots(context.getEpochNumber(), false, sets));
-    sets.forEach(shared -> recentSets.addSet(shared, senderIndex, nowMs));
+    for (SharedSet shared : sets) {
+      if (context.isOpen()) {
+        recentSets.addSet(shared, senderIndex, nowMs);
+      } else {
+        ballotClaims.addBallots(shared, senderIndex, Source.SIGNER_OR_RELAY, nowMs);
+      }
+    }
   }
 
   public void onLateRecord(int senderIndex, LateBallots record) {
