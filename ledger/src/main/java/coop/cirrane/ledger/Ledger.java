@@ -97,8 +97,12 @@ public interface Ledger {
 
   void markChecked(long height);
 
-  /** Like {@link #findChoiceConflicts}, for choices that no block needs to hold. */
-  UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices);
+  /**
+   * Like {@link #findChoiceConflicts}, for choices that no block needs to hold. It also compares
+   * them with {@code rivals}, which must have the same signer.
+   */
+  UnrecordedChoices.Comparison compareWithChain(
+      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals);
 
   /**
    * Returns evidence for the ballots and outcomes of a queued block that contradict a late record

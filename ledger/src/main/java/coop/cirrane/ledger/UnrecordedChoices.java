@@ -1,5 +1,6 @@
 package coop.cirrane.ledger;
 
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -11,6 +12,11 @@ public sealed interface UnrecordedChoices {
       implements UnrecordedChoices {}
 
   record OfLateRecord(long epoch, LateBallots record) implements UnrecordedChoices {}
+
+  /** A node's verified sets and late records, of any epoch. */
+  record Rivals(List<SetOfEpoch> sets, List<OfLateRecord> records) {}
+
+  record SetOfEpoch(long epoch, BallotSet set) {}
 
   /** What a later block can add to a comparison with the chain. */
   enum Status {

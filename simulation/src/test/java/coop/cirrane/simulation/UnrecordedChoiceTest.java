@@ -100,6 +100,27 @@ class UnrecordedChoiceTest extends ClusterTest {
     assertProved();
   }
 
+  @ParameterizedTest(name = "first={0}, second={1}")
+  @CsvSource({
+    "BALLOT, BALLOT",
+    "BALLOT, LATE_RECORD",
+    "LATE_RECORD, BALLOT",
+    "LATE_RECORD, LATE_RECORD"
+  })
+  void twoUnrecordedChoicesAtOneNodeAreCompared(Form first, Form second) {
+    Message no = signChoice(first, Choice.NO, SKIPPED_SEQUENCE);
+    endEpoch();
+    Message repeatedNo = signChoice(second, Choice.NO, SKIPPED_SEQUENCE);
+    endEpoch();
+    Message yes = signChoice(second, Choice.YES, SKIPPED_SEQUENCE);
+    endEpoch();
+    send(no);
+    send(repeatedNo);
+    assertNoEvidence();
+    send(yes);
+    assertProved();
+  }
+
   @Test
   void aLateRecordThatReachesNoBlockIsComparedWithItsEpoch() {
     recordYes(Form.BALLOT);
@@ -171,8 +192,10 @@ class UnrecordedChoiceTest extends ClusterTest {
   }
 
   private void endEpoch() {
-    passProposal(ProposalType.CHARTER_CHANGE, "new_type", "{\"threshold_percent\":70}");
-    runUntilEpoch(1);
+    long epochNumber = getEpoch().number();
+    passProposal(
+        ProposalType.CHARTER_CHANGE, "new_type" + epochNumber, "{\"threshold_percent\":70}");
+    runUntilEpoch(epochNumber + 1);
     advanceSeconds(1);
   }
 

@@ -174,7 +174,9 @@ final class BallotClaims {
       }
     }
     // Only an open epoch's relays are too busy for this check. Their forgeries show in forwarding.
-    if ((source == Source.OTHER_HOLDER || !context.isOpen()) && held.mayBeForged() && !held.verify(context)) {
+    if ((source == Source.OTHER_HOLDER || !context.isOpen())
+        && held.mayBeForged()
+        && !held.verify(context)) {
       return;
     }
     SignerBudgets budgets = budgetsBySigner.computeIfAbsent(signerIndex, this::createBudgets);
@@ -605,7 +607,7 @@ final class BallotClaims {
         .map(
             part ->
                 new Search(
-                    part.getSignerIndex(),
+                    context.getNodeId(part.getSignerIndex()),
                     part.searchProgress,
                     () -> findVerifiedChoices(part),
                     () -> {}));

@@ -5,6 +5,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.UnrecordedChoices.Comparison;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,11 +15,10 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Compares held ballots and late records with the chain's choices of another form or epoch, one at
- * a time and at a limited rate. Signers take turns.
+ * Compares held ballots and late records with recorded and held choices of another form or epoch,
+ * one at a time and at a limited rate. Signers take turns.
  */
 public final class ChoiceSearches {
   /** Per maintenance run. */
@@ -50,14 +50,15 @@ public final class ChoiceSearches {
 
   /** {@code findVerified} returns empty for an invalid signature. */
   record Search(
-      int signerIndex,
+      String signerId,
       Progress progress,
-      Supplier<Optional<UnrecordedChoices>> findVerified,
+      Supplier<Optional<? extends UnrecordedChoices>> findVerified,
       Runnable onRecorded) {}
 
   private final ReplicaContext replica;
   private final Consumer<Evidence> onEvidence;
   private final Queue<Search> queue = new ArrayDeque<>();
+  private List<ClaimExchange> exchanges = List.of();
   private boolean isSearching;
 
   public ChoiceSearches(ReplicaContext replica, Consumer<Evidence> onEvidence) {
@@ -65,15 +66,15 @@ public final class ChoiceSearches {
     this.onEvidence = onEvidence;
   }
 
-  void runMaintenance(Stream<ClaimExchange> exchanges) {
+  void runMaintenance(List<ClaimExchange> exchanges) {
+    this.exchanges = exchanges;
     long headHeight = getHeadHeight();
-    Map<Integer, List<Search>> searchesBySigner =
-        exchanges
+    Map<String, List<Search>> searchesBySigner =
+        exchanges.stream()
             .flatMap(exchange -> exchange.streamDueSearches(headHeight))
             .sorted(Comparator.comparingLong(search -> search.progress.searchedHeight))
             .collect(
-                Collectors.groupingBy(
-                    Search::signerIndex, LinkedHashMap::new, Collectors.toList()));
+                Collectors.groupingBy(Search::signerId, LinkedHashMap::new, Collectors.toList()));
     queue.clear();
     RoundRobin.interleave(searchesBySigner.values()).stream()
         .limit(MAX_SEARCH_COUNT)
@@ -101,11 +102,15 @@ public final class ChoiceSearches {
   private void startSearch(Search search, UnrecordedChoices choices) {
     isSearching = true;
     long headHeight = getHeadHeight();
+    var rivals = new UnrecordedChoices.Rivals(new ArrayList<>(), new ArrayList<>());
     long startMs = replica.getNowMs();
+    exchanges.forEach(exchange -> exchange.addRivals(search.signerId, rivals));
     replica
         .host()
         .offloadSearch(
-            () -> HistoryChecks.readIfIntact(() -> replica.ledger().compareWithChain(choices)),
+            () ->
+                HistoryChecks.readIfIntact(
+                    () -> replica.ledger().compareWithChain(choices, rivals)),
             result -> {
               result.ifPresent(comparison -> applyComparison(search, headHeight, comparison));
               replica

@@ -25,6 +25,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.UnrecordedChoices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -248,6 +249,15 @@ public final class ClaimExchange {
         ? Stream.concat(
             lateRecords.streamDueSearches(headHeight), ballotClaims.streamDueSearches(headHeight))
         : Stream.empty();
+  }
+
+  void addRivals(String signerId, UnrecordedChoices.Rivals rivals) {
+    int signerIndex = context.epoch.snapshot().indexOf(signerId);
+    lateRecords.streamVerifiedRecords(signerIndex).forEach(rivals.records()::add);
+    ballotClaims
+        .streamVerifiedBallots(signerIndex)
+        .map(set -> new UnrecordedChoices.SetOfEpoch(context.getEpochNumber(), set))
+        .forEach(rivals.sets()::add);
   }
 
   /** Marks the held claims that a block of this or a later epoch may contradict. */

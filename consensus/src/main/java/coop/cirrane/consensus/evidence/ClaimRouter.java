@@ -176,7 +176,7 @@ public final class ClaimRouter {
                 clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots());
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
     if (!getCurrentExchange().context.isReplaying()) {
-      searches.runMaintenance(streamExchanges());
+      searches.runMaintenance(streamExchanges().toList());
     }
     if (log.isCheckpointDue()) {
       writeCheckpoint();

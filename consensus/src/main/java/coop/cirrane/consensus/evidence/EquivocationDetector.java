@@ -1,11 +1,11 @@
 package coop.cirrane.consensus.evidence;
 
-import coop.cirrane.consensus.host.Tuning;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
@@ -351,9 +351,7 @@ public final class EquivocationDetector {
             .contains(statement.blockHash());
   }
 
-  /**
-   * Returns the recent votes that the chain contradicts, or whose view does not end.
-*/
+  /** Returns the recent votes that the chain contradicts, or whose view does not end. */
   List<HeldVote> listDissentingVotes(CertificateStore certificates) {
     long committedView = certificates.getCommittedView();
     long notarizedView = certificates.getNotarizedView();
@@ -377,7 +375,9 @@ public final class EquivocationDetector {
                 && held.statement.kind() != VoteKind.NULLIFY
                 && clock.getTimeMs() - held.retentionStartMs >= Tuning.CLAIM_FORWARD_DELAY_MS
                 && !clock.hasExpired(held.retentionStartMs);
-        if ((isSettled || isOverdue) && !isOld(held, window) && isDissenting(held.statement, window)) {
+        if ((isSettled || isOverdue)
+            && !isOld(held, window)
+            && isDissenting(held.statement, window)) {
           dissentingVotes.add(held);
         }
       }

@@ -11,6 +11,7 @@ import coop.cirrane.ledger.UnrecordedChoices;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the late records that this node has received, until the chain has their choices or their
@@ -31,6 +32,8 @@ final class LateRecordClaims {
 
     /** A block records nearly all before they are overdue. The others leave the pending file. */
     boolean isOverdue;
+
+    @Nullable Boolean isValid;
 
     HeldRecord(int signerIndex, ClaimRecord.Arrival arrival, long receivedMs) {
       this.signerIndex = signerIndex;
@@ -122,15 +125,23 @@ final class LateRecordClaims {
         .map(
             held ->
                 new Search(
-                    held.signerIndex,
+                    context.getNodeId(held.signerIndex),
                     held.progress,
                     () -> findVerified(held),
                     () -> recordsBySigner.remove(held.signerIndex, held)));
   }
 
-  private Optional<UnrecordedChoices> findVerified(HeldRecord held) {
-    return Optional.of(((Message.LateVote) held.arrival.decodeMessage()).record())
-        .filter(record -> record.verify(context.replica.scheme(), context.epoch))
-        .map(record -> new UnrecordedChoices.OfLateRecord(context.getEpochNumber(), record));
+  Stream<UnrecordedChoices.OfLateRecord> streamVerifiedRecords(int signerIndex) {
+    return recordsBySigner.get(signerIndex).stream().flatMap(held -> findVerified(held).stream());
+  }
+
+  private Optional<UnrecordedChoices.OfLateRecord> findVerified(HeldRecord held) {
+    LateBallots record = ((Message.LateVote) held.arrival.decodeMessage()).record();
+    if (held.isValid == null) {
+      held.isValid = record.verify(context.replica.scheme(), context.epoch);
+    }
+    return held.isValid
+        ? Optional.of(new UnrecordedChoices.OfLateRecord(context.getEpochNumber(), record))
+        : Optional.empty();
   }
 }

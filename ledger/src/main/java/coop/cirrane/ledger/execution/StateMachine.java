@@ -313,8 +313,9 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices) {
-    return conflictFinder.compareWithChain(choices);
+  public UnrecordedChoices.Comparison compareWithChain(
+      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
+    return conflictFinder.compareWithChain(choices, rivals);
   }
 
   @Override

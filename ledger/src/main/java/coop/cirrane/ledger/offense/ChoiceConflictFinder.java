@@ -63,7 +63,8 @@ public final class ChoiceConflictFinder {
         .orElse(List.of());
   }
 
-  public synchronized Comparison compareWithChain(UnrecordedChoices choices) {
+  public synchronized Comparison compareWithChain(
+      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
     return context
         .store
         .findLatestHead()
@@ -72,7 +73,7 @@ public final class ChoiceConflictFinder {
                 context
                     .store
                     .openHistory()
-                    .map(history -> new UnrecordedSearch(this, history, head.header())))
+                    .map(history -> new UnrecordedSearch(this, history, head.header(), rivals)))
         .map(search -> search.compareWithChain(choices))
         .orElse(new Comparison(List.of(), UnrecordedChoices.Status.INCOMPLETE));
   }

@@ -160,8 +160,9 @@ record MeteredLedger(
   }
 
   @Override
-  public UnrecordedChoices.Comparison compareWithChain(UnrecordedChoices choices) {
-    return ledger.compareWithChain(choices);
+  public UnrecordedChoices.Comparison compareWithChain(
+      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
+    return ledger.compareWithChain(choices, rivals);
   }
 
   @Override
