@@ -8,7 +8,7 @@ and its ballots with late records and other epochs. It took about 1,000 lines wi
 
 **Result.** The cases of padding and of another epoch got their entries. But the archive was on the heap: one flooding signer made a node retain 9.3 MB,
 where `BallotLoadTest` allows 512 KiB, and two cases of `FloodTest` failed. Six new tests of expiry failed in their set-up, so that case was not shown fixed.
-The change was not merged. The archive needs an index on disk, and any bounded one only raises the size of the flood that defeats it.
+The change was not merged; smaller fixes followed for [expiry](expired-ballots.md) and for [other epochs and late records](unrecorded-changed-choice.md). The archive needs an index on disk, and any bounded one only raises the size of the flood that defeats it.
 
 **Not attempted**, by reading:
 

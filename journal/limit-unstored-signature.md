@@ -9,6 +9,6 @@ state in both. A ledger that shows proof in the first run shows it in the second
 **What could be fixed.** The interval between reading and storing a signature was up to 3.5 s. It is now the running sync and one more, or up to 2 s more under a flood;
 see [the erased double ballot](kill-erases-double-ballot.md). Waiting for that sync before using the signature would not close the interval.
 
-This argument does not cover a signature that a node has stored and then drops, after 30 s or in a flood. Those are open bugs.
+This argument does not cover a signature that a node has stored and then drops, [in a flood](limit-padding.md) or [behind later votes](expired-votes.md).
 
 An independent model-run review checked this argument, and its corrections are included.

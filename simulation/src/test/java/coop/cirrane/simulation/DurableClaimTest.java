@@ -364,6 +364,18 @@ class DurableClaimTest extends ClusterTest {
   }
 
   @Test
+  void knownIssuePaddingDisplacesABallotBeforeItsComparisonWithAClosedBatch() {
+    Message conflicting = signConflictWithChain();
+    closeBatches();
+    advanceSeconds(40);
+    SimulatedNode holder = getFollowers().getFirst();
+    sendPadding(holder, 400);
+    adversary.process().transmit(List.of(holder.getId()), conflicting);
+    sendPadding(holder, 400);
+    assertStillUnproved();
+  }
+
+  @Test
   void aBallotIsKeptWhileTheHolderOfItsRivalIsDown() {
     List<SimulatedNode> holders = getFollowers().subList(0, 2);
     Digest openingHash = adversary.drawDigest();
