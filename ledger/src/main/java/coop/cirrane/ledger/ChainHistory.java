@@ -33,6 +33,12 @@ public interface ChainHistory {
 
   Optional<Entry> findDecision(Digest proposalId);
 
+  /**
+   * Returns whether a decided proposal has this ID, or shares its indexed prefix. It reads no
+   * block. Throws {@code HistoryUnavailableException} in place of false if the store lacks a block.
+   */
+  boolean hasDecision(Digest proposalId);
+
   Optional<List<Digest>> proveInclusion(long ledgerIndex, long ledgerSize);
 
   /** Returns the first row from {@code start} on, in the order of epoch, signer and height. */

@@ -78,6 +78,11 @@ public interface Ledger {
   /** Returns a final block, like {@link LedgerStore#findHistoryBlock}. Thread-safe. */
   Optional<Block> findBlock(long height);
 
+  /**
+   * Returns whether a final block has opened the proposal. See {@link ChainHistory#hasDecision}.
+   */
+  boolean hasProposal(Digest proposalId);
+
   /** See {@link LedgerStore#findBallotChecks}. Thread-safe. */
   Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
 

@@ -101,6 +101,11 @@ public class ChoiceConflictTest {
         nodeIndex, sequence, items, chain.network().getEd25519Signer(NODE_ID).sign(message));
   }
 
+  private Rejoin signRejoin(Digest nonce) {
+    return new Rejoin(
+        getNodeIndex(), nonce, sign(Rejoin.toSignedBytes(chain.getState().epoch().id(), nonce)));
+  }
+
   private void recordLate(Choice... choices) {
     chain.commitBlock(builder -> assertTrue(builder.addLateBallots(signRecord(choices))));
   }
@@ -159,9 +164,7 @@ public class ChoiceConflictTest {
         case "rejoin", "epoch_request" -> {
           Digest nonce =
               step.equals("rejoin") ? chain.getState().blockHash() : Rejoin.EPOCH_REQUEST_NONCE;
-          Rejoin rejoin =
-              new Rejoin(getNodeIndex(), nonce, sign(Rejoin.toSignedBytes(epoch.id(), nonce)));
-          chain.commitBlock(builder -> assertTrue(builder.addRejoin(rejoin)));
+          chain.commitBlock(builder -> assertTrue(builder.addRejoin(signRejoin(nonce))));
           chain.commitEmptyBlock();
         }
         case "create" -> proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
@@ -245,6 +248,7 @@ public class ChoiceConflictTest {
         "create late_yes open yes pass",
         "create late_no open rejoin yes pass",
         "yes rejoin boundary no",
+        "rejoin yes pass late_no",
         "yes boundary rejoin boundary no",
         "yes shift_indexes rejoin no",
         "yes pass close rejoin late_no",
@@ -261,6 +265,29 @@ public class ChoiceConflictTest {
     openProposal(RulesVersion.SECOND);
     runSteps(steps);
     assertEquals(List.of(), found);
+  }
+
+  @Test
+  void theLedgerHasAProposalFromItsOpeningOn() {
+    runSteps("create");
+    assertFalse(chain.ledger().hasProposal(proposal.id()));
+    for (String step : List.of("open", "pass", "close", "restart")) {
+      runSteps(step);
+      assertTrue(chain.ledger().hasProposal(proposal.id()), step);
+    }
+  }
+
+  @Test
+  void aRejoinInTheBlockOfTheEvidenceExcusesNothing() {
+    runSteps("yes pass late_no");
+
+    chain.commitBlock(
+        builder -> {
+          assertTrue(builder.addRejoin(signRejoin(chain.getState().blockHash())));
+          assertTrue(builder.addEvidence(found.getFirst()));
+        });
+
+    assertTrue(chain.getState().hasOffense(NODE_ID));
   }
 
   @Test

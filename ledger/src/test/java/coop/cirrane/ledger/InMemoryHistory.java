@@ -5,6 +5,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.BatchProposals;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -85,6 +86,16 @@ final class InMemoryHistory implements ChainHistory {
   @Override
   public Optional<Entry> findDecision(Digest proposalId) {
     return Optional.ofNullable(decisions.get(proposalId));
+  }
+
+  @Override
+  public boolean hasDecision(Digest proposalId) {
+    if (!decisions.containsKey(proposalId)
+        && blocksByHeight.size()
+            < store.findLatestHead().map(head -> head.header().height()).orElse(0L)) {
+      throw new HistoryUnavailableException("the store lacks the blocks before a checkpoint");
+    }
+    return decisions.containsKey(proposalId);
   }
 
   @Override

@@ -214,17 +214,38 @@ class ChangedChoiceTest extends ClusterTest {
     assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
-  @Test
-  @Tag("known-issue")
-  void knownIssueLateRecordsOnUnknownProposalsMakeAnIdleClusterWrite() {
-    for (int index = 0; index < 20; index++) {
-      adversary.sendToLeader(
-          signLateNo(
-              client.createProposal(ProposalType.DISPATCH_RULE, "key" + index, "1", LIFETIME)));
+  @ParameterizedTest(name = "isEscalated={0}")
+  @ValueSource(booleans = {false, true})
+  void aLateRecordOnAnUnknownProposalMakesNoIdleClusterWrite(boolean isEscalated) {
+    cluster.getNetwork().heal();
+    long writeCount = cluster.countDiskWrites();
+    var vote =
+        (Message.LateVote)
+            signLateNo(client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME));
+    Message message =
+        isEscalated
+            ? new Message.Escalation(0, BlockBody.ofBallotSets(List.of(), List.of(vote.record())))
+            : vote;
+
+    for (int second = 0; second < 20; second++) {
+      adversary.process().transmit(adversary.getPeerIds(), message);
       advanceSeconds(1);
     }
 
-    assertEquals(16, countOffenderItems(), "once this bug is fixed, expect no record");
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueRepeatedLateRecordsMakeAnIdleClusterWrite() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    for (int index = 0; index < 16; index++) {
+      advanceSeconds(1);
+      rotateLeaderUntil(SimulatedNode::isHonest);
+      recordMessage(signLateNo(proposal));
+    }
+
+    assertEquals(16, countOffenderItems(), "once this bug is fixed, expect one record");
   }
 
   private SignedClaim.OfLeaf signClaim(SignedProposal proposal, Choice choice) {

@@ -17,6 +17,7 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -407,12 +408,14 @@ class LeaderChangeTest extends ClusterTest {
 
   @Test
   void escalatedLateRecordsWithoutCreditReachNoBlock() {
-    start(createOptions(1, 7).setBehavior(0, SCRIPTED));
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> Choice.BLANK));
+    Digest proposalId = submitProposal().id();
+    advanceSeconds(5);
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedCount = countNullifiedWindows();
     int initialCredit = 16;
     for (int sequence = 0; sequence < initialCredit; sequence++) {
-      escalateLateRecord(sequence);
+      escalateLateRecord(sequence, proposalId);
       advanceSeconds(2);
     }
     assertEquals(
@@ -422,16 +425,16 @@ class LeaderChangeTest extends ClusterTest {
             .sum());
     long writeCount = cluster.countDiskWrites();
 
-    escalateLateRecord(initialCredit);
+    escalateLateRecord(initialCredit, proposalId);
     advanceSeconds(5);
 
     assertEquals(writeCount, cluster.countDiskWrites());
     assertEquals(nullifiedCount, countNullifiedWindows());
   }
 
-  private void escalateLateRecord(int sequence) {
+  private void escalateLateRecord(int sequence, Digest proposalId) {
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    List<LateBallots.Item> items = List.of(new LateBallots.Item(adversary.drawDigest(), Choice.NO));
+    List<LateBallots.Item> items = List.of(new LateBallots.Item(proposalId, Choice.NO));
     LateBallots record =
         new LateBallots(
             0,

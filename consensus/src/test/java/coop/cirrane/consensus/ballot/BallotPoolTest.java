@@ -303,10 +303,12 @@ class BallotPoolTest {
   }
 
   private int countBlocksForLateRecords(int recordCount) {
+    SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "late", "1");
+    chain.openBatch(proposal);
     int blockCount = 0;
     for (int index = 0; index < recordCount; index++) {
       int sequence = chain.getState().getLateBallotSequence(0);
-      List<LateBallots.Item> items = List.of(new LateBallots.Item(Digest.ZERO, Choice.NO));
+      List<LateBallots.Item> items = List.of(new LateBallots.Item(proposal.id(), Choice.NO));
       leader.pool.addLateBallots(
           0,
           new LateBallots(

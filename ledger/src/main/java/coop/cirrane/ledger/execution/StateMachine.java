@@ -31,6 +31,7 @@ import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.UnrecordedChoices;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.offense.ChoiceConflictFinder;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
@@ -277,6 +278,16 @@ public final class StateMachine implements Ledger {
   @Override
   public Optional<Block> findBlock(long height) {
     return getContext().store.findHistoryBlock(height);
+  }
+
+  @Override
+  public boolean hasProposal(Digest proposalId) {
+    return getContext()
+            .store
+            .openHistory()
+            .orElseThrow(() -> new HistoryUnavailableException("the store keeps no history"))
+            .hasDecision(proposalId)
+        || finalizedState.findOpenPosition(proposalId).isPresent();
   }
 
   @Override

@@ -52,6 +52,15 @@ final class DiskChainHistory implements ChainHistory {
   }
 
   @Override
+  public boolean hasDecision(Digest proposalId) {
+    if (store.getIndex().getState(IndexKeys.forProposal(proposalId)) != null) {
+      return true;
+    }
+    reader.checkHeld(0, store.getManifest().tip().ledgerSize());
+    return false;
+  }
+
+  @Override
   public Optional<List<Digest>> proveInclusion(long ledgerIndex, long ledgerSize) {
     return findHeld(() -> reader.proveInclusion(ledgerIndex, ledgerSize));
   }

@@ -131,6 +131,11 @@ record MeteredLedger(
   }
 
   @Override
+  public boolean hasProposal(Digest proposalId) {
+    return ledger.hasProposal(proposalId);
+  }
+
+  @Override
   public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
     return ledger.findBallotChecks(kind, fromHeight);
   }
