@@ -17,7 +17,8 @@ Three simpler designs would accuse honest nodes, and were dropped before they we
 - Counting signatures of version 2 epochs, in which a node could sign a second late choice.
 
 **Limits.** A faulty node that rejoins after a proposal's opening is excused for it in that epoch, also if the rejoin comes just after the second
-choice and before the entry (`knownIssueARejoinAfterBothChoicesPreventsTheEntry`): no signature says when within its epoch it was made. A leaf that counts for nothing is not indexed, so it is compared only with earlier epochs' ballots.
+choice and before the entry (`knownIssueARejoinAfterBothChoicesPreventsTheEntry`): no signature says when within its epoch it was made. A leaf that counts for nothing is not indexed, so it is compared only with earlier epochs' ballots,
+and with no late record (`knownIssueALeafOnAClosedBatchIsNotComparedWithALateRecord`). That would need a new kind of index row.
 
 On real nodes, the case that first showed it then got both entries, and both verifiers accepted their exports.
 

@@ -290,6 +290,14 @@ public class ChoiceConflictTest {
     assertTrue(chain.getState().hasOffense(NODE_ID));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pass close late_yes void_no", "pass close void_no late_yes"})
+  void knownIssueALeafOnAClosedBatchIsNotComparedWithALateRecord(String steps) {
+    runSteps(steps);
+
+    assertEquals(List.of(), found, "invert this test once the index holds such leaves");
+  }
+
   @Test
   void knownIssueARejoinAfterBothChoicesPreventsTheEntry() {
     runSteps("yes pass late_no rejoin");

@@ -1,0 +1,16 @@
+# A rejoin after both choices prevents the offense entry (open)
+
+**Found by** an independent model-run test of the evidence fixes. A faulty node contradicted its yes in a late record, and rejoined before the evidence reached a block.
+
+**Cause.** No signature says when within its epoch it was made, so the rules excuse both choices after any rejoin in their epochs that follows the opening.
+
+**Why leaders cannot close it.** A leader already takes the evidence that it holds before rejoins, and a rejoin in the same block excuses nothing. It could also
+hold a rejoin until that node's records are searched. That was not built, because it stops no offender:
+
+- The offender can rejoin before its second choice, or before both, when no offense exists.
+- It can put its rejoin into a block of its own.
+
+And it would delay the return of an honest node, which has many late records just then. Binding each choice to its signer's last rejoin would close the case
+of the title, but changes signed bytes. Even then an offender could rejoin between its choices, like a node that has lost its journal.
+
+**Tests.** In `ChoiceConflictTest`: `knownIssueARejoinAfterBothChoicesPreventsTheEntry`, `aRejoinInTheBlockOfTheEvidenceExcusesNothing`, and the excused case `rejoin yes pass late_no`.
