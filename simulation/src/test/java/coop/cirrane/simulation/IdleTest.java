@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.core.ballot.BallotSet;
@@ -19,11 +20,14 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdleTest extends ClusterTest {
   @Test
@@ -66,6 +70,51 @@ class IdleTest extends ClusterTest {
     advanceSeconds(10);
 
     assertEquals(view, cluster.getNewestStatus().view());
+  }
+
+  /** Has {@code count} followers of 7 nodes miss the heartbeats for 3 s, and loses their votes. */
+  private void nullifyIdleLeader(int count) {
+    start(createOptions(1, 7));
+    advanceSeconds(10);
+    List<SimulatedNode> isolatedNodes = getFollowers().subList(0, count);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, _) ->
+                !isolatedNodes.contains(sender) && !isolatedNodes.contains(receiver));
+    advanceSeconds(3);
+    cluster.getNetwork().heal();
+    advanceSeconds(5);
+  }
+
+  @Test
+  void aMinorityResendsItsNullifyVotesAtABoundedRateWithoutWrites() {
+    nullifyIdleLeader(2);
+    long writeCount = cluster.countDiskWrites();
+    List<Message> votes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Vote) {
+                votes.add(message);
+              }
+              return true;
+            });
+    cluster.advanceTime(Duration.ofMillis(10 * Tuning.MAX_RESEND_DELAY_MS));
+    assertTrue(votes.size() <= 10 * 2 * 6, votes.size() + " votes");
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  /** The quorum of five needs a vote that was lost. */
+  @ParameterizedTest(name = "nullifierCount={0}, crashesLeader={1}")
+  @CsvSource({"2, true", "6, true", "3, false", "6, false"})
+  void lostNullifyVotesAreResentWhenTheWindowNeedsThem(int nullifierCount, boolean crashesLeader) {
+    nullifyIdleLeader(nullifierCount);
+    if (crashesLeader) {
+      cluster.getLeader().crash();
+    }
+    assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofSeconds(2)));
   }
 
   @Test
