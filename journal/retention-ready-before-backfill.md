@@ -15,5 +15,9 @@ Asking every 10 s was rejected: a backfill can take days, and each lost answer w
 **Tests.** In `StorageMaintenanceTest`, `aBackfillIsUrgentUntilTwoThirdsConfirmTheHistoryOrItEnds` and `theHoldersOfAGapMustConfirmItInEachEpoch` failed without the fix.
 
 **Real processes**, one run with 400,001 decisions. No node lacked a block when it became ready.
+The case with the flipped bit lost no block in five attempts, and its audit passed.
+
+A holder still reads only the gap's last block and later ones, while a pruning node has its whole range read. But no node has a third of the weight,
+so two-thirds leave two holders after the next replacement. Losing a block takes a fault on each of them.
 
 **Cost.** Without such archives, a replaced node is not ready during its backfill. It votes meanwhile.
